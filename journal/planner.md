@@ -91,6 +91,9 @@ hedging. So `ReproducibleOperators` makes such copies independent of row order: 
 breaks the ties of a window or an `array_agg`, and a float sum is kept exactly and rounded once. Sorting
 would have fixed the sum too, but it buffers every row where the exact sum needs 16 bytes per group.
 
+Barriers proved too weak for ties, and `TieBreaker` and `FloatingPointSums` replaced `ReproducibleOperators`
+([bugs/window-total-ties.md](bugs/window-total-ties.md)).
+
 ## Each rule's own gain
 
 CPU milliseconds of a whole query, with one rule switched off and on alternately, five runs each after

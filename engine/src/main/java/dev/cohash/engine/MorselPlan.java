@@ -55,15 +55,6 @@ record MorselPlan(
     return candidates;
   }
 
-  /**
-   * Returns {@code input} of {@code node}, without a sort that only breaks the ties of a window.
-   */
-  static PlanNode skipTieBreaker(PlanNode node, PlanNode input) {
-    return node instanceof PlanNode.Window && input instanceof PlanNode.Sort sort
-        ? sort.input()
-        : input;
-  }
-
   private static final class Analyzer {
     private final int tableId;
 
@@ -92,9 +83,7 @@ record MorselPlan(
         return findScanKeys(scan);
       }
       Set<Variable> keys =
-          node.getInputs().isEmpty()
-              ? null
-              : findKeys(skipTieBreaker(node, node.getInputs().getFirst()));
+          node.getInputs().isEmpty() ? null : findKeys(node.getInputs().getFirst());
       if (keys == null) {
         return null;
       }

@@ -3,6 +3,7 @@ package dev.cohash.planner;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -14,16 +15,22 @@ import dev.cohash.planner.rewrite.AliasRemover;
 import dev.cohash.planner.rewrite.BroadcastAggregation;
 import dev.cohash.planner.rewrite.ColumnPruner;
 import dev.cohash.planner.rewrite.ExpressionPushdown;
+import dev.cohash.planner.rewrite.FloatingPointSums;
 import dev.cohash.planner.rewrite.KeyReducer;
 import dev.cohash.planner.rewrite.NullSimplifier;
 import dev.cohash.planner.rewrite.OrderInheritance;
 import dev.cohash.planner.rewrite.PredicatePushdown;
 import dev.cohash.planner.rewrite.ProjectMerger;
 import dev.cohash.planner.rewrite.RepeatedSubplans;
+import dev.cohash.planner.rewrite.TieBreaker;
 import dev.cohash.planner.rewrite.WindowToJoin;
 import dev.cohash.planner.subquery.SubqueryRewriter;
 import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.Ties;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Optimizes a logical plan and decides what runs in the partitions. */
 public final class Planner {
@@ -37,7 +44,6 @@ public final class Planner {
   /** These rules choose the same plan whether or not keys are split. */
   private static final List<Rule> LOGICAL_RULES =
       List.of(
-          OrderInheritance::inheritOrders,
           SubqueryRewriter::rewriteSubqueries,
           RepeatedSubplans::addBarriers,
           ColumnPruner::pruneColumns,
@@ -54,9 +60,10 @@ public final class Planner {
           ExpressionPushdown::pushExpressions);
 
   private static final List<Rule> DISTRIBUTION_RULES =
+      List.of(Distributor::distributePlan, RepeatedSubplans::addBarriers);
+
+  private static final List<Rule> FINAL_RULES =
       List.of(
-          Distributor::distributePlan,
-          RepeatedSubplans::addBarriers,
           KeyReducer::reduceKeys,
           NullSimplifier::removeNullTests,
           ColumnPruner::pruneColumns,
@@ -75,11 +82,45 @@ public final class Planner {
    */
   public static QueryPlan planQuery(
       QueryPlan query, Catalog catalog, Manifest manifest, Runnable cancellationCheck) {
-    PlannerContext context =
-        new PlannerContext(catalog, manifest, query.variables(), cancellationCheck);
-    PlanNode logical = applyRules(LOGICAL_RULES, query.root(), context.ignoreSplitKeys());
-    PlanNode plan = applyRules(DISTRIBUTION_RULES, logical, context);
+    Supplier<PlannerContext> contexts =
+        () -> new PlannerContext(catalog, manifest, query.variables(), cancellationCheck);
+    PlanNode plan = createPlan(query, query.sharedDependences(), contexts);
     return new QueryPlan(plan, query.columns(), query.readsUserTable(), query.variables());
+  }
+
+  /**
+   * Every evaluation of a subplan must have the same rows. Removing a dependence on the order of
+   * rows costs time, so {@code query} is planned again without one only if its plan needs that.
+   *
+   * @param removed the dependences that no operator of the plan may have
+   */
+  private static PlanNode createPlan(
+      QueryPlan query, Set<OrderDependence> removed, Supplier<PlannerContext> contexts) {
+    PlannerContext context = contexts.get();
+    PlannerContext logicalContext = context.ignoreSplitKeys();
+    TieBreaker tieBreaker = null;
+    if (query.sharedDependences().contains(OrderDependence.TIES)) {
+      tieBreaker = TieBreaker.createForSharedPlan();
+    } else if (removed.contains(OrderDependence.TIES)) {
+      tieBreaker = TieBreaker.createForPlan(query.root());
+    }
+    PlanNode plan = OrderInheritance.inheritOrders(query.root(), tieBreaker, logicalContext);
+    plan = applyRules(LOGICAL_RULES, plan, logicalContext);
+    if (removed.contains(OrderDependence.ROUNDING)) {
+      plan = FloatingPointSums.replaceAllSums(plan);
+    }
+    plan = applyRules(DISTRIBUTION_RULES, plan, context);
+    FloatingPointSums sums = new FloatingPointSums(plan, context);
+    plan = applyRules(FINAL_RULES, sums.replaceRepeatedSums(plan), context);
+
+    Set<OrderDependence> required = new HashSet<>(removed);
+    if (sums.hasDivergentCopies()) {
+      required.add(OrderDependence.ROUNDING);
+    }
+    if (tieBreaker == null && Ties.mayRepeatChoice(plan, context)) {
+      required.add(OrderDependence.TIES);
+    }
+    return required.equals(removed) ? plan : createPlan(query, required, contexts);
   }
 
   private static PlanNode applyRules(List<Rule> rules, PlanNode input, PlannerContext context) {

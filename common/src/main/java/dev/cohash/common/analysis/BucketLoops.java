@@ -68,10 +68,9 @@ public final class BucketLoops {
                         && key.columns().getFirst().containsAll(window.partitionBy()));
   }
 
-  /** A sort below the groups only orders the rows within each. */
   private boolean hasLocalGroups(PlanNode input, List<Variable> keys) {
     return deriver.getProperties(input).getLocality(keys) instanceof Locality.Confined
-        && isDivisible(input instanceof PlanNode.Sort sort ? sort.input() : input);
+        && isDivisible(input);
   }
 
   /** The right rows of a lookup are found by key in the whole partition, in whichever bucket. */

@@ -413,6 +413,8 @@ public final class PropertyDeriver {
     if (aggregate.keys().isEmpty()) {
       // The only row also exists for empty input, so no fact about input rows applies to it.
       properties.dependencies.clear();
+      properties.nonNullVariables.clear();
+      properties.nullVariables.clear();
       determined.clear();
     }
     properties.partitionKeys.removeIf(

@@ -54,6 +54,7 @@ public record RankLimit(WindowCall.Function function, long maxRank) {
             local,
             window.partitionBy(),
             window.orderBy(),
+            window.tieBreakers(),
             List.of(WindowCall.createRankingCall(rank, function)));
     Expression withinLimit =
         Expressions.createComparison(

@@ -17,6 +17,14 @@ public record AggregateCall(
     return new AggregateCall(output, function, List.of(arguments), false, null, List.of());
   }
 
+  public AggregateCall replaceFunction(AggregateFunction replacement) {
+    return new AggregateCall(output, replacement, arguments, distinct, filter, orderBy);
+  }
+
+  public AggregateCall replaceOrder(List<SortKey> replacement) {
+    return new AggregateCall(output, function, arguments, distinct, filter, replacement);
+  }
+
   public AggregateCall replaceOutput(Variable replacement) {
     return new AggregateCall(replacement, function, arguments, distinct, filter, orderBy);
   }

@@ -3,6 +3,7 @@ package dev.cohash.common.plan;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +47,30 @@ public sealed interface PlanNode {
   record Expand(PlanNode input, List<Variable> outputs, List<List<Expression>> projections)
       implements PlanNode {}
 
-  /** Appends the outputs of {@code calls} to each input row. */
+  /**
+   * Appends the outputs of {@code calls} to each input row.
+   *
+   * @param tieBreakers order the rows that are peers by {@code orderBy}, which remain peers
+   */
   record Window(
-      PlanNode input, List<Variable> partitionBy, List<SortKey> orderBy, List<WindowCall> calls)
-      implements PlanNode {}
+      PlanNode input,
+      List<Variable> partitionBy,
+      List<SortKey> orderBy,
+      List<SortKey> tieBreakers,
+      List<WindowCall> calls)
+      implements PlanNode {
+    public Window(
+        PlanNode input, List<Variable> partitionBy, List<SortKey> orderBy, List<WindowCall> calls) {
+      this(input, partitionBy, orderBy, List.of(), calls);
+    }
+
+    /** Returns the keys by which the rows of a partition are sorted. */
+    public List<SortKey> getSortKeys() {
+      return tieBreakers.isEmpty()
+          ? orderBy
+          : Stream.concat(orderBy.stream(), tieBreakers.stream()).toList();
+    }
+  }
 
   record Sort(PlanNode input, List<SortKey> keys) implements PlanNode {}
 
@@ -141,7 +162,12 @@ public sealed interface PlanNode {
           new Aggregate(inputs.getFirst(), aggregate.keys(), aggregate.calls());
       case Expand expand -> new Expand(inputs.getFirst(), expand.outputs(), expand.projections());
       case Window window ->
-          new Window(inputs.getFirst(), window.partitionBy(), window.orderBy(), window.calls());
+          new Window(
+              inputs.getFirst(),
+              window.partitionBy(),
+              window.orderBy(),
+              window.tieBreakers(),
+              window.calls());
       case Sort sort -> new Sort(inputs.getFirst(), sort.keys());
       case Limit limit -> new Limit(inputs.getFirst(), limit.offset(), limit.count());
       case UnionAll union -> new UnionAll(List.copyOf(inputs), union.outputs());

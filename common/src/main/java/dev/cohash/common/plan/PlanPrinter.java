@@ -51,7 +51,9 @@ public final class PlanPrinter {
                   window.calls(),
                   call -> formatFunction(call.output(), call.function(), "", call.arguments()))
               + formatClause("PARTITION BY ", formatExpressions(window.partitionBy()))
-              + formatClause("ORDER BY ", formatList(window.orderBy(), PlanPrinter::formatSortKey));
+              + formatClause("ORDER BY ", formatList(window.orderBy(), PlanPrinter::formatSortKey))
+              + formatClause(
+                  "TIES BY ", formatList(window.tieBreakers(), PlanPrinter::formatSortKey));
       case PlanNode.Sort sort -> "Sort " + formatList(sort.keys(), PlanPrinter::formatSortKey);
       case PlanNode.Limit limit ->
           "Limit "

@@ -74,6 +74,30 @@ public final class Plans {
     return false;
   }
 
+  /** Like {@link #containsMatch}, but also searches the plans of subqueries. */
+  public static boolean containsNestedMatch(PlanNode plan, Predicate<PlanNode> matcher) {
+    return containsMatch(
+        plan,
+        node ->
+            matcher.test(node)
+                || getSubqueries(node).stream()
+                    .anyMatch(subquery -> containsNestedMatch(subquery.plan(), matcher)));
+  }
+
+  /** Returns the subqueries in the expressions of {@code node} itself. */
+  public static List<Subquery> getSubqueries(PlanNode node) {
+    List<Subquery> subqueries = new ArrayList<>();
+    getExpressions(node).forEach(expression -> collectSubqueries(expression, subqueries));
+    return subqueries;
+  }
+
+  private static void collectSubqueries(Expression expression, List<Subquery> subqueries) {
+    if (expression instanceof Subquery subquery) {
+      subqueries.add(subquery);
+    }
+    Expressions.getOperands(expression).forEach(operand -> collectSubqueries(operand, subqueries));
+  }
+
   /**
    * Applies {@code rewrite} to the expressions of {@code node} itself; keys are not expressions.
    */
@@ -107,6 +131,7 @@ public final class Plans {
               window.input(),
               window.partitionBy(),
               window.orderBy(),
+              window.tieBreakers(),
               window.calls().stream().map(call -> mapExpressions(call, rewrite)).toList());
       default -> node;
     };
@@ -184,6 +209,7 @@ public final class Plans {
               window.input(),
               renameAll.apply(window.partitionBy()),
               mapSortKeys(window.orderBy(), rename),
+              mapSortKeys(window.tieBreakers(), rename),
               window.calls().stream()
                   .map(
                       call ->
@@ -277,7 +303,7 @@ public final class Plans {
       }
       case PlanNode.Window window -> {
         variables.addAll(window.partitionBy());
-        variables.addAll(getSortVariables(window.orderBy()));
+        variables.addAll(getSortVariables(window.getSortKeys()));
       }
       case PlanNode.Sort sort -> variables.addAll(getSortVariables(sort.keys()));
       default -> {}
@@ -290,7 +316,15 @@ public final class Plans {
   public static Set<Variable> getFreeVariables(PlanNode plan) {
     Set<Variable> variables = getReferencedVariables(plan);
     plan.getInputs().forEach(input -> input.getOutputs().forEach(variables::remove));
-    plan.getInputs().forEach(input -> variables.addAll(getFreeVariables(input)));
+    if (plan instanceof PlanNode.Join join) {
+      variables.addAll(getFreeVariables(join.left()));
+      // A lateral input reads the outputs of the left one.
+      Set<Variable> rightVariables = getFreeVariables(join.right());
+      join.left().getOutputs().forEach(rightVariables::remove);
+      variables.addAll(rightVariables);
+    } else {
+      plan.getInputs().forEach(input -> variables.addAll(getFreeVariables(input)));
+    }
     return variables;
   }
 

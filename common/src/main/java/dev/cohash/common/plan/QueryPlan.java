@@ -1,6 +1,7 @@
 package dev.cohash.common.plan;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A whole query, before or after planning.
@@ -8,12 +9,22 @@ import java.util.List;
  * @param root outputs the result columns, in order
  * @param columns describes each output of {@code root}
  * @param readsUserTable whether the query text names a user table, so that its answer has a label
+ * @param sharedDependences those of subplans that other queries of the statement evaluate too
  */
 public record QueryPlan(
     PlanNode root,
     List<OutputColumn> columns,
     boolean readsUserTable,
-    VariableAllocator variables) {
+    VariableAllocator variables,
+    Set<OrderDependence> sharedDependences) {
+  public QueryPlan(
+      PlanNode root,
+      List<OutputColumn> columns,
+      boolean readsUserTable,
+      VariableAllocator variables) {
+    this(root, columns, readsUserTable, variables, Set.of());
+  }
+
   /**
    * A result column.
    *

@@ -212,7 +212,8 @@ final class OrdinalRewriter {
     Result input = rewriteNode(window.input());
     List<Variable> partitionBy = replaceGroupKeys(window.partitionBy(), input.ordinals());
     return new Result(
-        new PlanNode.Window(input.node(), partitionBy, window.orderBy(), window.calls()),
+        new PlanNode.Window(
+            input.node(), partitionBy, window.orderBy(), window.tieBreakers(), window.calls()),
         input.ordinals());
   }
 

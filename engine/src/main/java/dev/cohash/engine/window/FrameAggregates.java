@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameAggregates {
   private static final double MAX_PREFIX_SUM = 0x1p62;
 
-  /** Adding this many doubles again costs about as much as one query of the boxed segment tree. */
+  /** Adding this many doubles again costs about as much as one row of {@link #reduceFrames}. */
   private static final int MAX_REPEATED_ROW_COUNT = 128;
 
   /** An associative operation for which NULL is the identity. */
@@ -153,56 +153,42 @@ final class FrameAggregates {
     return results;
   }
 
-  /** Extends the previous result while only the end moves, and otherwise uses a segment tree. */
+  /**
+   * Extends the previous result while only the end moves. Once the start moves, a frame is a stored
+   * suffix of an earlier frame and the rows after that. The grouping of the terms, and so the
+   * rounding of a floating-point sum, does not depend on the other partitions.
+   */
   private @Nullable Object[] reduceFrames(Vector input, DataType type, Reducer reducer) {
+    // Short floating-point frames are added in order, as in sumDoubles.
+    int maxRepeatedRowCount = type.kind().isFloatingPoint() ? MAX_REPEATED_ROW_COUNT : 0;
     @Nullable Object[] results = new Object[rowCount];
-    @Nullable Object[] tree = null;
-    Object state = null;
+    @Nullable Object[] suffixes = new Object[rowCount + 1];
+    Object tail = null;
     int start = 0;
+    int tailStart = 0;
     int end = 0;
     for (int row = 0; row < rowCount; row++) {
-      if (frames.starts()[row] >= end) {
-        state = null;
-        start = frames.starts()[row];
-        end = start;
+      int newStart = frames.starts()[row];
+      int newEnd = frames.ends()[row];
+      if ((newStart != start || newEnd < end) && end - newStart <= maxRepeatedRowCount) {
+        tail = null;
+        tailStart = newStart;
+        end = newStart;
+      } else if (newStart < start || newStart > tailStart || newEnd < end) {
+        tail = null;
+        tailStart = newEnd;
+        end = newEnd;
+        suffixes[end] = null;
+        for (int index = end - 1; index >= newStart; index--) {
+          suffixes[index] = reducer.reduceValues(input.getValue(type, index), suffixes[index + 1]);
+        }
       }
-      if (frames.starts()[row] != start || frames.ends()[row] < end) {
-        tree = tree == null ? buildTree(input, type, reducer) : tree;
-        start = frames.starts()[row];
-        end = frames.ends()[row];
-        state = queryTree(tree, start, end, reducer);
+      start = newStart;
+      for (; end < newEnd; end++) {
+        tail = reducer.reduceValues(tail, input.getValue(type, end));
       }
-      for (; end < frames.ends()[row]; end++) {
-        state = reducer.reduceValues(state, input.getValue(type, end));
-      }
-      results[row] = state;
+      results[row] = start < tailStart ? reducer.reduceValues(suffixes[start], tail) : tail;
     }
     return results;
-  }
-
-  private @Nullable Object[] buildTree(Vector input, DataType type, Reducer reducer) {
-    @Nullable Object[] tree = new Object[2 * rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      tree[rowCount + row] = input.getValue(type, row);
-    }
-    for (int node = rowCount - 1; node > 0; node--) {
-      tree[node] = reducer.reduceValues(tree[2 * node], tree[2 * node + 1]);
-    }
-    return tree;
-  }
-
-  private @Nullable Object queryTree(@Nullable Object[] tree, int start, int end, Reducer reducer) {
-    Object state = null;
-    int low = rowCount + start;
-    int high = rowCount + end;
-    for (; low < high; low = (low + 1) / 2, high /= 2) {
-      if (low % 2 == 1) {
-        state = reducer.reduceValues(state, tree[low]);
-      }
-      if (high % 2 == 1) {
-        state = reducer.reduceValues(state, tree[high - 1]);
-      }
-    }
-    return state;
   }
 }

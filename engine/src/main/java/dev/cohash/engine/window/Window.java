@@ -82,7 +82,7 @@ public final class Window {
       reservedRowCount = rowCount;
     }
     List<SortColumn> keys =
-        window.orderBy().stream()
+        window.getSortKeys().stream()
             .map(
                 key ->
                     SortColumn.createForKey(

@@ -77,6 +77,7 @@ final class WindowBounder {
       values.put(call.output(), after.bindValue(value));
     }
     List<SortKey> order = PlanBounder.bindEstimateKeys(input, window.orderBy(), before);
+    List<SortKey> tieBreakers = PlanBounder.bindEstimateKeys(input, window.tieBreakers(), before);
     List<Variable> estimatedPartition = new ArrayList<>();
     window
         .partitionBy()
@@ -89,9 +90,10 @@ final class WindowBounder {
     if (estimatedPartition.equals(window.partitionBy())) {
       allRowCalls.addAll(estimatedRowCalls);
     } else {
-      node = WindowFrames.appendCalls(node, estimatedPartition, order, estimatedRowCalls);
+      node =
+          WindowFrames.appendCalls(node, estimatedPartition, order, tieBreakers, estimatedRowCalls);
     }
-    node = WindowFrames.appendCalls(node, window.partitionBy(), order, allRowCalls);
+    node = WindowFrames.appendCalls(node, window.partitionBy(), order, tieBreakers, allRowCalls);
     if (precedingRows.hasSums() || precedingPeers.hasSums()) {
       Variable rowNumber = context.createVariable("row_number", DataType.BIGINT);
       node = WindowFrames.appendRowNumber(node, rowNumber, List.of(), order);

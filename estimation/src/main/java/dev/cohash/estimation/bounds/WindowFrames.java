@@ -47,9 +47,18 @@ public final class WindowFrames {
 
   static PlanNode appendCalls(
       PlanNode input, List<Variable> partitionBy, List<SortKey> order, List<WindowCall> calls) {
+    return appendCalls(input, partitionBy, order, List.of(), calls);
+  }
+
+  static PlanNode appendCalls(
+      PlanNode input,
+      List<Variable> partitionBy,
+      List<SortKey> order,
+      List<SortKey> tieBreakers,
+      List<WindowCall> calls) {
     return calls.isEmpty()
         ? input
-        : new PlanNode.Window(input, partitionBy, order, List.copyOf(calls));
+        : new PlanNode.Window(input, partitionBy, order, tieBreakers, List.copyOf(calls));
   }
 
   private static WindowCall.Bound createBound(WindowCall.BoundKind kind) {

@@ -2,9 +2,8 @@ package dev.cohash.planner.distribution;
 
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.PlannerContext;
-import java.util.ArrayList;
+import dev.cohash.planner.support.Ties;
 import java.util.List;
 
 /** Moves global plans, those that do not run per partition, between the coordinator and nodes. */
@@ -20,25 +19,15 @@ final class Sites {
 
   /** Returns a plan that gives every node the same rows. */
   static PlanNode moveToNodes(PlanNode global, PlannerContext context) {
-    // Ties in a limit or a window could be broken differently by each node.
+    // Each node could break ties differently.
     return Plans.containsMatch(
             global,
             node ->
                 node instanceof PlanNode.Gather
                     || node instanceof PlanNode.Limit
-                    || (node instanceof PlanNode.Window window && mayHaveTies(window, context)))
+                    || Ties.choosesAmongTies(node, context))
         ? new PlanNode.Broadcast(moveToCoordinator(global))
         : global;
-  }
-
-  /** Returns whether two rows that differ may be peers in the order of {@code window}. */
-  private static boolean mayHaveTies(PlanNode.Window window, PlannerContext context) {
-    List<Variable> keys = new ArrayList<>(window.partitionBy());
-    keys.addAll(Plans.getSortVariables(window.orderBy()));
-    return !context
-        .getProperties(window.input())
-        .getDependentVariables(keys)
-        .containsAll(window.input().getOutputs());
   }
 
   /** Returns plans that one operator can read: on the coordinator if any of them must run there. */

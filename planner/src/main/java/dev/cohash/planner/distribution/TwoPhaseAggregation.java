@@ -52,7 +52,8 @@ final class TwoPhaseAggregation {
 
   private static boolean needsEveryRow(AggregateCall call) {
     return call.function() == AggregateFunction.ARRAY_AGG
-        || call.function() == AggregateFunction.SINGLE_VALUE;
+        || call.function() == AggregateFunction.SINGLE_VALUE
+        || call.function() == AggregateFunction.REPRODUCIBLE_SUM;
   }
 
   private PlanNode createPhases(PlanNode.Aggregate aggregate, List<SplitPlan> strata) {

@@ -3,12 +3,15 @@ package dev.cohash.planner.rewrite;
 import com.google.common.collect.Sets;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.Ties;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,11 +100,30 @@ public final class ColumnPruner {
   private PlanNode pruneWindow(PlanNode.Window window, Set<Variable> required) {
     List<WindowCall> calls =
         window.calls().stream().filter(call -> required.contains(call.output())).toList();
-    return calls.isEmpty()
-        ? pruneNode(window.input(), required, false)
-        : pruneBufferedInput(
-            new PlanNode.Window(window.input(), window.partitionBy(), window.orderBy(), calls),
-            required);
+    if (calls.isEmpty()) {
+      return pruneNode(window.input(), required, false);
+    }
+    List<SortKey> tieBreakers =
+        calls.stream().anyMatch(OrderDependence::dependsOnTies)
+            ? removeDeterminedKeys(window)
+            : List.of();
+    return pruneBufferedInput(
+        new PlanNode.Window(
+            window.input(), window.partitionBy(), window.orderBy(), tieBreakers, calls),
+        required);
+  }
+
+  /** Returns the tie breakers of {@code window} on which peers may differ. */
+  private List<SortKey> removeDeterminedKeys(PlanNode.Window window) {
+    if (window.tieBreakers().isEmpty()) {
+      return List.of();
+    }
+    Set<Variable> determined =
+        Ties.getDeterminedVariables(
+            window.input(), window.partitionBy(), window.orderBy(), context);
+    return window.tieBreakers().stream()
+        .filter(key -> !determined.contains(key.variable()))
+        .toList();
   }
 
   private PlanNode pruneExpand(PlanNode.Expand expand, Set<Variable> required) {

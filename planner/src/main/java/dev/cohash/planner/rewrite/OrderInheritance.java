@@ -2,13 +2,13 @@ package dev.cohash.planner.rewrite;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the order of a sorted subquery explicit where it is read: by an array aggregate or a window
@@ -25,23 +25,39 @@ public final class OrderInheritance {
           new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
 
   private final PlannerContext context;
+  private final @Nullable TieBreaker tieBreaker;
 
-  private OrderInheritance(PlannerContext context) {
+  private OrderInheritance(PlannerContext context, @Nullable TieBreaker tieBreaker) {
     this.context = context;
+    this.tieBreaker = tieBreaker;
   }
 
-  public static PlanNode inheritOrders(PlanNode plan, PlannerContext context) {
-    OrderInheritance rule = new OrderInheritance(context);
-    return rule.restoreOrder(rule.rewritePlan(plan));
+  /**
+   * Applies {@code tieBreaker} to each operator before one above it adds sort keys to its columns,
+   * which it may do to only one of several copies.
+   */
+  public static PlanNode inheritOrders(
+      PlanNode plan, @Nullable TieBreaker tieBreaker, PlannerContext context) {
+    OrderInheritance rule = new OrderInheritance(context, tieBreaker);
+    return rule.restoreOrder(rule.rewritePlan(plan, true));
   }
 
-  private PlanNode rewritePlan(PlanNode plan) {
-    return Plans.transformBottomUp(
-        plan, node -> rewriteNode(Plans.mapExpressions(node, this::rewriteSubqueries)));
-  }
-
-  private Expression rewriteSubqueries(Expression expression) {
-    return Expressions.mapSubqueryPlans(expression, this::rewritePlan);
+  private PlanNode rewritePlan(PlanNode plan, boolean isAtRoot) {
+    boolean isInputAtRoot =
+        isAtRoot
+            && switch (plan) {
+              case PlanNode.Project _, PlanNode.Filter _, PlanNode.Sort _, PlanNode.Limit _ ->
+                  Plans.getSubqueries(plan).isEmpty();
+              default -> false;
+            };
+    PlanNode node =
+        rewriteNode(
+            Plans.mapExpressions(
+                Plans.mapInputs(plan, input -> rewritePlan(input, isInputAtRoot)),
+                item -> Expressions.mapSubqueryPlans(item, inner -> rewritePlan(inner, false))));
+    return Plans.selectOutputs(
+        tieBreaker == null ? node : tieBreaker.breakTies(node, isAtRoot, context),
+        plan.getOutputs());
   }
 
   private PlanNode rewriteNode(PlanNode node) {
@@ -76,42 +92,41 @@ public final class OrderInheritance {
   }
 
   private static boolean needsOrder(PlanNode.Window window) {
-    boolean readsPositions = false;
-    for (WindowCall call : window.calls()) {
-      switch (call.function()) {
-        // An order would change their result, in which all rows tie.
-        case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> {
-          return false;
-        }
-        case COUNT, SUM, MIN, MAX -> readsPositions |= call.frame().unit() == WindowCall.Unit.ROWS;
-        case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
-            readsPositions = true;
-      }
-    }
-    return readsPositions && window.orderBy().isEmpty();
+    return window.orderBy().isEmpty()
+        && window.calls().stream().anyMatch(OrderInheritance::readsPositions);
+  }
+
+  private static boolean readsPositions(WindowCall call) {
+    return switch (call.function()) {
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> false;
+      case COUNT, SUM, MIN, MAX -> call.frame().unit() == WindowCall.Unit.ROWS;
+      case ROW_NUMBER, NTILE, LAG, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
+    };
+  }
+
+  private static boolean readsPeers(WindowCall call) {
+    return switch (call.function()) {
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
+      default -> false;
+    };
   }
 
   private static PlanNode orderArrays(PlanNode.Aggregate aggregate, SortedPlan input) {
     List<AggregateCall> calls =
         aggregate.calls().stream()
-            .map(
-                call ->
-                    needsOrder(call)
-                        ? new AggregateCall(
-                            call.output(),
-                            call.function(),
-                            call.arguments(),
-                            call.distinct(),
-                            call.filter(),
-                            input.keys())
-                        : call)
+            .map(call -> needsOrder(call) ? call.replaceOrder(input.keys()) : call)
             .toList();
     return new PlanNode.Aggregate(input.plan(), aggregate.keys(), calls);
   }
 
+  /**
+   * An order would change a rank, for which all rows are peers, so ranks get a window of their own.
+   */
   private static PlanNode orderWindow(PlanNode.Window window, SortedPlan input) {
+    List<WindowCall> ranks = window.calls().stream().filter(OrderInheritance::readsPeers).toList();
     List<WindowCall> calls =
         window.calls().stream()
+            .filter(call -> !readsPeers(call))
             .map(
                 call ->
                     call.frame().unit() == WindowCall.Unit.ROWS
@@ -119,8 +134,10 @@ public final class OrderInheritance {
                         : new WindowCall(
                             call.output(), call.function(), call.arguments(), ALL_ROWS))
             .toList();
-    return Plans.selectOutputs(
-        new PlanNode.Window(input.plan(), window.partitionBy(), input.keys(), calls),
-        window.getOutputs());
+    PlanNode rows =
+        ranks.isEmpty()
+            ? input.plan()
+            : new PlanNode.Window(input.plan(), window.partitionBy(), List.of(), ranks);
+    return new PlanNode.Window(rows, window.partitionBy(), input.keys(), calls);
   }
 }

@@ -2,25 +2,31 @@ package dev.cohash.planner.rewrite;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
+import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.planner.support.Barriers;
 import dev.cohash.planner.support.PlanCopy;
 import dev.cohash.planner.support.PlannerContext;
 import dev.cohash.planner.support.RelationEstimator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps the occurrences of a repeated subplan identical, by an optimization barrier above each.
- * Their fragments are then equal and run once. That saves a scan, and it is needed for correctness
- * where two runs could differ: in the rounding of a floating-point sum, or in the choice among
- * ties. Copies inside the partitions do run twice; {@link ReproducibleOperators} makes them agree.
+ * Their fragments are then equal and run once. That saves a scan, and gives the occurrences of a
+ * floating-point sum on the coordinator one rounding, which {@link FloatingPointSums} verifies.
  */
 public final class RepeatedSubplans {
 
   private final PlannerContext context;
   private final IdentityHashMap<PlanNode, PlanNode> canonicalForms = new IdentityHashMap<>();
   private final Multiset<PlanNode> occurrences = HashMultiset.create();
+  private final Map<PlanNode, List<Variable>> firstOutputs = new HashMap<>();
 
   private RepeatedSubplans(PlannerContext context) {
     this.context = context;
@@ -47,10 +53,10 @@ public final class RepeatedSubplans {
           if (!Barriers.isBarrier(node)) {
             return node;
           }
-          PlanNode input = ReproducibleOperators.rewritePlan(node.getInputs().getFirst(), context);
+          PlanNode input = node.getInputs().getFirst();
           if (!Plans.containsMatch(input, PlanNode.Gather.class::isInstance)
               || context.getProperties(input).isPartitioned()
-              || !Plans.containsMatch(input, ReproducibleOperators::hasFloatingPointSum)) {
+              || !Plans.containsMatch(input, FloatingPointSums::hasSum)) {
             return input;
           }
           PlanCopy copy = new PlanCopy(input, context);
@@ -61,7 +67,14 @@ public final class RepeatedSubplans {
 
   private void countOccurrences(PlanNode node) {
     if (shouldRunOnce(node)) {
-      occurrences.add(canonicalForms.computeIfAbsent(node, Plans::renumberVariables));
+      PlanNode form = canonicalForms.computeIfAbsent(node, Plans::renumberVariables);
+      occurrences.add(form);
+      if (OrderDependence.ROUNDING.appliesTo(node)) {
+        Streams.forEachPair(
+            node.getOutputs().stream(),
+            firstOutputs.computeIfAbsent(form, _ -> node.getOutputs()).stream(),
+            context::recordCopy);
+      }
     }
     node.getInputs().forEach(this::countOccurrences);
   }
@@ -78,9 +91,9 @@ public final class RepeatedSubplans {
       case PlanNode.Project _, PlanNode.Filter _ -> shouldRunOnce(node.getInputs().getFirst());
       case PlanNode.Aggregate aggregate ->
           isGathered(aggregate)
-              || ReproducibleOperators.hasFloatingPointSum(node)
-              || ReproducibleOperators.dependsOnTies(node);
-      case PlanNode.Window _ -> ReproducibleOperators.dependsOnTies(node);
+              || FloatingPointSums.hasSum(node)
+              || OrderDependence.TIES.appliesTo(node);
+      case PlanNode.Window _ -> OrderDependence.TIES.appliesTo(node);
       case PlanNode.Limit limit -> !Barriers.isBarrier(limit);
       default -> false;
     };

@@ -33,11 +33,15 @@ public final class WindowToJoin {
 
   public static PlanNode replaceWindows(PlanNode plan, PlannerContext context) {
     PlanNode rewritten = rewriteNode(plan, context);
+    if (rewritten.equals(plan)) {
+      return plan;
+    }
+    if (Plans.containsMatch(plan, FloatingPointSums::hasSum)) {
+      rewritten = RepeatedSubplans.addBarriers(rewritten, context);
+    }
     // The predicates that a window held back can now move to the rows, though not to the aggregate.
-    return rewritten.equals(plan)
-        ? plan
-        : NullSimplifier.removeNullTests(
-            PredicatePushdown.pushPredicates(rewritten, context), context);
+    return NullSimplifier.removeNullTests(
+        PredicatePushdown.pushPredicates(rewritten, context), context);
   }
 
   private static PlanNode rewriteNode(PlanNode plan, PlannerContext context) {

@@ -100,6 +100,7 @@ final class AsOfLookup {
         order.addAll(sort.keys());
         sortValues.addAll(Plans.getSortVariables(sort.keys()));
       }
+      case PlanNode.Sort _ when isLimited -> {}
       case PlanNode.Aggregate aggregate when !isLimited && isOnlyExtreme(aggregate) -> {
         AggregateCall call = aggregate.calls().getFirst();
         isLimited = true;

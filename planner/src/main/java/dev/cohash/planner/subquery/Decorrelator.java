@@ -71,6 +71,7 @@ final class Decorrelator {
                 input.plan(),
                 input.prependBindings(window.partitionBy()),
                 window.orderBy(),
+                window.tieBreakers(),
                 calls));
       }
       case PlanNode.Sort sort -> {

@@ -15,6 +15,8 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** The inputs and caches of one planning run. Confined to one thread. */
@@ -27,6 +29,10 @@ public final class PlannerContext {
   private final PropertyDeriver deriver;
   private final VariableAllocator variables;
   private final Runnable cancellationCheck;
+
+  /** For each variable that is a copy, an earlier one with the same definition. */
+  private final Map<Variable, Variable> originals;
+
   private int copiedNodeCount;
 
   public PlannerContext(
@@ -36,7 +42,8 @@ public final class PlannerContext {
         ManifestTotals.getTotals(manifest),
         new PropertyDeriver(catalog, manifest),
         variables,
-        cancellationCheck);
+        cancellationCheck,
+        new HashMap<>());
   }
 
   private PlannerContext(
@@ -44,7 +51,9 @@ public final class PlannerContext {
       ManifestTotals totals,
       PropertyDeriver deriver,
       VariableAllocator variables,
-      Runnable cancellationCheck) {
+      Runnable cancellationCheck,
+      Map<Variable, Variable> originals) {
+    this.originals = originals;
     this.cancellationCheck = cancellationCheck;
     this.catalog = catalog;
     this.totals = totals;
@@ -59,7 +68,12 @@ public final class PlannerContext {
   /** Returns a new context in which no key is split. */
   public PlannerContext ignoreSplitKeys() {
     return new PlannerContext(
-        catalog, totals, new PropertyDeriver(catalog, totals), variables, cancellationCheck);
+        catalog,
+        totals,
+        new PropertyDeriver(catalog, totals),
+        variables,
+        cancellationCheck,
+        originals);
   }
 
   public Optional<SplitKeys> findSplitKeys(int tableId) {
@@ -103,7 +117,24 @@ public final class PlannerContext {
 
   /** Returns a new variable with the name and type of {@code variable}. */
   public Variable copyVariable(Variable variable) {
-    return createVariable(variable.name(), variable.type());
+    Variable copy = createVariable(variable.name(), variable.type());
+    recordCopy(copy, variable);
+    return copy;
+  }
+
+  public void recordCopy(Variable copy, Variable original) {
+    if (!getOriginal(copy).equals(getOriginal(original))) {
+      originals.put(getOriginal(copy), getOriginal(original));
+    }
+  }
+
+  /** Returns one variable for {@code variable} and all its copies. */
+  public Variable getOriginal(Variable variable) {
+    Variable original = variable;
+    while (originals.containsKey(original)) {
+      original = originals.get(original);
+    }
+    return original;
   }
 
   void recordCopiedNode() {

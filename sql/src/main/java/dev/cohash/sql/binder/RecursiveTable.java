@@ -4,8 +4,10 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Expression;
@@ -22,11 +24,13 @@ import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,27 +45,33 @@ import java.util.stream.Stream;
 final class RecursiveTable implements CommonTable {
   private final StatementContext context;
   private final PlanNode seed;
-  private final PlanNode step;
+  private final List<Variable> columns;
 
-  /** The empty node inside {@link #step} that stands for the newest rows. */
-  private final PlanNode workingTable;
+  /** Returns the plan of the step over the newest rows. */
+  private final Function<WorkingTable, PlanNode> steps;
 
   private final boolean keepsDuplicates;
   private final List<Variable> keys;
   private final Supplier<Batch> rows = Suppliers.memoize(this::computeRows);
 
+  /** The newest rows of a recursion. */
+  private interface WorkingTable {
+    PlanNode readRows(List<Variable> outputs);
+  }
+
   private RecursiveTable(
       StatementContext context,
       PlanNode seed,
-      PlanNode step,
-      PlanNode workingTable,
+      List<Variable> columns,
+      Function<WorkingTable, PlanNode> steps,
+      List<Variable> keys,
       boolean keepsDuplicates) {
     this.context = context;
     this.seed = seed;
-    this.step = step;
-    this.workingTable = workingTable;
+    this.columns = columns;
+    this.steps = steps;
+    this.keys = keys;
     this.keepsDuplicates = keepsDuplicates;
-    keys = List.copyOf(Sets.union(Plans.getFreeVariables(seed), Plans.getFreeVariables(step)));
   }
 
   /** Returns empty unless {@code table} is a UNION whose last operand reads {@code table}. */
@@ -87,21 +97,27 @@ final class RecursiveTable implements CommonTable {
             .stream()
             .map(field -> context.createVariable(field.name(), widenType(field.value().type())))
             .toList();
-    PlanNode workingTable = Plans.createValues(columns, List.of());
     AtomicInteger referenceCount = new AtomicInteger();
-    BoundQuery step =
-        binder.bindQuery(
-            union.operands().getLast(),
-            scope.addCommonTable(
-                table.name(),
-                () -> {
-                  referenceCount.incrementAndGet();
-                  return new BoundQuery(workingTable, Field.fromVariables(columns));
-                }));
+    Function<WorkingTable, BoundQuery> stepBinder =
+        workingTable ->
+            binder.bindQuery(
+                union.operands().getLast(),
+                scope.addCommonTable(
+                    table.name(),
+                    () -> {
+                      referenceCount.incrementAndGet();
+                      List<Variable> outputs = copyVariables(context, columns);
+                      return new BoundQuery(
+                          workingTable.readRows(outputs), Field.fromVariables(outputs));
+                    }));
+    Batch placeholder = Batch.fromRows(Lists.transform(columns, Variable::type), List.of());
+    int evaluationCount = context.getEvaluationCount();
+    BoundQuery boundStep = stepBinder.apply(outputs -> new PlanNode.Values(outputs, placeholder));
     if (referenceCount.get() == 0) {
       return Optional.empty();
     }
-    if (referenceCount.get() > 1 || !Plans.containsMatch(step.plan(), workingTable::equals)) {
+    if (referenceCount.get() > 1
+        || !Plans.containsMatch(boundStep.plan(), node -> readsBatch(node, placeholder))) {
       throw createError(
           SqlState.INVALID_RECURSION,
           "recursive reference to query \"%s\" must not appear more than once, or within a subquery",
@@ -111,19 +127,36 @@ final class RecursiveTable implements CommonTable {
       throw createUnsupportedError(
           "ORDER BY, LIMIT or OFFSET in a recursive query", "Move it to the enclosing query.");
     }
-    return Optional.of(
-        new RecursiveTable(
-            context,
-            convertOperand(context, seed, columns),
-            convertOperand(context, step, columns),
-            workingTable,
-            union.all()));
+    PlanNode seedPlan = convertOperand(context, seed, columns);
+    PlanNode step = convertOperand(context, boundStep, columns);
+    // A recursion inside the step runs while it is bound, and may read the newest rows.
+    Function<WorkingTable, PlanNode> steps =
+        context.getEvaluationCount() > evaluationCount
+            ? workingTable ->
+                context.repeatBinding(
+                    () -> convertOperand(context, stepBinder.apply(workingTable), columns))
+            : workingTable ->
+                Plans.transformBottomUp(
+                    step,
+                    node ->
+                        readsBatch(node, placeholder)
+                            ? workingTable.readRows(node.getOutputs())
+                            : node);
+    List<Variable> keys =
+        List.copyOf(Sets.union(Plans.getFreeVariables(seedPlan), Plans.getFreeVariables(step)));
+    return Optional.of(new RecursiveTable(context, seedPlan, columns, steps, keys, union.all()));
+  }
+
+  /** The copy of a plan has new variables, but the same batches. */
+  @SuppressWarnings("ReferenceEquality") // Any other empty batch is equal.
+  private static boolean readsBatch(PlanNode node, Batch batch) {
+    return node instanceof PlanNode.Values values && values.rows() == batch;
   }
 
   @Override
   public BoundQuery bindReference() {
-    List<Variable> columns = copyVariables(workingTable.getOutputs());
-    return new BoundQuery(selectRowsOfKey(rows.get(), columns), Field.fromVariables(columns));
+    List<Variable> outputs = copyVariables(context, columns);
+    return new BoundQuery(selectRowsOfKey(rows.get(), outputs), Field.fromVariables(outputs));
   }
 
   /** Later rows may have more digits or characters than those of the seed. */
@@ -186,24 +219,55 @@ final class RecursiveTable implements CommonTable {
       Limits.RECURSIVE_ROW_COUNT.checkCount(rowCount);
       Limits.RECURSIVE_BYTE_COUNT.checkCount(byteCount);
       batches.add(newRows);
-      PlanNode input = selectRowsOfKey(newRows, workingTable.getOutputs());
-      operand = Plans.transformBottomUp(step, node -> node.equals(workingTable) ? input : node);
+      operand = steps.apply(variables -> selectRowsOfKey(newRows, variables));
     }
   }
 
   /** Returns a superset of the combinations of values that {@link #keys} take. */
   private PlanNode listKeyValues() {
     PlanNode combinations = FromBinder.SINGLE_ROW;
+    List<Variable> orderedKeys = new ArrayList<>();
     for (Map.Entry<PlanNode, Collection<Variable>> source :
         Multimaps.index(keys, this::getKeySource).asMap().entrySet()) {
+      orderedKeys.addAll(source.getValue());
       combinations =
           FromBinder.createCrossJoin(
-              combinations,
-              new PlanNode.Aggregate(source.getKey(), List.copyOf(source.getValue()), List.of()));
+              combinations, listValues(source.getKey(), List.copyOf(source.getValue())));
     }
     return keys.isEmpty()
         ? combinations
-        : new PlanNode.Values(keys, evaluatePlan(combinations, keys));
+        : new PlanNode.Values(orderedKeys, evaluatePlan(combinations, combinations.getOutputs()));
+  }
+
+  /**
+   * Returns the distinct values of {@code sourceKeys} in {@code source}, with the NULLs that an
+   * outer join or a grouping set may substitute for them.
+   */
+  private PlanNode listValues(PlanNode source, List<Variable> sourceKeys) {
+    PlanNode values = new PlanNode.Aggregate(source, sourceKeys, List.of());
+    boolean isGrouped = sourceKeys.stream().anyMatch(context::isGroupingSetInput);
+    if (!isGrouped && sourceKeys.stream().noneMatch(context::isNullExtended)) {
+      return values;
+    }
+    if (isGrouped) {
+      Limits.GROUPING_SET_COUNT.checkCount(LongMath.saturatedPow(2, sourceKeys.size()));
+      List<List<Expression>> choices =
+          sourceKeys.stream()
+              .map(key -> List.<Expression>of(key, Expressions.createNull(key.type())))
+              .toList();
+      values =
+          new PlanNode.Expand(
+              values,
+              copyVariables(context, sourceKeys),
+              List.copyOf(Lists.cartesianProduct(choices)));
+    }
+    PlanNode nulls =
+        Plans.createValues(
+            copyVariables(context, sourceKeys),
+            List.of(Collections.nCopies(sourceKeys.size(), null)));
+    List<Variable> outputs = copyVariables(context, sourceKeys);
+    return new PlanNode.Aggregate(
+        new PlanNode.UnionAll(List.of(values, nulls), outputs), outputs, List.of());
   }
 
   private PlanNode getKeySource(Variable key) {
@@ -219,14 +283,13 @@ final class RecursiveTable implements CommonTable {
 
   private Batch evaluatePlan(PlanNode plan, List<Variable> outputs) {
     Batch result =
-        context.evaluatePlan(
-            new PlanNode.Limit(plan, 0, Limits.RECURSIVE_ROW_COUNT.getMaximum() + 1L), outputs);
+        context.evaluatePlan(plan, outputs, Limits.RECURSIVE_ROW_COUNT.getMaximum() + 1L);
     Limits.RECURSIVE_ROW_COUNT.checkCount(result.rowCount());
     return result;
   }
 
   private PlanNode excludeRows(PlanNode input, List<Variable> outputs, Batch excludedRows) {
-    List<Variable> excluded = copyVariables(outputs);
+    List<Variable> excluded = copyVariables(context, outputs);
     return new PlanNode.Join(
         JoinType.ANTI,
         new PlanNode.Aggregate(input, outputs, List.of()),
@@ -236,21 +299,21 @@ final class RecursiveTable implements CommonTable {
   }
 
   /**
-   * Returns, as {@code columns}, those of {@code keyedRows} that belong to the current outer row.
+   * Returns, as {@code outputs}, those of {@code keyedRows} that belong to the current outer row.
    */
-  private PlanNode selectRowsOfKey(Batch keyedRows, List<Variable> columns) {
-    List<Variable> rowKeys = copyVariables(keys);
+  private PlanNode selectRowsOfKey(Batch keyedRows, List<Variable> outputs) {
+    List<Variable> rowKeys = copyVariables(context, keys);
     PlanNode values =
-        new PlanNode.Values(Stream.concat(rowKeys.stream(), columns.stream()).toList(), keyedRows);
+        new PlanNode.Values(Stream.concat(rowKeys.stream(), outputs.stream()).toList(), keyedRows);
     return Plans.selectOutputs(
-        Plans.createFilter(values, SetOperationBuilder.createRowMatch(rowKeys, keys)), columns);
+        Plans.createFilter(values, SetOperationBuilder.createRowMatch(rowKeys, keys)), outputs);
   }
 
-  private List<Variable> prependKeys(List<Variable> columns) {
-    return Stream.concat(keys.stream(), columns.stream()).toList();
+  private List<Variable> prependKeys(List<Variable> outputs) {
+    return Stream.concat(keys.stream(), outputs.stream()).toList();
   }
 
-  private List<Variable> copyVariables(List<Variable> variables) {
+  private static List<Variable> copyVariables(StatementContext context, List<Variable> variables) {
     return variables.stream()
         .map(variable -> context.createVariable(variable.name(), variable.type()))
         .toList();

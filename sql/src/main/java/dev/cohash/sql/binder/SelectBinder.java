@@ -65,6 +65,9 @@ final class SelectBinder {
   }
 
   BoundQuery bindSelect(List<SortItem> orderBy) {
+    if (select.groupingSets().size() > 1) {
+      context.recordGroupingSetInputs(source.plan().getOutputs());
+    }
     select.items().forEach(this::bindItem);
     Limits.COLUMN_COUNT.checkCount(fields.size());
     PlanNode plan =

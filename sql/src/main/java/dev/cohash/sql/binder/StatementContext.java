@@ -10,8 +10,11 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
@@ -31,12 +34,14 @@ import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.PseudoTypeEraser;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The state that all parts of the binder share while they bind one statement. */
@@ -48,6 +53,9 @@ final class StatementContext {
   private final VariableAllocator variables = new VariableAllocator();
   private final Set<Variable> aggregateDependents = new HashSet<>();
   private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
+  private final Set<Variable> groupingSetInputs = new HashSet<>();
+  private final Set<OrderDependence> sharedDependences = EnumSet.noneOf(OrderDependence.class);
+  private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
   private int nestingDepth;
@@ -169,9 +177,56 @@ final class StatementContext {
     return fromItems.stream().filter(plan -> plan.getOutputs().contains(variable)).findFirst();
   }
 
-  /** Runs {@code input} now, and returns the values of {@code outputs}. */
-  Batch evaluatePlan(PlanNode input, List<Variable> outputs) {
-    return evaluator.evaluateQuery(createQueryPlan(input, Field.fromVariables(outputs)));
+  /** Records that an enclosing query may read each of {@code variables} as NULL in some groups. */
+  void recordGroupingSetInputs(List<Variable> inputs) {
+    groupingSetInputs.addAll(inputs);
+  }
+
+  boolean isGroupingSetInput(Variable variable) {
+    return groupingSetInputs.contains(variable);
+  }
+
+  /** Returns whether an outer join that has been bound may replace {@code variable} by NULL. */
+  boolean isNullExtended(Variable variable) {
+    Predicate<PlanNode> extendsVariable =
+        node ->
+            node instanceof PlanNode.Join join
+                && (join.type() == JoinType.FULL
+                    ? join.getOutputs().contains(variable)
+                    : join.type() == JoinType.LEFT && join.right().getOutputs().contains(variable));
+    return fromItems.stream()
+        .filter(plan -> plan.getOutputs().contains(variable))
+        .skip(1)
+        .anyMatch(plan -> Plans.containsMatch(plan, extendsVariable));
+  }
+
+  /**
+   * Runs {@code input} now, and returns the values of {@code outputs} in at most {@code
+   * maxRowCount} rows. The statement's other queries may have subplans in common with it.
+   */
+  Batch evaluatePlan(PlanNode input, List<Variable> outputs, long maxRowCount) {
+    evaluationCount++;
+    sharedDependences.addAll(OrderDependence.findDependences(input));
+    return evaluator.evaluateQuery(
+        createQueryPlan(new PlanNode.Limit(input, 0, maxRowCount), Field.fromVariables(outputs)));
+  }
+
+  int getEvaluationCount() {
+    return evaluationCount;
+  }
+
+  /** Runs {@code binding} for text that was bound before, and so counts toward no limit again. */
+  <T> T repeatBinding(Supplier<T> binding) {
+    int savedExpressionCount = expressionCount;
+    int savedRelationCount = relationCount;
+    int savedItemCount = fromItems.size();
+    expressionCount = 0;
+    relationCount = 0;
+    T result = binding.get();
+    expressionCount = savedExpressionCount;
+    relationCount = savedRelationCount;
+    fromItems.subList(savedItemCount, fromItems.size()).clear();
+    return result;
   }
 
   void countExpression() {
@@ -204,7 +259,8 @@ final class StatementContext {
                         field.name(), dependsOnAggregate(field.value()), field.role()))
             .toList(),
         readsUserTable,
-        variables);
+        variables,
+        Set.copyOf(sharedDependences));
   }
 
   /** Returns a plan that outputs one new variable for each of {@code fields}. */

@@ -65,6 +65,12 @@ final class RepeatedSubplanTest {
         WITH t AS (SELECT store, sum(amount) AS total, count(*) AS n FROM sales GROUP BY 1)
         SELECT total / n > 0 FROM t WHERE total = (SELECT max(total) FROM t)""",
         """
+        SELECT sum(id) = min(total)
+        FROM (SELECT id, sum(id) OVER () AS total FROM (SELECT DISTINCT ON (store) * FROM sales) f) t""",
+        """
+        WITH t AS (SELECT id, sum(amount) OVER (PARTITION BY store ORDER BY id ROWS 150 PRECEDING) AS total FROM sales)
+        SELECT count(*) = 2000 FROM t a JOIN t b USING (id, total)""",
+        """
         WITH t AS (SELECT id, amount FROM sales ORDER BY store LIMIT 5)
         SELECT count(a.amount) = 5 FROM t a JOIN t b USING (id)"""
       })
@@ -106,6 +112,44 @@ final class RepeatedSubplanTest {
             .formatted(subquery);
 
     assertThat(queryVisits(lines.reversed(), sql)).hasSize(50).isEqualTo(queryVisits(lines, sql));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(amount) AS value FROM sales GROUP BY store",
+        "SELECT amount AS value FROM sales ORDER BY store LIMIT 10"
+      })
+  void hasTheSameRowsInRecursion(String subquery) throws SQLException {
+    String sql =
+        """
+        WITH RECURSIVE t AS (%s),
+          r(value, n) AS (SELECT value, 1 FROM t UNION ALL SELECT value, n + 1 FROM r WHERE n < 2)
+        SELECT count(*) FROM t JOIN r USING (value)"""
+            .formatted(subquery);
+    try (Connection exactConnection = cluster.openConnection()) {
+      Sql.execute(exactConnection, "SET cohash.answer_mode = exact");
+      for (int run = 0; run < RUN_COUNT; run++) {
+        assertThat(Sql.queryColumn(exactConnection, sql)).containsExactly("20");
+      }
+    }
+  }
+
+  /** Each node evaluates a subquery of a replicated table on its own replica. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(duration)::text", "string_agg(duration::text, ',')"})
+  void givesAllNodesOneAggregateOfReplicatedTable(String aggregate) throws SQLException {
+    Sql.execute(
+        connection,
+        "CREATE TABLE IF NOT EXISTS pages (page integer, duration float8) DISTRIBUTED REPLICATED");
+    List<String> plan =
+        Sql.queryColumn(
+            connection,
+            """
+            EXPLAIN SELECT count(DISTINCT result)
+            FROM sales JOIN (SELECT page, %s AS result FROM pages GROUP BY 1) p ON page = store"""
+                .formatted(aggregate));
+    assertThat(String.join("\n", plan)).containsAnyOf("Broadcast", "reproducible_sum");
   }
 
   private static List<List<String>> queryVisits(List<String> lines, String sql)
