@@ -67,6 +67,7 @@ public final class MemoryPool {
     private final Runnable revocationListener;
     private volatile long heldBytes;
     private volatile boolean isRevoked;
+    private boolean isClosing;
     private boolean isClosed;
 
     private Reservation(Runnable revocationListener) {
@@ -152,6 +153,13 @@ public final class MemoryPool {
       }
     }
 
+    /** Declares that the owner is stopping, so that others wait for its bytes, and revoke none. */
+    public void announceClose() {
+      synchronized (holders) {
+        isClosing = true;
+      }
+    }
+
     /** Releases all bytes. */
     @Override
     public void close() {
@@ -164,6 +172,14 @@ public final class MemoryPool {
     /** Counts {@code requestedBytes} as held by this one. Returns the listener to run. */
     private Runnable revokeLargest(long requestedBytes) {
       synchronized (holders) {
+        long closingBytes =
+            holders.stream()
+                .filter(other -> other.isClosing)
+                .mapToLong(Reservation::getReservedBytes)
+                .sum();
+        if (!isClosing && requestedBytes <= getAvailableBytes() + closingBytes) {
+          return () -> {};
+        }
         Reservation largest =
             holders.stream()
                 .filter(other -> !other.isRevoked && other.heldBytes > heldBytes + requestedBytes)

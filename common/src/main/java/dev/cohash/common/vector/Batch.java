@@ -78,7 +78,8 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
     return arrayBytes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  private static long estimateValueBytes(@Nullable Object value) {
+  /** Returns about the heap of a boxed value, with its elements. */
+  public static long estimateValueBytes(@Nullable Object value) {
     return switch (value) {
       case null -> Integer.BYTES;
       case List<?> elements ->

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cohash.common.error.SqlException;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
@@ -63,6 +64,16 @@ class MemoryPoolTest {
     assertThatThrownBy(largest::checkRevocation).isInstanceOf(SqlException.class);
     first.checkRevocation();
     assertThat(pool.getAvailableBytes()).isEqualTo(55);
+  }
+
+  @Test
+  void largestRequestWaitsForAReservationThatIsClosing() {
+    first.reserveBytes(40, () -> {});
+    first.announceClose();
+    AtomicInteger pollCount = new AtomicInteger();
+    second.reserveBytes(70, () -> first.releaseBytes(pollCount.incrementAndGet() > 200 ? 40 : 0));
+    second.checkRevocation();
+    assertThat(second.getReservedBytes()).isEqualTo(70);
   }
 
   @Test

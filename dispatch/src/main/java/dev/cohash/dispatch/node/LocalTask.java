@@ -11,7 +11,6 @@ import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.dispatch.attempt.ResultMemory;
-import dev.cohash.dispatch.node.QueryBackend.PreparedTask;
 import dev.cohash.dispatch.node.QueryBackend.Replica;
 import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -38,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class LocalTask {
   /** Results are kept this long for an aggregator that takes over. */
   private static final long RESULT_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** The lookups and buffers of the executions, and the memory that they are charged to. */
-  private record Preparation(PreparedTask prepared, MemoryPool.Reservation memory) {}
 
   private final Task task;
   private final QueryBackend backend;
@@ -162,7 +158,7 @@ final class LocalTask {
     if (preparation == null) {
       preparation = prepareTask();
     }
-    PreparedTask prepared = preparation.prepared();
+    Preparation prepared = preparation;
     Function<Worker, CompletableFuture<byte[]>> launcher =
         worker -> prepared.executeSteps(worker, subtask.replicas);
     int[] partitionIndexes = Ints.toArray(subtask.replicas.keySet());
@@ -198,7 +194,7 @@ final class LocalTask {
 
   private void releasePreparation() {
     if (preparation != null) {
-      preparation.memory().close();
+      preparation.releaseMemory();
       preparation = null;
     }
   }

@@ -66,18 +66,29 @@ class LocalAttemptTest {
       AtomicInteger openCount = new AtomicInteger();
       return (worker, _) -> {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
+        // Like the engine, an execution reuses the buffers of one that has ended.
         simulation.execute(
-            () -> {
-              // Like the engine, an execution reuses the buffers of one that has ended.
-              long requiredBytes = openCount.incrementAndGet() * executionBytes;
-              if (memory.tryReserveBytes(Math.max(0, requiredBytes - memory.getReservedBytes()))) {
-                runBucket(worker, worker.startUnit() != null, result);
-              } else {
-                result.completeExceptionally(MemoryPool.createLimitError("out of memory"));
-              }
-            });
+            () ->
+                startExecution(
+                    worker, memory, openCount.incrementAndGet() * executionBytes, result));
         return result.whenComplete((_, _) -> openCount.decrementAndGet());
       };
+    }
+
+    /** Like the engine, waits for memory unless {@code requiredBytes} can never fit. */
+    private void startExecution(
+        Worker worker,
+        MemoryPool.Reservation memory,
+        long requiredBytes,
+        CompletableFuture<byte[]> result) {
+      if (memory.tryReserveBytes(Math.max(0, requiredBytes - memory.getReservedBytes()))) {
+        runBucket(worker, worker.startUnit() != null, result);
+      } else if (requiredBytes > POOL_BYTES) {
+        result.completeExceptionally(MemoryPool.createLimitError("out of memory"));
+      } else {
+        simulation.scheduleTask(
+            ofMillis(1), () -> startExecution(worker, memory, requiredBytes, result));
+      }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -187,6 +198,7 @@ class LocalAttemptTest {
     simulation.runFor(ofMillis(20));
     assertThat(backend.pool.getAvailableBytes()).isLessThan(POOL_BYTES);
     attempt.closeSource();
+    assertThat(backend.pool.getAvailableBytes()).as("while the workers run").isLessThan(POOL_BYTES);
     int bucketCount = backend.bucketCount;
     simulation.runFor(ofSeconds(1));
     assertThat(backend.bucketCount).isEqualTo(bucketCount);

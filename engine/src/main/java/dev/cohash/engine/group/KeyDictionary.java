@@ -5,6 +5,7 @@ import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
@@ -37,6 +38,11 @@ final class KeyDictionary {
   private @Nullable Object[] objectsById = {};
   private int[] decodedCodes = {};
 
+  /** The bytes of the keys of {@code objectIds}, and the most that they have been. */
+  private long objectByteCount;
+
+  private long reservedObjectByteCount;
+
   private @Nullable Object[] decodedObjects = {};
 
   KeyDictionary(DataType type, ExecutionLimits limits) {
@@ -49,6 +55,7 @@ final class KeyDictionary {
   void releaseCodes() {
     interner.trimEntries();
     objectIds.clear();
+    objectByteCount = 0;
   }
 
   /** Returns the values of {@code codes}, valid until the next call. Equal values are identical. */
@@ -68,6 +75,16 @@ final class KeyDictionary {
       decodedObjects[row] = codes.isNull(row) ? null : decodeObject(codes.values()[row]);
     }
     return new ObjectVector(decodedObjects, codes.nulls());
+  }
+
+  /** The charge of its slot in {@code objectsById} covers only the map entry of {@code value}. */
+  private void reserveObject(Object value) {
+    objectByteCount += Batch.estimateValueBytes(value);
+    if (objectByteCount > reservedObjectByteCount) {
+      long addedByteCount = objectByteCount - reservedObjectByteCount + reservedObjectByteCount / 8;
+      limits.reserveBytes(addedByteCount);
+      reservedObjectByteCount += addedByteCount;
+    }
   }
 
   private @Nullable Object decodeObject(long code) {
@@ -158,6 +175,7 @@ final class KeyDictionary {
           return ABSENT_OBJECT_CODE;
         }
         id = objectIds.size();
+        reserveObject(value);
         objectsById = limits.growArray(objectsById, id + 1L);
         objectsById[id] = value;
         objectIds.put(value, id);

@@ -1,0 +1,43 @@
+package dev.cohash.dispatch.node;
+
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.dispatch.node.QueryBackend.PreparedTask;
+import dev.cohash.dispatch.node.QueryBackend.Replica;
+import dev.cohash.dispatch.scheduler.Worker;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The lookups and buffers of a task's executions, and the memory that they are charged to. A
+ * canceled execution keeps its buffers until its next checkpoint, so they stay charged until then.
+ */
+final class Preparation {
+  private final PreparedTask prepared;
+  private final MemoryPool.Reservation memory;
+
+  /** The running executions, and one more until {@link #releaseMemory}. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  Preparation(PreparedTask prepared, MemoryPool.Reservation memory) {
+    this.prepared = prepared;
+    this.memory = memory;
+  }
+
+  CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas) {
+    referenceCount.incrementAndGet();
+    return prepared.executeSteps(worker, replicas).whenComplete((_, _) -> removeReference());
+  }
+
+  /** Releases the memory once the running executions have ended. Call it once. */
+  void releaseMemory() {
+    memory.announceClose();
+    removeReference();
+  }
+
+  private void removeReference() {
+    if (referenceCount.decrementAndGet() == 0) {
+      memory.close();
+    }
+  }
+}
