@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
@@ -91,6 +92,7 @@ public final class LoadBatch implements AutoCloseable {
   /** Adds the data of a COPY statement, and returns the count of the rows that it does not skip. */
   public long copyRows(
       InputStream input,
+      MemoryAccount memory,
       Table table,
       List<Integer> columnIndexes,
       ColumnDefaults defaults,
@@ -108,6 +110,7 @@ public final class LoadBatch implements AutoCloseable {
           table,
           columnIndexes,
           options,
+          memory,
           block -> {
             context.checkCancellation();
             tasks.submitTask(

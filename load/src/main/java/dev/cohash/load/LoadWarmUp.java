@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.catalog.Catalog;
@@ -111,7 +112,7 @@ final class LoadWarmUp {
   private static void copyRows(LoadBatch batch, Table table, byte[] csv) {
     try {
       batch.copyRows(
-          new ByteArrayInputStream(csv),
+          new ByteArrayInputStream(csv), MemoryAccount.UNLIMITED,
           table,
           IntStream.range(0, COLUMNS.size()).boxed().toList(),
           ColumnDefaults.NONE,

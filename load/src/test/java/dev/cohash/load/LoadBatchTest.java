@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -132,7 +133,7 @@ class LoadBatchTest {
             Set.of());
     try (LoadBatch batch = cluster.openBatch(() -> false)) {
       batch.copyRows(
-          new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)),
+          new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)), MemoryAccount.UNLIMITED,
           customers,
           List.of(0, 1),
           ColumnDefaults.NONE,

@@ -1,5 +1,6 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
@@ -10,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Accounts for the memory that a client can hold for as long as it likes: unsent results, messages,
- * prepared statements and temporary tables. It comes from a pool, of which one role can hold only a
+ * COPY data, prepared statements and temporary tables. It comes from a pool, of which one role can hold only a
  * share, since many small reservations would never be revoked as the largest. Thread-safe.
  */
 public final class ClientMemory {
@@ -49,7 +50,7 @@ public final class ClientMemory {
   }
 
   /** The memory of one connection or HTTP request. Used by one thread at a time. */
-  public final class Account implements AutoCloseable {
+  public final class Account implements MemoryAccount, AutoCloseable {
     private final String user;
     private final MemoryPool.Reservation reservation;
     private long heldBytes;
@@ -70,6 +71,7 @@ public final class ClientMemory {
      * Fails with 53000 if the role's other connections hold its share, and with 54000 if the pool
      * is full.
      */
+    @Override
     public void reserveBytes(long byteCount) {
       long addedBytes = getPooledBytes(heldBytes + byteCount) - getPooledBytes(heldBytes);
       if (addedBytes > 0) {
@@ -91,6 +93,7 @@ public final class ClientMemory {
       return byteCount;
     }
 
+    @Override
     public void releaseBytes(long byteCount) {
       long removedBytes = getPooledBytes(heldBytes) - getPooledBytes(heldBytes - byteCount);
       heldBytes -= byteCount;

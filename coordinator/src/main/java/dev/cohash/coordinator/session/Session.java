@@ -101,6 +101,7 @@ public final class Session implements ClientSession {
             transaction,
             queryRunner,
             new TemporaryTableWriter(temporaryTables, settings, queryRunner, filteredListener),
+            client.memory(),
             filteredListener);
     activity = new SessionActivity(user, client, queryRunner::cancelQuery);
     cancelKey =

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
@@ -71,6 +72,7 @@ final class StatementExecutor {
   private final Transaction transaction;
   private final QueryRunner queryRunner;
   private final TemporaryTableWriter temporaryWriter;
+  private final MemoryAccount memory;
   private final Consumer<Notice> noticeListener;
 
   StatementExecutor(
@@ -79,6 +81,7 @@ final class StatementExecutor {
       Transaction transaction,
       QueryRunner queryRunner,
       TemporaryTableWriter temporaryWriter,
+      MemoryAccount memory,
       Consumer<Notice> noticeListener) {
     metadata = services.metadata();
     loader = services.loader();
@@ -87,6 +90,7 @@ final class StatementExecutor {
     this.transaction = transaction;
     this.queryRunner = queryRunner;
     this.temporaryWriter = temporaryWriter;
+    this.memory = memory;
     this.noticeListener = noticeListener;
   }
 
@@ -283,6 +287,7 @@ final class StatementExecutor {
         input ->
             batch.copyRows(
                 input,
+                memory,
                 copy.table(),
                 copy.columnIndexes(),
                 copy.defaults(),

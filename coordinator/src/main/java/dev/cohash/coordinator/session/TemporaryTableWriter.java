@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
@@ -128,6 +129,7 @@ record TemporaryTableWriter(
               copy.table(),
               copy.columnIndexes(),
               copy.options(),
+              MemoryAccount.UNLIMITED, // readInput charges for the buffers.
               block -> {
                 Batch rows =
                     block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();

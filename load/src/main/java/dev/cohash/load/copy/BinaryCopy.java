@@ -21,7 +21,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,13 +40,26 @@ final class BinaryCopy {
   private static final short END_MARKER = -1;
   private static final int NULL_LENGTH = -1;
 
+  /** The heap of a field's array and buffer, and of its share of the record's list. */
+  private static final int FIELD_OVERHEAD_BYTES = 96;
+
+  private static final int NULL_OVERHEAD_BYTES = 16;
+  private static final int RESERVATION_STEP_BYTES = 1 << 15;
+
   private final DataInputStream input;
+  private final CopyMemory memory;
   private final Table table;
   private final List<Integer> columnIndexes;
   private long rowNumber = 1;
   private long blockBytes;
 
-  BinaryCopy(InputStream input, Table table, List<Integer> columnIndexes) {
+  /** The heap that the current block takes, and the bytes that are reserved for it. */
+  private long heapBytes;
+
+  private long reservedBytes;
+
+  BinaryCopy(InputStream input, Table table, List<Integer> columnIndexes, CopyMemory memory) {
+    this.memory = memory;
     this.input = new DataInputStream(new BufferedInputStream(input));
     this.table = table;
     this.columnIndexes = columnIndexes;
@@ -85,7 +97,7 @@ final class BinaryCopy {
     return output.toByteArray();
   }
 
-  void cutInput(int maxRecordCount, Consumer<CopyBlock> blockConsumer) throws IOException {
+  void cutInput(int maxRecordCount) throws IOException {
     try {
       readHeader();
       boolean hasRecord = readFieldCount();
@@ -100,7 +112,10 @@ final class BinaryCopy {
           hasRecord = readFieldCount();
         }
         long[] rowNumbers = LongStream.range(rowNumber - records.size(), rowNumber).toArray();
-        blockConsumer.accept((_, _) -> decodeRecords(records, rowNumbers));
+        memory.releaseBytes(reservedBytes);
+        memory.submitBlock((_, _) -> decodeRecords(records, rowNumbers), heapBytes, blockBytes);
+        reservedBytes = 0;
+        heapBytes = 0;
       }
     } catch (EOFException e) {
       throw createFormatError("the data ends inside a header or row", e);
@@ -141,6 +156,7 @@ final class BinaryCopy {
     while (fields.size() < columnIndexes.size()) {
       int length = input.readInt();
       if (length == NULL_LENGTH) {
+        chargeBytes(NULL_OVERHEAD_BYTES);
         fields.add(null);
         continue;
       }
@@ -152,6 +168,7 @@ final class BinaryCopy {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "row %d has more than %d bytes".formatted(rowNumber, BlockCutter.MAX_RECORD_BYTES));
       }
+      chargeBytes(FIELD_OVERHEAD_BYTES + length);
       byte[] bytes = input.readNBytes(length); // Allocates as bytes arrive.
       if (bytes.length < length) {
         throw new EOFException();
@@ -161,6 +178,15 @@ final class BinaryCopy {
     }
     blockBytes += recordBytes;
     return fields;
+  }
+
+  private void chargeBytes(int byteCount) {
+    heapBytes += byteCount;
+    if (heapBytes > reservedBytes) {
+      long addedBytes = heapBytes - reservedBytes + RESERVATION_STEP_BYTES;
+      memory.reserveBytes(addedBytes);
+      reservedBytes += addedBytes;
+    }
   }
 
   private CopyBlock.ParsedRows decodeRecords(

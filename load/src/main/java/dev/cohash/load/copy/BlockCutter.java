@@ -18,11 +18,13 @@ final class BlockCutter {
   static final int BLOCK_BYTES = 1 << 20;
 
   static final int MAX_RECORD_BYTES = 64 << 20;
+  private static final int MIN_BUFFER_BYTES = 1 << 12;
   private static final int INCOMPLETE = -1;
 
   record Block(byte[] bytes, long firstLineNumber, int recordCount) {}
 
   private final InputStream input;
+  private final CopyMemory memory;
   private final boolean isCsv;
   private final LineBreakChecker lineBreaks = new LineBreakChecker();
   private final int maxRecordCount;
@@ -30,7 +32,7 @@ final class BlockCutter {
   /** The quote of CSV, or the backslash of the text format. */
   private final byte escape;
 
-  private byte[] buffer = new byte[BLOCK_BYTES];
+  private byte[] buffer = new byte[0];
   private int start;
   private int end;
   private boolean isInputFinished;
@@ -42,7 +44,8 @@ final class BlockCutter {
   /** Whether that record ends with a line break, and not with the input. */
   private boolean hasLineBreak;
 
-  BlockCutter(InputStream input, CopyOptions options, int maxRecordCount) {
+  BlockCutter(InputStream input, CopyOptions options, int maxRecordCount, CopyMemory memory) {
+    this.memory = memory;
     this.input = input;
     this.maxRecordCount = maxRecordCount;
     isCsv = options.format() == CopyOptions.Format.CSV;
@@ -139,11 +142,26 @@ final class BlockCutter {
           "the record at line %d has more than %d bytes".formatted(lineNumber, MAX_RECORD_BYTES),
           "Look for a quote that is never closed.");
     }
-    byte[] target = remainingCount == buffer.length ? new byte[2 * buffer.length] : buffer;
-    System.arraycopy(buffer, start, target, 0, remainingCount);
-    buffer = target;
+    System.arraycopy(buffer, start, buffer, 0, remainingCount);
     start = 0;
-    end = remainingCount + input.readNBytes(buffer, remainingCount, buffer.length - remainingCount);
-    isInputFinished = end < buffer.length;
+    end = remainingCount;
+    if (buffer.length > BLOCK_BYTES && end < BLOCK_BYTES) {
+      resizeBuffer(BLOCK_BYTES);
+    }
+    // The buffer grows as data arrives, so that a short COPY needs little memory.
+    do {
+      if (end == buffer.length) {
+        resizeBuffer(Math.max(MIN_BUFFER_BYTES, 2 * buffer.length));
+      }
+      end += input.readNBytes(buffer, end, buffer.length - end);
+      isInputFinished = end < buffer.length;
+    } while (!isInputFinished && buffer.length < BLOCK_BYTES);
+  }
+
+  private void resizeBuffer(int length) {
+    int oldLength = buffer.length;
+    memory.reserveBytes(length);
+    buffer = Arrays.copyOf(buffer, length);
+    memory.releaseBytes(oldLength);
   }
 }

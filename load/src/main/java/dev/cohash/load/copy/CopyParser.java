@@ -1,5 +1,6 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.catalog.Table;
@@ -40,17 +41,29 @@ public final class CopyParser {
 
   private CopyParser() {}
 
-  /** Passes the records of {@code input} to {@code blockConsumer}, not yet parsed. */
+  /**
+   * Passes the records of {@code input} to {@code blockConsumer}, which must have each block parsed
+   * on any thread, or throw. Until then they are charged to {@code account}.
+   */
   public static void cutInput(
       InputStream input,
       Table table,
       List<Integer> columnIndexes,
       CopyOptions options,
+      MemoryAccount account,
       Consumer<CopyBlock> blockConsumer)
+      throws IOException {
+    try (CopyMemory memory = new CopyMemory(account, blockConsumer)) {
+      submitBlocks(input, table, columnIndexes, options, memory);
+    }
+  }
+
+  private static void submitBlocks(
+      InputStream input, Table table, List<Integer> columnIndexes, CopyOptions options, CopyMemory memory)
       throws IOException {
     int maxRecordCount = Math.ceilDiv(MAX_BLOCK_VALUE_COUNT, table.columns().size());
     if (options.isBinary()) {
-      new BinaryCopy(input, table, columnIndexes).cutInput(maxRecordCount, blockConsumer);
+      new BinaryCopy(input, table, columnIndexes, memory).cutInput(maxRecordCount);
       return;
     }
     if (options.format() == CopyOptions.Format.CSV && options.escape() != options.quote()) {
@@ -59,6 +72,7 @@ public final class CopyParser {
           "COPY with an ESCAPE other than the QUOTE character is not supported");
     }
     byte[] prefix = input.readNBytes(HEADER_SEARCH_BYTES);
+    memory.reserveBytes(prefix.length);
     FileHeader header;
     try {
       header =
@@ -77,10 +91,10 @@ public final class CopyParser {
             new SequenceInputStream(
                 new ByteArrayInputStream(prefix, start, prefix.length - start), input),
             options,
-            maxRecordCount);
+            maxRecordCount, memory);
     TextBlock.Layout layout = new TextBlock.Layout(table, columnIndexes, options, header);
     for (BlockCutter.Block block = cutter.readBlock(); block != null; block = cutter.readBlock()) {
-      blockConsumer.accept(new TextBlock(layout, block));
+      memory.submitBlock(new TextBlock(layout, block), block.bytes().length, block.bytes().length);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,8 +82,8 @@ class BinaryCopyTest {
     new BinaryCopy(
             new ByteArrayInputStream(HexFormat.of().parseHex(hex.replace(" ", ""))),
             TABLE,
-            List.of(0, 1))
-        .cutInput(2, block -> blocks.add(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED)));
+            List.of(0, 1), new CopyMemory(MemoryAccount.UNLIMITED, block -> blocks.add(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED))))
+        .cutInput(2);
     return blocks;
   }
 }

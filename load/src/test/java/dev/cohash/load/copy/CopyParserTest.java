@@ -1,5 +1,6 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,7 +112,7 @@ class CopyParserTest {
               .mapToObj(tokens::get)
               .collect(Collectors.joining());
       BlockCutter cutter =
-          new BlockCutter(new ByteArrayInputStream(text.getBytes(UTF_8)), options, 1);
+          new BlockCutter(new ByteArrayInputStream(text.getBytes(UTF_8)), options, 1, new CopyMemory(MemoryAccount.UNLIMITED, _ -> {}));
       List<String> actual = new ArrayList<>();
       List<String> expected = splitRecords(text, 1, options);
       try {
@@ -365,6 +366,7 @@ class CopyParserTest {
         table,
         IntStream.range(0, table.columns().size()).boxed().toList(),
         options,
+        MemoryAccount.UNLIMITED,
         block ->
             rows.addAll(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED).rows().toRows()));
     return rows;
