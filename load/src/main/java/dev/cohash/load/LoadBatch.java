@@ -1,6 +1,5 @@
 package dev.cohash.load;
 
-import dev.cohash.common.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
@@ -12,6 +11,7 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;

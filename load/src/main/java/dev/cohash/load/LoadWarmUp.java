@@ -1,6 +1,5 @@
 package dev.cohash.load;
 
-import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.catalog.Catalog;
@@ -14,6 +13,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.type.DataType;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.context.LoadContext;
@@ -112,7 +112,8 @@ final class LoadWarmUp {
   private static void copyRows(LoadBatch batch, Table table, byte[] csv) {
     try {
       batch.copyRows(
-          new ByteArrayInputStream(csv), MemoryAccount.UNLIMITED,
+          new ByteArrayInputStream(csv),
+          MemoryAccount.UNLIMITED,
           table,
           IntStream.range(0, COLUMNS.size()).boxed().toList(),
           ColumnDefaults.NONE,

@@ -1,6 +1,5 @@
 package dev.cohash.load;
 
-import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.MetadataService;
@@ -133,7 +133,8 @@ class LoadBatchTest {
             Set.of());
     try (LoadBatch batch = cluster.openBatch(() -> false)) {
       batch.copyRows(
-          new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)), MemoryAccount.UNLIMITED,
+          new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)),
+          MemoryAccount.UNLIMITED,
           customers,
           List.of(0, 1),
           ColumnDefaults.NONE,

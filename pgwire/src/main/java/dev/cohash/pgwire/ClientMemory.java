@@ -1,8 +1,8 @@
 package dev.cohash.pgwire;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.vector.Batch;
 import java.util.HashMap;
@@ -11,8 +11,9 @@ import java.util.function.Consumer;
 
 /**
  * Accounts for the memory that a client can hold for as long as it likes: unsent results, messages,
- * COPY data, prepared statements and temporary tables. It comes from a pool, of which one role can hold only a
- * share, since many small reservations would never be revoked as the largest. Thread-safe.
+ * COPY data, prepared statements and temporary tables. It comes from a pool, of which one role can
+ * hold only a share, since many small reservations would never be revoked as the largest.
+ * Thread-safe.
  */
 public final class ClientMemory {
   /** An account's first bytes cost no more than its socket's buffers, and bypass the pool. */

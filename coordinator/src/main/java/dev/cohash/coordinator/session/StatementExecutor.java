@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
@@ -9,6 +8,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;

@@ -1,11 +1,11 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.metadata.cluster.StateRead;

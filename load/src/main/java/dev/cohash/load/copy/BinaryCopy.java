@@ -209,8 +209,8 @@ final class BinaryCopy {
   private Object decodeField(Column column, ByteBuffer field, long lineNumber) {
     try {
       Object value = BinaryFormat.decodeValue(column.type(), field);
-      if (value instanceof String text && text.length() > CopyParser.MAX_FIELD_CHARS) {
-        throw CopyParser.createFieldLengthError(lineNumber);
+      if (value instanceof String text) {
+        CopyParser.checkFieldLength(text, lineNumber);
       }
       return value;
     } catch (SqlException e) {

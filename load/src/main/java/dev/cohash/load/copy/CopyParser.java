@@ -1,12 +1,12 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.memory.MemoryAccount;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 
 /** Reads the UTF-8 input of COPY FROM, and CSV files. */
 public final class CopyParser {
+  /** In code points, without quotes and escapes. */
   static final int MAX_FIELD_CHARS = 1 << 20;
 
   /** A line with only this text ends the data; psql sends it after data in a script. */
@@ -59,7 +60,11 @@ public final class CopyParser {
   }
 
   private static void submitBlocks(
-      InputStream input, Table table, List<Integer> columnIndexes, CopyOptions options, CopyMemory memory)
+      InputStream input,
+      Table table,
+      List<Integer> columnIndexes,
+      CopyOptions options,
+      CopyMemory memory)
       throws IOException {
     int maxRecordCount = Math.ceilDiv(MAX_BLOCK_VALUE_COUNT, table.columns().size());
     if (options.isBinary()) {
@@ -91,7 +96,8 @@ public final class CopyParser {
             new SequenceInputStream(
                 new ByteArrayInputStream(prefix, start, prefix.length - start), input),
             options,
-            maxRecordCount, memory);
+            maxRecordCount,
+            memory);
     TextBlock.Layout layout = new TextBlock.Layout(table, columnIndexes, options, header);
     for (BlockCutter.Block block = cutter.readBlock(); block != null; block = cutter.readBlock()) {
       memory.submitBlock(new TextBlock(layout, block), block.bytes().length, block.bytes().length);
@@ -138,6 +144,13 @@ public final class CopyParser {
       reader.reset();
     }
     return reader;
+  }
+
+  static void checkFieldLength(CharSequence value, long lineNumber) {
+    if (value.length() > MAX_FIELD_CHARS
+        && Character.codePointCount(value, 0, value.length()) > MAX_FIELD_CHARS) {
+      throw createFieldLengthError(lineNumber);
+    }
   }
 
   static SqlException createFieldLengthError(long lineNumber) {

@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -162,7 +163,8 @@ final class CsvSplitter {
 
   private void appendData(char[] buffer, int start, int end) {
     int newLength = fieldLength + end - start;
-    if (newLength > CopyParser.MAX_FIELD_CHARS) {
+    // A code point may take two characters.
+    if (newLength > 2 * CopyParser.MAX_FIELD_CHARS) {
       throw CopyParser.createFieldLengthError(recordLineNumber);
     }
     if (newLength > field.length) {
@@ -177,6 +179,9 @@ final class CsvSplitter {
   }
 
   private void finishField() {
+    if (fieldLength > CopyParser.MAX_FIELD_CHARS) {
+      CopyParser.checkFieldLength(CharBuffer.wrap(field, 0, fieldLength), recordLineNumber);
+    }
     if (header.isPadded() && !isFieldQuoted) {
       String text = new String(field, 0, fieldLength).strip();
       fieldLength = text.length();

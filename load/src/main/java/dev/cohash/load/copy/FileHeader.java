@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -103,10 +104,15 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
       return new FileHeader(0, options.delimiter());
     }
     List<String> columnNames = columns.stream().map(Column::name).toList();
-    List<String> expected = columnNames.stream().map(FileHeader::normalizeName).toList();
+    // Only their punctuation or case may tell some columns apart.
+    UnaryOperator<String> normalizer =
+        columnNames.stream().map(FileHeader::normalizeName).distinct().count() == columns.size()
+            ? FileHeader::normalizeName
+            : name -> CharMatcher.anyOf("\"\\" + options.quote()).removeFrom(name).strip();
+    List<String> expected = columnNames.stream().map(normalizer).toList();
     List<Match> candidates = listCandidates(reader, options.delimiter() + COMMON_DELIMITERS);
     for (Match candidate : candidates) {
-      List<String> names = candidate.fields().stream().map(FileHeader::normalizeName).toList();
+      List<String> names = candidate.fields().stream().map(normalizer).toList();
       if (!HashMultiset.create(names).equals(HashMultiset.create(expected))
           || !hasOnlyTitles(candidate, options, columns)
           || !acceptsDelimiter(candidate.header(), candidates, options, columns.size())) {

@@ -15,6 +15,9 @@ final class TextSplitter {
   static final String ESCAPE_LETTERS = "bfnrtv";
   static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\u000B";
 
+  /** Four bytes, each as an octal escape. */
+  private static final int MAX_CODE_POINT_CHARS = 16;
+
   private static final Pattern ESCAPE =
       Pattern.compile(
           "\\\\(?:(?<octal>[0-7]{1,3})|x(?<hex>\\p{XDigit}{1,2})|(?<other>.))", Pattern.DOTALL);
@@ -50,7 +53,7 @@ final class TextSplitter {
         afterCarriageReturn = !escaped && character == '\r';
         escaped = !escaped && character == '\\';
       }
-      if (field.length() > CopyParser.MAX_FIELD_CHARS) {
+      if (field.length() > MAX_CODE_POINT_CHARS * CopyParser.MAX_FIELD_CHARS) {
         throw CopyParser.createFieldLengthError(lineNumber);
       }
     }
@@ -71,7 +74,11 @@ final class TextSplitter {
     String text = field.toString();
     field.setLength(0);
     if (lineNumber > header.lineCount()) {
-      records.addField(text.equals(nullString) ? null : unescapeField(text), text.isEmpty());
+      String value = text.equals(nullString) ? null : unescapeField(text);
+      if (value != null) {
+        CopyParser.checkFieldLength(value, lineNumber);
+      }
+      records.addField(value, text.isEmpty());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.ByteArrayInputStream;
@@ -82,7 +82,10 @@ class BinaryCopyTest {
     new BinaryCopy(
             new ByteArrayInputStream(HexFormat.of().parseHex(hex.replace(" ", ""))),
             TABLE,
-            List.of(0, 1), new CopyMemory(MemoryAccount.UNLIMITED, block -> blocks.add(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED))))
+            List.of(0, 1),
+            new CopyMemory(
+                MemoryAccount.UNLIMITED,
+                block -> blocks.add(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED))))
         .cutInput(2);
     return blocks;
   }

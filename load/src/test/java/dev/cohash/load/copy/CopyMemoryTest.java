@@ -26,7 +26,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CopyMemoryTest {
   private static final int LIMIT_BYTES = 8 << 20;
   private static final Table TABLE =
-      new Table(1, "notes", List.of(new Column("note", DataType.TEXT, true)), List.of(), List.of(), new Distribution.Replicated());
+      new Table(
+          1,
+          "notes",
+          List.of(new Column("note", DataType.TEXT, true)),
+          List.of(),
+          List.of(),
+          new Distribution.Replicated());
 
   private long heldBytes;
 
@@ -49,7 +55,8 @@ class CopyMemoryTest {
   @ParameterizedTest
   @EnumSource
   void chargesAnUnfinishedRecord(Format format) {
-    String start = format == Format.BINARY ? "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0\0\1\2\0\0\0" : "\"";
+    String start =
+        format == Format.BINARY ? "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0\0\1\2\0\0\0" : "\"";
 
     assertThatThrownBy(() -> copyText(start + "a".repeat(2 * LIMIT_BYTES), format))
         .hasMessage("the account is exhausted");

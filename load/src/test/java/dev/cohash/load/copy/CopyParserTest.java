@@ -1,6 +1,5 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.CopyOptions.Format;
 import dev.cohash.common.load.CopyOptions.Header;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.BufferedReader;
@@ -112,7 +112,11 @@ class CopyParserTest {
               .mapToObj(tokens::get)
               .collect(Collectors.joining());
       BlockCutter cutter =
-          new BlockCutter(new ByteArrayInputStream(text.getBytes(UTF_8)), options, 1, new CopyMemory(MemoryAccount.UNLIMITED, _ -> {}));
+          new BlockCutter(
+              new ByteArrayInputStream(text.getBytes(UTF_8)),
+              options,
+              1,
+              new CopyMemory(MemoryAccount.UNLIMITED, _ -> {}));
       List<String> actual = new ArrayList<>();
       List<String> expected = splitRecords(text, 1, options);
       try {
@@ -225,6 +229,39 @@ class CopyParserTest {
   void keepsARowOfNullsForTheConstraintCheck() throws IOException {
     assertThat(parseRows("product_id,name\n,\n".getBytes(UTF_8), CSV))
         .containsExactly(Arrays.asList(null, null));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TEXT", "CSV"})
+  void limitsTheCodePointsOfAField(Format format) throws IOException {
+    CopyOptions options = createOptions(format, Header.ABSENT);
+    String value = "😀\n".repeat(CopyParser.MAX_FIELD_CHARS / 2);
+    List<List<Object>> rows = List.of(List.of(1L, value));
+    String text =
+        new CopyFormatter(options, ZoneOffset.UTC)
+            .formatLines(List.of(), Batch.fromRows(TABLE.getColumnTypes(), rows))
+            .collect(Collectors.joining());
+
+    assertThat(parseRows(text.getBytes(UTF_8), options).equals(rows)).isTrue();
+    assertThatThrownBy(() -> parseRows(text.replaceFirst("😀", "ab").getBytes(UTF_8), options))
+        .hasMessageContaining("a field of more than");
+  }
+
+  @Test
+  void tellsApartNamesThatDifferOnlyInPunctuation() throws IOException {
+    Table table =
+        new Table(
+            3,
+            "margins",
+            List.of(new Column("a $", DataType.TEXT, true), new Column("a %", DataType.TEXT, true)),
+            List.of(),
+            List.of(),
+            new Distribution.Replicated());
+    CopyOptions options = createOptions(Format.CSV, Header.MATCH);
+
+    assertThat(parseRows(table, "a $,\"a %\"\n1,2\n".getBytes(UTF_8), options)).hasSize(1);
+    assertThatThrownBy(() -> parseRows(table, "a %,a $\n1,2\n".getBytes(UTF_8), options))
+        .hasMessageContaining("expects them in the order");
   }
 
   private static Table createLabelTable() {
