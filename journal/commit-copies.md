@@ -46,7 +46,7 @@ registration can only disqualify more. If too few remain the batch stays open, a
 
 The cost is a log entry for each start of a node, also on the same port, and the spool's disk space until the commit.
 
-What remains: a disk that is lost before the commit, while nothing has noticed yet, is like one lost just after it. The batch has one copy until repair makes the second.
+What remains: a disk that is lost before the commit, while nothing has noticed yet, is like one lost just after it. The batch had one copy until repair made the second; now [its acknowledgement waits](bugs/k11-acknowledged-with-one-copy.md) for two.
 
 ## Earlier batches
 

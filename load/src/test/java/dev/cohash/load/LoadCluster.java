@@ -155,7 +155,7 @@ final class LoadCluster implements AutoCloseable {
             nodeTransport,
             store,
             CompletableFuture.completedFuture(null));
-    StagingService.registerHandler(nodeTransport, nodeId, store);
+    StagingService.registerHandler(nodeTransport, nodeId, store, replication::isRegistered);
     KeyLookupService.registerHandler(nodeTransport, store, replication::awaitVersion);
     return new Node(store, nodeTransport, replication);
   }

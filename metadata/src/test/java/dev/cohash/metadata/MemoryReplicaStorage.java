@@ -41,6 +41,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     static final Replica EMPTY = new Replica(0, List.of());
   }
 
+  private record ExportedReplica(Replica replica, long loadVersion) {}
+
+  private final Map<Long, Long> loadVersionsByContentId = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
@@ -60,6 +63,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     MemoryReplicaStorage copy = new MemoryReplicaStorage();
     copy.replicas.putAll(replicas);
     stagedBatches.forEach((id, deltas) -> copy.stagedBatches.put(id, new TreeMap<>(deltas)));
+    copy.loadVersionsByContentId.putAll(loadVersionsByContentId);
     copy.version = version;
     return copy;
   }
@@ -148,6 +152,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
       Map<Integer, Long> newContentIds,
       IntPredicate isTableDropped) {
     applyListener.run();
+    newContentIds.values().forEach(id -> loadVersionsByContentId.put(id, loadVersion));
     checkWritable();
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
     newContentIds.forEach(
@@ -232,7 +237,13 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   public synchronized Optional<Export> exportPartition(int partitionIndex) {
     return Optional.ofNullable(
             unsyncedReplicas.getOrDefault(partitionIndex, replicas.get(partitionIndex)))
-        .map(replica -> new MemoryExport(replica.contentId(), Cbor.encodeValue(replica)));
+        .map(
+            replica ->
+                new MemoryExport(
+                    replica.contentId(),
+                    Cbor.encodeValue(
+                        new ExportedReplica(
+                            replica, loadVersionsByContentId.get(replica.contentId())))));
   }
 
   @Override
@@ -250,7 +261,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
           byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
           synchronized (this) {
             checkWritable();
-            replicas.put(partitionIndex, Cbor.decodeValue(bytes, Replica.class));
+            ExportedReplica exported = Cbor.decodeValue(bytes, ExportedReplica.class);
+            replicas.put(partitionIndex, exported.replica());
+            loadVersionsByContentId.put(exported.replica().contentId(), exported.loadVersion());
             unsyncedReplicas.remove(partitionIndex);
             importCount++;
             writeCount++;
@@ -265,13 +278,13 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
         .filter(_ -> getReplica(partitionIndex).contentId() == contentId);
   }
 
-  /** Reports no statistics, and the count of deltas in place of a load version. */
+  /** Reports no statistics. */
   @Override
-  public DescribeReplica.Description describeReplica(int partitionIndex) {
+  public synchronized DescribeReplica.Description describeReplica(int partitionIndex) {
     Replica replica = getReplica(partitionIndex);
     return new DescribeReplica.Description(
         new PartitionEntry(replica.contentId(), PartitionStatistics.EMPTY),
-        replica.deltas().size());
+        loadVersionsByContentId.get(replica.contentId()));
   }
 
   @Override

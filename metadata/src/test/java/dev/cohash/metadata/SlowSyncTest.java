@@ -35,12 +35,16 @@ class SlowSyncTest {
           .getDisk(0)
           .setApplyListener(() -> cluster.getNodeEventLoop(0).execute(eventLoopPause::join));
       try {
-        cluster.loadBatch(0, "batch");
+        // The acknowledgement needs the paused node.
+        var load =
+            CompletableFuture.runAsync(
+                () -> cluster.loadBatch(0, "batch"), Thread::startVirtualThread);
         // Once the disk waits for its sync, the paused event loop has the servable version queued.
         InProcessCluster.waitUntil(() -> sync.getNumberOfDependents() > 0);
         CompletableFuture<Void> version = cluster.getNode(0).awaitVersion(1);
         eventLoopPause.complete(null);
         assertThat(version).succeedsWithin(TIMEOUT.dividedBy(2));
+        load.join();
       } finally {
         eventLoopPause.complete(null);
         sync.complete(null);

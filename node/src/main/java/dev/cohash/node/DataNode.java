@@ -54,7 +54,7 @@ public final class DataNode implements AutoCloseable {
     resources.register(replication::close);
     resources.register(new MaintenanceService(transport, config.id(), store, replication)::close);
     MetricsService.registerHandler(transport, config.dataDirectory());
-    StagingService.registerHandler(transport, config.id(), store);
+    StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
     EngineBackend backend = new EngineBackend(store, replication::awaitVersion);
     resources.register(backend::close);

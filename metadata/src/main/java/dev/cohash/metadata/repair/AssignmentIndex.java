@@ -3,9 +3,8 @@ package dev.cohash.metadata.repair;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.cluster.PartitionLoss;
@@ -13,15 +12,20 @@ import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.CopyAssignment;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,10 +35,21 @@ final class AssignmentIndex {
   /** How many nodes outside its cell a node may ask for the replicated tables. */
   private static final int REMOTE_PEER_COUNT = 4;
 
+  /** About how many deltas one assignment lists, for the replicas and again for a holder. */
+  private static final int MAX_DELTA_COUNT = 50_000;
+
+  /** Enough for a node to tell that it has missed too many batches to fetch them. */
+  private static final int MIN_REPLICA_DELTA_COUNT =
+      ReplicaInventory.MAX_DELTA_COUNT_WHILE_DOWN + 8;
+
+  private static final int LATEST_DELTA_COUNT = 16;
+
+  private record HeldDelta(int partitionIndex, PendingDelta delta) {}
+
   private final Placement placement;
   private final Map<Integer, List<PendingDelta>> pendingDeltas;
   private final ListMultimap<Integer, Integer> partitionsByNode = ArrayListMultimap.create();
-  private final SetMultimap<Integer, Long> heldStagingIds = HashMultimap.create();
+  private final ListMultimap<Integer, HeldDelta> heldDeltasByNode = ArrayListMultimap.create();
   private final Map<Integer, List<Integer>> cellsByNode = new HashMap<>();
   private final List<Integer> placedNodeIds;
 
@@ -49,9 +64,10 @@ final class AssignmentIndex {
       }
     }
     state.placement().cells().forEach(cell -> cell.forEach(id -> cellsByNode.put(id, cell)));
-    for (List<PendingDelta> deltas : state.staging().pendingDeltas().values()) {
-      for (PendingDelta delta : deltas) {
-        delta.holderNodeIds().forEach(nodeId -> heldStagingIds.put(nodeId, delta.stagingId()));
+    for (Map.Entry<Integer, List<PendingDelta>> entry : pendingDeltas.entrySet()) {
+      for (PendingDelta delta : entry.getValue()) {
+        HeldDelta held = new HeldDelta(entry.getKey(), delta);
+        delta.holderNodeIds().forEach(nodeId -> heldDeltasByNode.put(nodeId, held));
       }
     }
   }
@@ -62,37 +78,41 @@ final class AssignmentIndex {
     return state.placement() == placement && state.staging().pendingDeltas() == pendingDeltas;
   }
 
-  NodeAssignment createAssignment(MetadataState state, int nodeId, long omittedVersion) {
+  NodeAssignment createAssignment(MetadataState state, AssignmentRequest request) {
+    int nodeId = request.node().id();
     List<Integer> cell = cellsByNode.getOrDefault(nodeId, List.of());
     List<Integer> partitionIndexes = new ArrayList<>(partitionsByNode.get(nodeId));
     if (!cell.isEmpty()) {
       partitionIndexes.addFirst(REPLICATED_PARTITION_INDEX);
     }
-    Set<Long> retainedIds = new TreeSet<>(state.staging().openStagingIds());
-    retainedIds.addAll(heldStagingIds.get(nodeId));
+    Set<Long> retainedIds = new HashSet<>(state.staging().openStagingIds());
+    heldDeltasByNode.get(nodeId).forEach(held -> retainedIds.add(held.delta().stagingId()));
     Set<Integer> knownNodeIds = new TreeSet<>();
     List<ReplicaAssignment> replicas = new ArrayList<>();
+    int maxDeltaCount =
+        Math.max(MIN_REPLICA_DELTA_COUNT, MAX_DELTA_COUNT / Math.max(1, partitionIndexes.size()));
     for (int partitionIndex : partitionIndexes) {
-      List<PendingDelta> deltas = new ArrayList<>();
-      for (PendingDelta delta : state.staging().getPendingDeltas(partitionIndex)) {
-        retainedIds.add(delta.stagingId());
-        if (delta.loadVersion() > omittedVersion) {
-          deltas.add(delta);
-          knownNodeIds.addAll(delta.holderNodeIds());
-        }
-      }
-      List<Integer> peerIds = findPeers(nodeId, partitionIndex, cell);
-      knownNodeIds.addAll(peerIds);
-      long contentId = state.manifest().getEntry(partitionIndex).contentId();
-      PartitionLoss loss = state.losses().get(partitionIndex);
-      boolean startsWithDiscard =
-          loss != null
-              && !deltas.isEmpty()
-              && deltas.getFirst().loadVersion() == loss.loadVersion()
-              && deltas.getFirst().previousContentId() == 0;
-      replicas.add(
-          new ReplicaAssignment(partitionIndex, contentId, deltas, startsWithDiscard, peerIds));
+      state
+          .staging()
+          .getPendingDeltas(partitionIndex)
+          .forEach(delta -> retainedIds.add(delta.stagingId()));
+      ReplicaAssignment replica =
+          assignReplica(
+              state,
+              partitionIndex,
+              request.contentIds().getOrDefault(partitionIndex, 0L),
+              maxDeltaCount,
+              findPeers(nodeId, partitionIndex, cell));
+      knownNodeIds.addAll(replica.peerNodeIds());
+      Stream.concat(replica.deltas().stream(), replica.latestDeltas().stream())
+          .forEach(delta -> knownNodeIds.addAll(delta.holderNodeIds()));
+      replicas.add(replica);
     }
+    CopyAssignment copies = assignCopies(state, request, Set.copyOf(partitionIndexes));
+    copies.servingNodeIds().values().forEach(knownNodeIds::addAll);
+    copies.heldDeltas().values().stream()
+        .flatMap(List::stream)
+        .forEach(delta -> knownNodeIds.addAll(delta.holderNodeIds()));
     List<NodeInfo> nodes =
         knownNodeIds.stream()
             .map(state.membership().nodes()::get)
@@ -102,6 +122,7 @@ final class AssignmentIndex {
         state.getVersion(),
         state.revision(),
         replicas,
+        copies,
         nodes,
         Stream.concat(
                 state.catalog().tables().stream().map(Table::id),
@@ -112,6 +133,72 @@ final class AssignmentIndex {
         state.staging().lastStagingId(),
         retainedIds,
         state.restoreSource());
+  }
+
+  /** Lists the deltas after {@code storedContentId}, or from the oldest if none follows it. */
+  private static ReplicaAssignment assignReplica(
+      MetadataState state,
+      int partitionIndex,
+      long storedContentId,
+      int maxDeltaCount,
+      List<Integer> peerIds) {
+    List<PendingDelta> pending = state.staging().getPendingDeltas(partitionIndex);
+    long contentId = state.manifest().getEntry(partitionIndex).contentId();
+    int firstIndex = pending.size();
+    if (storedContentId != contentId) {
+      do {
+        firstIndex--;
+      } while (firstIndex > 0 && pending.get(firstIndex).previousContentId() != storedContentId);
+    }
+    List<PendingDelta> deltas = pending.subList(Math.max(0, firstIndex), pending.size());
+    PartitionLoss loss = state.losses().get(partitionIndex);
+    boolean startsWithDiscard =
+        loss != null
+            && !deltas.isEmpty()
+            && deltas.getFirst().loadVersion() == loss.loadVersion()
+            && deltas.getFirst().previousContentId() == 0;
+    boolean isTruncated = deltas.size() > maxDeltaCount + LATEST_DELTA_COUNT;
+    return new ReplicaAssignment(
+        partitionIndex,
+        contentId,
+        isTruncated ? deltas.subList(0, maxDeltaCount) : deltas,
+        isTruncated ? deltas.subList(deltas.size() - LATEST_DELTA_COUNT, deltas.size()) : List.of(),
+        startsWithDiscard,
+        peerIds);
+  }
+
+  private CopyAssignment assignCopies(
+      MetadataState state, AssignmentRequest request, Set<Integer> assignedIndexes) {
+    int nodeId = request.node().id();
+    // Each addition of holders changes the placement's version.
+    long omittedVersion =
+        request.version().placementVersion() == placement.version() ? request.heldVersion() : 0;
+    List<HeldDelta> candidates =
+        heldDeltasByNode.get(nodeId).stream()
+            .filter(held -> held.delta().loadVersion() > omittedVersion)
+            .sorted(Comparator.comparingLong(held -> held.delta().loadVersion()))
+            .toList();
+    long heldVersion =
+        candidates.size() > MAX_DELTA_COUNT
+            ? candidates.get(MAX_DELTA_COUNT).delta().loadVersion()
+            : state.getLoadVersion();
+    Map<Integer, List<PendingDelta>> heldDeltas = new TreeMap<>();
+    for (HeldDelta held : candidates) {
+      if (held.delta().loadVersion() <= heldVersion) {
+        heldDeltas.computeIfAbsent(held.partitionIndex(), _ -> new ArrayList<>()).add(held.delta());
+      }
+    }
+    Map<Integer, List<Integer>> servingNodeIds = new TreeMap<>();
+    for (int index :
+        Sets.union(
+            heldDeltas.keySet(), Sets.difference(request.contentIds().keySet(), assignedIndexes))) {
+      if (index == REPLICATED_PARTITION_INDEX) {
+        servingNodeIds.put(index, placedNodeIds.stream().limit(REMOTE_PEER_COUNT).toList());
+      } else if (index < placement.partitions().size()) {
+        servingNodeIds.put(index, placement.getReplicaNodeIds(index));
+      }
+    }
+    return new CopyAssignment(heldDeltas, heldVersion, servingNodeIds);
   }
 
   private List<Integer> findPeers(int nodeId, int partitionIndex, List<Integer> cell) {

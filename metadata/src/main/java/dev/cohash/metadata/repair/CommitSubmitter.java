@@ -1,5 +1,7 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.PartitionDelta;
@@ -8,6 +10,7 @@ import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.CommitCodec;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -30,12 +33,26 @@ public record CommitSubmitter(
   /** Searching this many stored rows for parents and replaced rows costs as much as adding one. */
   private static final long STORED_ROWS_PER_ADDED_ROW = 100;
 
+  /** Bounds a coordinator's heap and snapshot while replicas are down and cannot be rebuilt. */
+  static final int MAX_PENDING_DELTA_COUNT = 1_000_000;
+
   public Consensus consensus() {
     return publisher.consensus();
   }
 
   /** {@code entryTimeout} applies to each of the commit's log entries. */
   public CompletableFuture<CommitResult> commitBatch(BatchCommit commit, Duration entryTimeout) {
+    Staging staging = consensus().getLocalState().staging();
+    if (!commit.deltas().isEmpty()
+        && staging.openStagingIds().contains(commit.stagingId())
+        && staging.countPendingDeltas() >= MAX_PENDING_DELTA_COUNT) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "%d changes of partitions are waiting for replicas that are down; the limit is %d"
+                  .formatted(staging.countPendingDeltas(), MAX_PENDING_DELTA_COUNT),
+              "Nothing was loaded. Start or decommission the nodes that are down."));
+    }
     boolean isWithheld =
         estimateNodeWork(commit, consensus().getLocalState()) >= minWithheldRowCount;
     CompletableFuture<CommandResult> decision =
@@ -69,13 +86,14 @@ public record CommitSubmitter(
         .thenCompose(
             state ->
                 state.getVisibleVersion() < loadVersion
-                    ? publisher.publishVersion(loadVersion)
+                    ? publisher.awaitVisibility(loadVersion)
                     // The batch is visible whether or not this succeeds; nodes that miss it are
                     // polled.
                     : publisher
                         .synchronizer()
                         .announceCommit(state, partitionIndexes, APPLY_TIMEOUT)
-                        .handle((_, _) -> null));
+                        .handle((_, _) -> null))
+        .thenCompose(_ -> publisher.confirmCopies(loadVersion));
   }
 
   /** Returns about how many added rows would keep the busiest node as long as {@code commit}. */

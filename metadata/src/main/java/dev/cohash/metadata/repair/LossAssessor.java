@@ -14,6 +14,7 @@ import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReadDeltas;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,9 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
 
   /**
    * Returns the newest intact content, if any. Fails with 55000 if a node has the latest version or
-   * the next delta, or is unreachable without having been given up by an operator.
+   * the next delta, or is unreachable without having been given up by an operator. That includes
+   * nodes that are not assigned the partition, since they keep a former replica while it may be the
+   * last.
    */
   public CompletableFuture<Optional<PartitionEntry>> assessPartition(int partitionIndex) {
     List<PartitionPlacement> partitions = inventory.state().placement().partitions();
@@ -38,12 +41,23 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
           SqlState.UNDEFINED_OBJECT,
           "partition %d does not exist; there are %d".formatted(partitionIndex, partitions.size()));
     }
+    List<Integer> assignedIds = partitions.get(partitionIndex).getAssignedNodeIds();
+    // The assigned nodes come first, so that an error names one of them if it can.
+    checkReachable(partitionIndex, assignedIds);
+    checkReachable(partitionIndex, inventory.state().membership().nodes().keySet());
+    Set<Integer> servingIds = inventory.state().getServingNodeIds();
     Map<Integer, NodeReport> replicas =
-        selectReports(partitionIndex, partitions.get(partitionIndex).getAssignedNodeIds());
+        Maps.filterEntries(
+            inventory.reports(),
+            entry ->
+                assignedIds.contains(entry.getKey())
+                    || (servingIds.contains(entry.getKey())
+                        && entry.getValue().unassignedContentIds().containsKey(partitionIndex)));
     long bestVersion = NodeReport.UNKNOWN;
     for (Map.Entry<Integer, NodeReport> replica : replicas.entrySet()) {
       NodeReport report = replica.getValue();
-      bestVersion = Math.max(bestVersion, report.getLoadVersion(partitionIndex));
+      bestVersion =
+          Math.max(bestVersion, inventory.findStoredVersion(replica.getKey(), partitionIndex));
       // A node without the current assignment omits the partition from its report.
       if (bestVersion >= inventory.state().getLoadVersion()
           || !report.version().includesVersion(inventory.state().getVersion())
@@ -66,7 +80,7 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
     }
     ReadDeltas request = new ReadDeltas(nextDelta.get().stagingId(), List.of(partitionIndex), 0);
     Set<Integer> holderIds =
-        selectReports(partitionIndex, nextDelta.get().holderNodeIds()).keySet();
+        Maps.filterKeys(inventory.reports(), nextDelta.get().holderNodeIds()::contains).keySet();
     CompletableFuture<Void> checked = CompletableFuture.completedFuture(null);
     for (int nodeId : Sets.union(holderIds, replicaIds)) {
       checked =
@@ -90,7 +104,9 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
         CompletableFuture.completedFuture(DescribeReplica.Description.ABSENT);
     for (Map.Entry<Integer, NodeReport> replica : replicas.entrySet()) {
       long minVersion =
-          loss == null || replica.getValue().getLoadVersion(partitionIndex) != NodeReport.UNKNOWN
+          loss == null
+                  || inventory.findStoredVersion(replica.getKey(), partitionIndex)
+                      != NodeReport.UNKNOWN
               ? 0
               : loss.loadVersion();
       newest =
@@ -105,8 +121,8 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
         best -> Optional.of(best.entry()).filter(entry -> entry.contentId() != 0));
   }
 
-  /** Returns the reports of the reachable nodes; the others must be decommissioned. */
-  private Map<Integer, NodeReport> selectReports(int partitionIndex, List<Integer> nodeIds) {
+  /** Fails unless each node is reachable or decommissioned. */
+  private void checkReachable(int partitionIndex, Collection<Integer> nodeIds) {
     for (int nodeId : nodeIds) {
       if (!inventory.reports().containsKey(nodeId)
           && !inventory.state().membership().decommissionedNodeIds().contains(nodeId)) {
@@ -118,7 +134,6 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
                 .formatted(nodeId));
       }
     }
-    return Maps.filterKeys(inventory.reports(), nodeIds::contains);
   }
 
   private <R> CompletableFuture<R> sendRequest(int nodeId, Request<R> request) {

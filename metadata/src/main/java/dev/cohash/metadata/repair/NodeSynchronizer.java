@@ -12,6 +12,7 @@ import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
@@ -79,6 +80,10 @@ public final class NodeSynchronizer {
   /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
   public CompletableFuture<ReplicaInventory> requestInventory() {
     return inventory.requestRun();
+  }
+
+  <R> CompletableFuture<R> sendRequest(NodeInfo node, Request<R> request, Duration timeout) {
+    return transport.sendRequest(node.getAddress(), request, timeout);
   }
 
   /** Brings every node to {@code state}, and returns the reports that arrive. */
@@ -234,8 +239,6 @@ public final class NodeSynchronizer {
     if (assignmentIndex == null || !assignmentIndex.isValidFor(state)) {
       assignmentIndex = new AssignmentIndex(state);
     }
-    boolean hasSameReplicas = request.version().placementVersion() == state.placement().version();
-    return assignmentIndex.createAssignment(
-        state, request.node().id(), hasSameReplicas ? request.appliedVersion() : 0);
+    return assignmentIndex.createAssignment(state, request);
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.metadata.repair;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.placement.ClusterCondition;
 import dev.cohash.metadata.placement.Rebalancer;
 import dev.cohash.metadata.state.Command;
@@ -44,6 +45,12 @@ public final class RepairController {
 
   private static final Duration MOVE_STALL_TIMEOUT = Duration.ofMinutes(1);
 
+  /** With more pending deltas, a node that is stalled or cannot write has no grace period. */
+  static final int MAX_PENDING_DELTA_COUNT_IN_GRACE_PERIOD = 250_000;
+
+  /** Keeps a command far below the size limit of a log entry. */
+  private static final int MAX_ADDED_HOLDER_COUNT = 10_000;
+
   private final Consensus consensus;
   private final NodeSynchronizer synchronizer;
   private final EventLoop eventLoop;
@@ -78,7 +85,7 @@ public final class RepairController {
     if (consensus.isLeader() && state.visibleVersion() != null && publication.isDone()) {
       publication =
           new VersionPublisher(consensus, synchronizer, eventLoop)
-              .publishVersion(state.getLoadVersion());
+              .awaitVisibility(state.getLoadVersion());
     }
     if (!consensus.isLeader() || !synchronizer.isLogTrusted()) {
       outages.resetOutages();
@@ -125,7 +132,10 @@ public final class RepairController {
     if (!releasableVersions.isEmpty()) {
       commands.add(new Command.ReleaseDeltas(releasableVersions));
     }
-    planPlacementChange(inventory).ifPresent(commands::add);
+    ClusterCondition condition = assessNodes(inventory);
+    planPlacementChange(inventory, condition)
+        .or(() -> planHolders(inventory, condition))
+        .ifPresent(commands::add);
     if (state.restoreSource() != null
         && inventory.computeHealth(true).healthyPartitionCount()
             == state.catalog().partitionCount()) {
@@ -139,13 +149,44 @@ public final class RepairController {
     return commands;
   }
 
-  private Optional<Command> planPlacementChange(ReplicaInventory inventory) {
+  /** Replaces lost and decommissioned holders, where no move will make the second copy. */
+  private static Optional<Command> planHolders(
+      ReplicaInventory inventory, ClusterCondition condition) {
+    MetadataState state = inventory.state();
+    Set<Integer> usableIds =
+        Sets.difference(state.membership().getActiveNodeIds(), condition.lostNodeIds())
+            .immutableCopy();
+    if (usableIds.size() == state.membership().nodes().size()) {
+      return Optional.empty();
+    }
+    HolderPlanner planner = new HolderPlanner(inventory, usableIds);
+    List<Command.AddHolders.Holder> holders = new ArrayList<>();
+    state
+        .staging()
+        .pendingDeltas()
+        .forEach(
+            (index, deltas) -> {
+              if (index == PartitionEntry.REPLICATED_PARTITION_INDEX
+                  || !state.placement().partitions().get(index).isMoving()) {
+                deltas.forEach(delta -> holders.addAll(planner.planHolders(index, delta)));
+              }
+            });
+    return holders.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Command.AddHolders(holders.stream().limit(MAX_ADDED_HOLDER_COUNT).toList()));
+  }
+
+  private Optional<Command> planPlacementChange(
+      ReplicaInventory inventory, ClusterCondition condition) {
     MetadataState state = inventory.state();
     Placement placement = state.placement();
-    ClusterCondition condition = assessNodes(inventory);
-    Placement next = Rebalancer.planStep(placement, condition, !outages.isMassOutage());
+    Placement next =
+        new ReplicaReinstatement(inventory)
+            .planMoves(Rebalancer.planStep(placement, condition, !outages.isMassOutage()));
     boolean hasNewlyLostNode =
         condition.lostNodeIds().stream()
+            .filter(nodeId -> !inventory.reports().containsKey(nodeId))
             .map(state.membership()::getIncarnation)
             .anyMatch(incarnation -> incarnation.processId() != Membership.Incarnation.NO_PROCESS);
     if (next.equals(placement) && !hasNewlyLostNode) {
@@ -183,15 +224,17 @@ public final class RepairController {
         eventLoop.getTimeNanos());
     Set<Integer> unwritableIds =
         Set.copyOf(Maps.filterValues(inventory.reports(), NodeReport::hasWriteFailure).keySet());
-    Set<Integer> availableIds =
-        new TreeSet<>(Sets.intersection(membership.getActiveNodeIds(), reachableIds));
-    availableIds.removeAll(unwritableIds);
+    Set<Integer> stalledIds = outages.findNodesDownFor(MOVE_STALL_TIMEOUT);
+    Set<Integer> lostIds = new TreeSet<>(outages.findNodesDownFor(gracePeriod));
+    if (state.staging().countPendingDeltas() > MAX_PENDING_DELTA_COUNT_IN_GRACE_PERIOD) {
+      lostIds.addAll(Sets.union(stalledIds, unwritableIds));
+    }
     return new ClusterCondition(
         membership.nodes(),
-        availableIds,
-        outages.findNodesDownFor(MOVE_STALL_TIMEOUT),
+        inventory.findWritableNodeIds(),
+        stalledIds,
         unwritableIds,
-        outages.findNodesDownFor(gracePeriod),
+        lostIds,
         membership.decommissionedNodeIds(),
         inventory::isCurrent,
         index -> state.manifest().getEntry(index).statistics().countRows());

@@ -2,16 +2,20 @@ package dev.cohash.metadata.repair;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
+import com.google.common.collect.Maps;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The reports that one poll collected after {@code state} was read, by node id. */
 public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> reports) {
@@ -71,6 +75,37 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         && report.canServe(partitionIndex, state.getLoadVersion());
   }
 
+  /** Returns the reachable nodes that take writes, and are not being decommissioned. */
+  Set<Integer> findWritableNodeIds() {
+    Set<Integer> nodeIds =
+        new TreeSet<>(Maps.filterValues(reports, report -> !report.hasWriteFailure()).keySet());
+    nodeIds.retainAll(state.membership().getActiveNodeIds());
+    return nodeIds;
+  }
+
+  /**
+   * Returns the load version of a node's replica, assigned or not, or {@link NodeReport#UNKNOWN} if
+   * the node is unreachable or no pending deltas lead from its content to the latest.
+   */
+  long findStoredVersion(int nodeId, int partitionIndex) {
+    NodeReport report = reports.get(nodeId);
+    if (report == null) {
+      return NodeReport.UNKNOWN;
+    }
+    Long contentId = report.unassignedContentIds().get(partitionIndex);
+    if (contentId == null) {
+      return report.getLoadVersion(partitionIndex);
+    }
+    if (contentId == state.manifest().getEntry(partitionIndex).contentId()) {
+      return state.getLoadVersion();
+    }
+    return state.staging().getPendingDeltas(partitionIndex).stream()
+        .filter(delta -> delta.previousContentId() == contentId)
+        .mapToLong(delta -> delta.loadVersion() - 1)
+        .findFirst()
+        .orElse(NodeReport.UNKNOWN);
+  }
+
   /**
    * Returns, by partition, the load version up to which staged copies are no longer needed. Safety
    * rests on this poll alone; {@code lastReports} only tell what nodes that are down would need.
@@ -86,11 +121,11 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
               ? state.placement().getNodeIds()
               : state.placement().partitions().get(partitionIndex).getAssignedNodeIds();
       long version = findDurableVersion(partitionIndex, requiredCopyCount);
+      int maxCountWhileDown = hasLeavingHolder(deltas) ? 0 : MAX_DELTA_COUNT_WHILE_DOWN;
       for (int nodeId : nodeIds) {
         NodeReport report = lastReports.get(nodeId);
         long nodeVersion = report == null ? 0 : report.getLoadVersion(partitionIndex);
-        int maxCount =
-            reports.containsKey(nodeId) ? MAX_DELTA_COUNT_WHILE_UP : MAX_DELTA_COUNT_WHILE_DOWN;
+        int maxCount = reports.containsKey(nodeId) ? MAX_DELTA_COUNT_WHILE_UP : maxCountWhileDown;
         int excessCount = deltas.size() - maxCount;
         long excessVersion = excessCount > 0 ? deltas.get(excessCount - 1).loadVersion() : 0;
         version = Math.min(version, Math.max(nodeVersion, excessVersion));
@@ -100,6 +135,14 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
       }
     }
     return releasableVersions;
+  }
+
+  /** A decommissioned holder is removed only after the release, which must not await an outage. */
+  private boolean hasLeavingHolder(List<PendingDelta> deltas) {
+    Set<Integer> leavingIds = state.membership().decommissionedNodeIds();
+    return !leavingIds.isEmpty()
+        && deltas.stream()
+            .anyMatch(delta -> !Collections.disjoint(leavingIds, delta.holderNodeIds()));
   }
 
   /** Returns the highest load version that {@code copyCount} serving replicas have applied. */

@@ -28,8 +28,16 @@ public record VersionPublisher(
   /** A third of the time for which a node keeps a superseded version. */
   private static final Duration APPLY_TIMEOUT = Duration.ofMinutes(5);
 
-  /** Completes when {@code loadVersion}, which has committed, is visible; else fails with 08007. */
+  /**
+   * Completes when {@code loadVersion}, which has committed, may be acknowledged; else fails with
+   * 08007.
+   */
   public CompletableFuture<Void> publishVersion(long loadVersion) {
+    return awaitVisibility(loadVersion).thenCompose(_ -> confirmCopies(loadVersion));
+  }
+
+  /** Completes when {@code loadVersion}, which has committed, is visible; else fails with 08007. */
+  CompletableFuture<Void> awaitVisibility(long loadVersion) {
     return consensus
         .readLatestState(CONSENSUS_TIMEOUT)
         .thenCompose(
@@ -46,6 +54,14 @@ public record VersionPublisher(
                   "Send the batch again with the same cohash.batch_id.",
                   failure);
             });
+  }
+
+  /**
+   * Completes when two nodes have confirmed each delta of {@code loadVersion}, which the local
+   * state includes; else fails with 08007.
+   */
+  CompletableFuture<Void> confirmCopies(long loadVersion) {
+    return new CopyConfirmer(consensus, synchronizer, eventLoop).confirmCopies(loadVersion);
   }
 
   private CompletableFuture<Void> publishWhenApplied(MetadataState state, long startNanos) {

@@ -33,6 +33,10 @@ public record Staging(
     return pendingDeltas.getOrDefault(partitionIndex, List.of());
   }
 
+  public int countPendingDeltas() {
+    return pendingDeltas.values().stream().mapToInt(List::size).sum();
+  }
+
   Staging closeBatch(long stagingId) {
     return new Staging(
         lastStagingId,

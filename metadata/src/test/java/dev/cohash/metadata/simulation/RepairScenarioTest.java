@@ -24,7 +24,7 @@ class RepairScenarioTest {
 
   @Test
   void deadNodeIsRebuiltOnlyAfterTheGracePeriod() {
-    loadBatches(1);
+    loader.loadBatches(1);
     Placement before = cluster.getState().placement();
     cluster.stopNode(3);
     cluster.simulation.runFor(GRACE_PERIOD.minusSeconds(5));
@@ -41,7 +41,7 @@ class RepairScenarioTest {
 
   @Test
   void massOutageMovesNothingEvenWhenNodesReturnSlowly() {
-    loadBatches(1);
+    loader.loadBatches(1);
     Placement before = cluster.getState().placement();
     IntStream.range(0, 8).forEach(index -> cluster.stopNode(2 * index));
     cluster.simulation.runFor(Duration.ofHours(1));
@@ -55,7 +55,7 @@ class RepairScenarioTest {
 
   @Test
   void decommissioningEndsAMassOutage() {
-    loadBatches(1);
+    loader.loadBatches(1);
     List<Integer> deadIds = IntStream.range(0, 6).boxed().toList();
     deadIds.forEach(cluster::stopNode);
     cluster.simulation.runFor(Duration.ofMinutes(1));
@@ -67,7 +67,7 @@ class RepairScenarioTest {
 
   @Test
   void rebuildAvoidsANodeWithAFullDisk() {
-    loadBatches(1);
+    loader.loadBatches(1);
     cluster.runUntil(cluster::isConverged, TIMEOUT);
     // Node 0 is the first choice among equally loaded nodes.
     cluster.disks.get(0).failWritesAfter(0, () -> {});
@@ -110,7 +110,7 @@ class RepairScenarioTest {
   void deltasKeptForADownNodeAreBoundedAndItThenCopiesWholePartitions() {
     cluster.simulation.addInvariant(cluster.checker::checkDisks);
     cluster.stopNode(3);
-    loadBatches(40);
+    loader.loadBatches(40);
     cluster.simulation.runFor(Duration.ofSeconds(10));
     assertThat(cluster.getState().staging().getPendingDeltas(-1)).hasSize(32);
     cluster.startNode(3);
@@ -154,7 +154,7 @@ class RepairScenarioTest {
 
   @Test
   void familyBoundsReturnToTheMeasuredValues() {
-    loadBatches(20);
+    loader.loadBatches(20);
     cluster.simulation.runFor(Duration.ofSeconds(20));
     TableStatistics table =
         cluster.getState().manifest().getEntry(7).statistics().getTable(Fixtures.TABLE_ID);
@@ -168,11 +168,11 @@ class RepairScenarioTest {
     List<Integer> nodeIds = cluster.getState().placement().getReplicaNodeIds(0);
     Map<Integer, MemoryReplicaStorage> backups = new TreeMap<>();
     for (int nodeId : nodeIds) {
-      loadBatches(1);
+      loader.loadBatches(1);
       cluster.runUntil(cluster::isConverged, TIMEOUT);
       backups.put(nodeId, cluster.disks.get(nodeId).copyDisk());
     }
-    loadBatches(1);
+    loader.loadBatches(1);
     cluster.runUntil(cluster::isConverged, TIMEOUT);
     backups.forEach(
         (nodeId, backup) -> {
@@ -187,7 +187,7 @@ class RepairScenarioTest {
 
   @Test
   void replicaThatDiffersFromItsPeerAndItsStatisticsIsRefilled() {
-    loadBatches(2);
+    loader.loadBatches(2);
     cluster.runUntil(cluster::isConverged, TIMEOUT);
     List<MemoryReplicaStorage> disks =
         cluster.getState().placement().getReplicaNodeIds(5).stream()
@@ -203,24 +203,16 @@ class RepairScenarioTest {
 
   @Test
   void replicaThatCannotApplyABatchIsCopiedFromItsPeer() {
-    loadBatches(1);
+    loader.loadBatches(1);
     cluster.runUntil(cluster::isConverged, TIMEOUT);
     MemoryReplicaStorage disk =
         cluster.disks.get(cluster.getState().placement().getReplicaNodeIds(5).getFirst());
     disk.failApplies(5);
 
-    loadBatches(1);
+    loader.loadBatches(1);
 
     cluster.runUntil(cluster::isConverged, TIMEOUT);
     assertThat(disk.getImportCount()).isEqualTo(1);
     cluster.checker.checkDisks();
-  }
-
-  private void loadBatches(int batchCount) {
-    for (int index = 0; index < batchCount; index++) {
-      int acknowledgedCount = loader.getAcknowledgedCount();
-      loader.sendFullBatch();
-      cluster.runUntil(() -> loader.getAcknowledgedCount() > acknowledgedCount, TIMEOUT);
-    }
   }
 }

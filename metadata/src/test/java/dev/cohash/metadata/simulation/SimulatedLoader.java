@@ -63,6 +63,15 @@ final class SimulatedLoader {
     }
   }
 
+  /** Runs the simulation until each batch, in turn, is acknowledged. */
+  void loadBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      int previousCount = acknowledgedCount;
+      sendFullBatch();
+      cluster.runUntil(() -> acknowledgedCount > previousCount, Duration.ofMinutes(3));
+    }
+  }
+
   void sendFullBatch() {
     sendFullBatch(pickCoordinator());
   }

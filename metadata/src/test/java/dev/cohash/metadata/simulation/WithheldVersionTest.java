@@ -45,9 +45,14 @@ class WithheldVersionTest {
   }
 
   @Test
-  void doesNotWaitForNodesThatArePaused() {
+  void publishesWithoutPausedNodesButAcknowledgesOnlyWithThem() {
     commitSlowBatch();
     cluster.nodes.values().forEach(SimulatedTransport::pauseProcess);
+    cluster.runUntil(() -> cluster.getState().getVisibleVersion() == 1, Duration.ofSeconds(10));
+    // A paused node cannot be told from a destroyed one.
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(loader.getAcknowledgedCount()).isZero();
+    cluster.nodes.values().forEach(SimulatedTransport::resumeProcess);
     cluster.runUntil(() -> loader.getAcknowledgedCount() == 1, Duration.ofSeconds(10));
   }
 

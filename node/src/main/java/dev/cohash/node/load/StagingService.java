@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /** Writes the deltas that loaders send. A transfer that stops arriving is discarded. */
 public final class StagingService {
@@ -28,14 +29,20 @@ public final class StagingService {
   private final int nodeId;
   private final ReplicaStore store;
   private final Transport transport;
+  private final BooleanSupplier isRegistered;
   private final Cache<Long, Transfer> transfers;
 
   private StagingService(
-      int nodeId, ReplicaStore store, Transport transport, Executor cleanupExecutor) {
+      int nodeId,
+      ReplicaStore store,
+      Transport transport,
+      BooleanSupplier isRegistered,
+      Executor cleanupExecutor) {
     EventLoop eventLoop = transport.getEventLoop();
     this.transport = transport;
     this.nodeId = nodeId;
     this.store = store;
+    this.isRegistered = isRegistered;
     transfers =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -61,16 +68,22 @@ public final class StagingService {
         });
   }
 
-  public static void registerHandler(Transport transport, int nodeId, ReplicaStore store) {
-    registerHandler(transport, nodeId, store, Thread::startVirtualThread);
+  /** Refuses deltas until {@code isRegistered}, since the disk may be another cluster's. */
+  public static void registerHandler(
+      Transport transport, int nodeId, ReplicaStore store, BooleanSupplier isRegistered) {
+    registerHandler(transport, nodeId, store, isRegistered, Thread::startVirtualThread);
   }
 
   /** {@code cleanupExecutor} discards the idle transfers, which blocks. */
   static void registerHandler(
-      Transport transport, int nodeId, ReplicaStore store, Executor cleanupExecutor) {
+      Transport transport,
+      int nodeId,
+      ReplicaStore store,
+      BooleanSupplier isRegistered,
+      Executor cleanupExecutor) {
     transport.registerBlockingHandler(
         StageDeltas.class,
-        new StagingService(nodeId, store, transport, cleanupExecutor)::stagePiece);
+        new StagingService(nodeId, store, transport, isRegistered, cleanupExecutor)::stagePiece);
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {
@@ -78,6 +91,11 @@ public final class StagingService {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "node %d received deltas for node %d".formatted(nodeId, piece.nodeId()));
+    }
+    if (!isRegistered.getAsBoolean()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "no coordinator has accepted node %d since it started".formatted(nodeId));
     }
     Transfer transfer =
         piece.pieceIndex() == 0

@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Maps;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.NodeAssignment;
@@ -8,12 +9,15 @@ import dev.cohash.rpc.replication.ReadDeltas;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -33,54 +37,68 @@ final class DeltaFetcher {
 
   private final ReplicationContext context;
   private final Runnable progressListener;
-  private final List<MissingDelta> missingDeltas = new ArrayList<>();
+  private final Map<Integer, NodeInfo> nodesById;
+  private final NavigableMap<Long, Map<Integer, MissingDelta>> missingDeltasByVersion =
+      new TreeMap<>();
   private final Set<Integer> unobtainableIndexes = new TreeSet<>();
   private final Set<NodeInfo> unreachableSources = new HashSet<>();
 
   /** {@code progressListener} runs whenever further deltas are staged. */
-  DeltaFetcher(
-      ReplicationContext context,
-      NodeAssignment assignment,
-      List<ReplicaProgress> replicas,
-      Runnable progressListener) {
+  DeltaFetcher(ReplicationContext context, NodeAssignment assignment, Runnable progressListener) {
     this.context = context;
     this.progressListener = progressListener;
-    for (ReplicaProgress progress : replicas) {
-      for (PendingDelta delta : progress.remainingDeltas()) {
-        Deque<NodeInfo> sources = new ArrayDeque<>();
-        Stream.concat(delta.holderNodeIds().stream(), progress.replica().peerNodeIds().stream())
-            .distinct()
-            .filter(nodeId -> nodeId != context.nodeId())
-            .map(assignment::findNode)
-            .flatMap(Optional::stream)
-            .forEach(sources::add);
-        missingDeltas.add(new MissingDelta(progress.getPartitionIndex(), delta, sources));
-      }
+    nodesById = Maps.uniqueIndex(assignment.nodes(), NodeInfo::id);
+  }
+
+  /** Has {@link #fetchDeltas} stage {@code deltas}, from their holders or from {@code peerIds}. */
+  void addDeltas(int partitionIndex, List<PendingDelta> deltas, List<Integer> peerIds) {
+    for (PendingDelta delta : deltas) {
+      Deque<NodeInfo> sources = new ArrayDeque<>();
+      Stream.concat(delta.holderNodeIds().stream(), peerIds.stream())
+          .distinct()
+          .filter(nodeId -> nodeId != context.nodeId())
+          .map(nodesById::get)
+          .filter(Objects::nonNull)
+          .forEach(sources::add);
+      missingDeltasByVersion
+          .computeIfAbsent(delta.loadVersion(), _ -> new TreeMap<>())
+          .putIfAbsent(partitionIndex, new MissingDelta(partitionIndex, delta, sources));
     }
-    missingDeltas.sort(Comparator.comparingLong(missing -> missing.delta().loadVersion()));
   }
 
   /** Returns the partitions for which no source could supply a delta. */
   CompletableFuture<Set<Integer>> fetchDeltas() {
-    for (MissingDelta missing : missingDeltas) {
-      missing.sources().removeAll(unreachableSources);
+    while (!missingDeltasByVersion.isEmpty()) {
+      Collection<MissingDelta> missingDeltas =
+          missingDeltasByVersion.firstEntry().getValue().values();
+      missingDeltas.removeIf(this::isStaged);
+      for (MissingDelta missing : missingDeltas) {
+        missing.sources().removeAll(unreachableSources);
+        if (missing.sources().isEmpty()) {
+          unobtainableIndexes.add(missing.partitionIndex());
+        }
+      }
+      missingDeltas.removeIf(missing -> unobtainableIndexes.contains(missing.partitionIndex()));
+      if (!missingDeltas.isEmpty()) {
+        return fetchBatch(List.copyOf(missingDeltas));
+      }
+      missingDeltasByVersion.pollFirstEntry();
     }
-    missingDeltas.removeIf(
-        missing ->
-            context.storage().getDeltaCount(missing.delta().stagingId(), missing.partitionIndex())
-                > 0);
-    missingDeltas.stream()
-        .filter(missing -> missing.sources().isEmpty())
-        .forEach(missing -> unobtainableIndexes.add(missing.partitionIndex()));
-    missingDeltas.removeIf(missing -> unobtainableIndexes.contains(missing.partitionIndex()));
-    if (missingDeltas.isEmpty()) {
-      return CompletableFuture.completedFuture(unobtainableIndexes);
-    }
+    return CompletableFuture.completedFuture(unobtainableIndexes);
+  }
+
+  private boolean isStaged(MissingDelta missing) {
+    return context.storage().getDeltaCount(missing.delta().stagingId(), missing.partitionIndex())
+        > 0;
+  }
+
+  /** Asks one source for the deltas of one batch, and then continues with what is still missing. */
+  private CompletableFuture<Set<Integer>> fetchBatch(List<MissingDelta> missingDeltas) {
     long stagingId = missingDeltas.getFirst().delta().stagingId();
     NodeInfo source = missingDeltas.getFirst().sources().getFirst();
     List<Integer> partitionIndexes = new ArrayList<>();
     for (MissingDelta missing : missingDeltas) {
-      if (missing.delta().stagingId() == stagingId && missing.sources().remove(source)) {
+      if (missing.sources().remove(source)) {
         partitionIndexes.add(missing.partitionIndex());
       }
     }

@@ -38,6 +38,7 @@ final class PartitionCopier {
   private final Runnable completionListener;
   private final Set<Integer> activeIndexes = new TreeSet<>();
   private final Set<Integer> delayedIndexes = new TreeSet<>();
+  private final Set<Integer> copiedIndexes = new TreeSet<>();
   private final Map<NodeInfo, Long> unreachableUntilNanos = new HashMap<>();
   private long nextPieceNanos;
 
@@ -58,6 +59,20 @@ final class PartitionCopier {
     return Set.copyOf(activeIndexes);
   }
 
+  /** Returns whether a partition was copied since it last fell behind. */
+  boolean wasCopied(int partitionIndex) {
+    return copiedIndexes.contains(partitionIndex);
+  }
+
+  void retainCopiedIndexes(Set<Integer> laggingIndexes) {
+    copiedIndexes.retainAll(laggingIndexes);
+  }
+
+  /** Returns false if the last copy of {@code replica} has just failed, or its peers are down. */
+  boolean hasSource(ReplicaAssignment replica) {
+    return !delayedIndexes.contains(replica.partitionIndex()) && !listSources(replica).isEmpty();
+  }
+
   /** Starts copying as many of {@code replicas} as the limit allows. */
   void startCopies(List<ReplicaAssignment> replicas) {
     long nowNanos = context.getEventLoop().getTimeNanos();
@@ -70,12 +85,7 @@ final class PartitionCopier {
       if (activeIndexes.contains(partitionIndex) || delayedIndexes.contains(partitionIndex)) {
         continue;
       }
-      List<NodeInfo> sources =
-          replica.peerNodeIds().stream()
-              .map(latestAssignment.get()::findNode)
-              .flatMap(Optional::stream)
-              .filter(source -> !unreachableUntilNanos.containsKey(source))
-              .toList();
+      List<NodeInfo> sources = listSources(replica);
       String restoreSource = latestAssignment.get().restoreSource();
       if (!sources.isEmpty() || restoreSource != null) {
         activeIndexes.add(partitionIndex);
@@ -88,9 +98,19 @@ final class PartitionCopier {
     }
   }
 
+  private List<NodeInfo> listSources(ReplicaAssignment replica) {
+    return replica.peerNodeIds().stream()
+        .map(latestAssignment.get()::findNode)
+        .flatMap(Optional::stream)
+        .filter(source -> !unreachableUntilNanos.containsKey(source))
+        .toList();
+  }
+
   private void endCopy(int partitionIndex, boolean isCopied) {
     activeIndexes.remove(partitionIndex);
-    if (!isCopied) {
+    if (isCopied) {
+      copiedIndexes.add(partitionIndex);
+    } else {
       delayedIndexes.add(partitionIndex);
       context.getEventLoop().scheduleTask(RETRY_DELAY, () -> delayedIndexes.remove(partitionIndex));
     }

@@ -1,12 +1,17 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.replication.CopyAssignment;
+import dev.cohash.rpc.replication.FindDeltas;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,7 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -35,8 +40,8 @@ final class Reconciler {
   /** After a failed apply, passes leave the partition to a copy from a peer for this long. */
   private static final Duration FAILED_APPLY_DELAY = Duration.ofSeconds(10);
 
-  /** A replica that moved away stays this long, for queries that use the previous placement. */
-  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
+  /** A replica that has missed more batches is copied whole, if a peer can supply it. */
+  private static final int MAX_FETCHED_DELTA_COUNT = 32;
 
   private final ReplicationContext context;
   private final EventLoop eventLoop;
@@ -44,7 +49,7 @@ final class Reconciler {
   private final Runnable refreshRequester;
   private final LongConsumer versionListener;
   private final CoalescedTask<Void> pass;
-  private final Map<Integer, Long> unassignedSinceNanos = new HashMap<>();
+  private final ReplicaRetirement retirement;
   private final Set<Integer> failedIndexes = new HashSet<>();
   private NodeAssignment assignment;
   private MetadataVersion storedVersion;
@@ -72,6 +77,7 @@ final class Reconciler {
     storedVersion = context.storage().readVersion();
     assignment = NodeAssignment.createEmpty(storedVersion);
     pass = new CoalescedTask<>(() -> runPass().exceptionally(Reconciler::logFailure));
+    retirement = new ReplicaRetirement(context, refreshRequester);
     copier = new PartitionCopier(context, backupSource, this::getAssignment, pass::requestRun);
   }
 
@@ -105,13 +111,53 @@ final class Reconciler {
         assignment.version(),
         replicas.stream().mapToInt(ReplicaProgress::getPartitionIndex).toArray(),
         replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray(),
+        retirement.findUnassignedReplicas(assignment),
         context.disk().hasRecentWriteFailure());
   }
 
-  /** Returns a load version that every replica has reached. */
-  long getAppliedVersion() {
-    return Math.max(
-        0, compareReplicas().stream().mapToLong(ReplicaProgress::loadVersion).min().orElse(0));
+  /** Returns content ids behind which no failed sync can take the stored replicas. */
+  Map<Integer, Long> getDurableContentIds() {
+    Map<Integer, Long> contentIds = new TreeMap<>(context.storage().getContentIds());
+    contentIds.replaceAll(durableContentIds::getOrDefault);
+    return contentIds;
+  }
+
+  /** Returns a load version up to which this node has each delta that names it as a holder. */
+  long getHeldVersion() {
+    return findMissingHeldDeltas(assignment).values().stream()
+        .mapToLong(delta -> delta.loadVersion() - 1)
+        .min()
+        .orElse(assignment.copies().heldVersion());
+  }
+
+  FindDeltas.Found findDeltas(FindDeltas request) {
+    NodeReport report = createReport();
+    return new FindDeltas.Found(
+        request.partitionIndexes().stream()
+            .filter(index -> hasDelta(report, index, request.stagingId(), request.loadVersion()))
+            .toList());
+  }
+
+  private ListMultimap<Integer, PendingDelta> findMissingHeldDeltas(NodeAssignment heldAssignment) {
+    NodeReport report = createReport();
+    ListMultimap<Integer, PendingDelta> missing =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    heldAssignment
+        .copies()
+        .heldDeltas()
+        .forEach(
+            (index, deltas) ->
+                deltas.stream()
+                    .filter(
+                        delta -> !hasDelta(report, index, delta.stagingId(), delta.loadVersion()))
+                    .forEach(delta -> missing.put(index, delta)));
+    return missing;
+  }
+
+  private boolean hasDelta(
+      NodeReport report, int partitionIndex, long stagingId, long loadVersion) {
+    return report.getLoadVersion(partitionIndex) >= loadVersion
+        || context.storage().getDeltaCount(stagingId, partitionIndex) > 0;
   }
 
   boolean isSettled(long loadVersion) {
@@ -140,7 +186,9 @@ final class Reconciler {
     boolean isVersionStored = version.equals(storedVersion);
     Set<Integer> copyingIndexes = copier.getActiveIndexes();
     Set<Integer> skippedIndexes = Set.copyOf(Sets.union(copyingIndexes, failedIndexes));
-    Set<Integer> retiredIndexes = findRetiredPartitions();
+    Set<Integer> retiredIndexes = retirement.findRetiredPartitions(passAssignment);
+    boolean isComplete =
+        passAssignment.replicas().stream().allMatch(replica -> replica.latestDeltas().isEmpty());
     AssignmentApplier applier = new AssignmentApplier(context.storage(), passAssignment);
     return context
         .disk()
@@ -153,7 +201,8 @@ final class Reconciler {
                 }
                 applier.dropUnassignedData(retiredIndexes);
                 if (applier.applyStagedDeltas(
-                    skippedIndexes, index -> eventLoop.execute(() -> recordFailedApply(index)))) {
+                        skippedIndexes, index -> eventLoop.execute(() -> recordFailedApply(index)))
+                    && isComplete) {
                   eventLoop.execute(() -> versionListener.accept(version.loadVersion()));
                 }
                 context.storage().syncReplicas();
@@ -194,7 +243,15 @@ final class Reconciler {
             .filter(replica -> replica.loadVersion() < passAssignment.version().loadVersion())
             .filter(replica -> !skippedIndexes.contains(replica.getPartitionIndex()))
             .toList();
-    if (laggingReplicas.isEmpty()) {
+    copier.retainCopiedIndexes(
+        laggingReplicas.stream()
+            .map(ReplicaProgress::getPartitionIndex)
+            .collect(Collectors.toSet()));
+    ListMultimap<Integer, PendingDelta> heldDeltas = findMissingHeldDeltas(passAssignment);
+    CopyAssignment copies = passAssignment.copies();
+    if (laggingReplicas.isEmpty()
+        && heldDeltas.isEmpty()
+        && copies.heldVersion() >= passAssignment.version().loadVersion()) {
       unobtainableIndexes = Set.of();
       return;
     }
@@ -204,17 +261,41 @@ final class Reconciler {
             .filter(
                 replica ->
                     replica.needsCopy()
+                        || prefersCopy(replica)
                         || failedIndexes.contains(replica.getPartitionIndex())
                         || unobtainableIndexes.contains(replica.getPartitionIndex()))
             .map(ReplicaProgress::replica)
             .toList());
     if (fetch.isDone()) {
+      DeltaFetcher fetcher = new DeltaFetcher(context, passAssignment, pass::requestRun);
+      for (ReplicaProgress progress : laggingReplicas) {
+        if (!prefersCopy(progress) || !copier.hasSource(progress.replica())) {
+          fetcher.addDeltas(
+              progress.getPartitionIndex(),
+              progress.remainingDeltas(),
+              progress.replica().peerNodeIds());
+        }
+      }
+      for (int index : heldDeltas.keySet()) {
+        fetcher.addDeltas(index, heldDeltas.get(index), copies.getServingNodeIds(index));
+      }
       fetch =
-          new DeltaFetcher(context, passAssignment, laggingReplicas, pass::requestRun)
+          fetcher
               .fetchDeltas()
               .handle(
                   (indexes, failure) -> unobtainableIndexes = failure == null ? indexes : Set.of());
     }
+  }
+
+  /** A copy is not repeated, since a long one may itself outlast that many batches. */
+  private boolean prefersCopy(ReplicaProgress progress) {
+    int index = progress.getPartitionIndex();
+    return !copier.wasCopied(index)
+        && progress.remainingDeltas().stream()
+            .filter(delta -> context.storage().getDeltaCount(delta.stagingId(), index) == 0)
+            .skip(MAX_FETCHED_DELTA_COUNT)
+            .findAny()
+            .isPresent();
   }
 
   private void scheduleRetry() {
@@ -227,19 +308,5 @@ final class Reconciler {
             refreshRequester.run();
           });
     }
-  }
-
-  private Set<Integer> findRetiredPartitions() {
-    Set<Integer> unassignedIndexes = new TreeSet<>(context.storage().getContentIds().keySet());
-    assignment.replicas().stream()
-        .map(ReplicaAssignment::partitionIndex)
-        .forEach(unassignedIndexes::remove);
-    unassignedSinceNanos.keySet().retainAll(unassignedIndexes);
-    long nowNanos = eventLoop.getTimeNanos();
-    unassignedIndexes.removeIf(
-        index ->
-            nowNanos - unassignedSinceNanos.computeIfAbsent(index, _ -> nowNanos)
-                < RETIREMENT_DELAY.toNanos());
-    return unassignedIndexes;
   }
 }

@@ -12,10 +12,14 @@ import java.util.Map;
  *
  * @param loadVersion the version up to which the replica has every batch, or {@link
  *     NodeReport#UNKNOWN} if no deltas lead from its content to the assigned one
- * @param remainingDeltas the deltas that it must still apply
+ * @param remainingDeltas the deltas that it must apply next
+ * @param isTruncated whether further deltas follow, which only a later assignment lists
  */
 record ReplicaProgress(
-    ReplicaAssignment replica, long loadVersion, List<PendingDelta> remainingDeltas) {
+    ReplicaAssignment replica,
+    long loadVersion,
+    List<PendingDelta> remainingDeltas,
+    boolean isTruncated) {
 
   static List<ReplicaProgress> compareReplicas(
       NodeAssignment assignment, Map<Integer, Long> contentIds) {
@@ -32,17 +36,26 @@ record ReplicaProgress(
   static ReplicaProgress compareReplica(
       ReplicaAssignment replica, long contentId, long latestVersion) {
     if (contentId == replica.contentId()) {
-      return new ReplicaProgress(replica, latestVersion, List.of());
+      return new ReplicaProgress(replica, latestVersion, List.of(), false);
     }
-    List<PendingDelta> deltas = replica.deltas();
+    ReplicaProgress latest = findProgress(replica, contentId, replica.latestDeltas(), false);
+    return latest.needsCopy()
+        ? findProgress(replica, contentId, replica.deltas(), !replica.latestDeltas().isEmpty())
+        : latest;
+  }
+
+  /** Leaves the last of truncated deltas unapplied, so that the content stays recognizable. */
+  private static ReplicaProgress findProgress(
+      ReplicaAssignment replica, long contentId, List<PendingDelta> deltas, boolean isTruncated) {
+    int endIndex = deltas.size() - (isTruncated ? 1 : 0);
     for (int index = 0; index < deltas.size(); index++) {
       PendingDelta delta = deltas.get(index);
       if (delta.previousContentId() == contentId) {
         return new ReplicaProgress(
-            replica, delta.loadVersion() - 1, deltas.subList(index, deltas.size()));
+            replica, delta.loadVersion() - 1, deltas.subList(index, endIndex), isTruncated);
       }
     }
-    return new ReplicaProgress(replica, NodeReport.UNKNOWN, List.of());
+    return new ReplicaProgress(replica, NodeReport.UNKNOWN, List.of(), false);
   }
 
   int getPartitionIndex() {

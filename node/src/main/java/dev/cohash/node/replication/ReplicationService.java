@@ -12,6 +12,7 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
+import dev.cohash.rpc.replication.FindDeltas;
 import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
@@ -58,6 +59,7 @@ public final class ReplicationService implements AutoCloseable {
   private final long processId;
 
   private volatile long processedVersion = -1;
+  private volatile boolean isRegistered;
 
   // Confined to the event loop.
   private final List<VersionWait> versionWaits = new ArrayList<>();
@@ -84,6 +86,7 @@ public final class ReplicationService implements AutoCloseable {
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
+    transport.registerRequestHandler(FindDeltas.class, this::handleFindDeltas);
     transport.registerRequestHandler(
         ReadDeltas.class, request -> context.disk().runRead(() -> source.readDeltas(request)));
     transport.registerRequestHandler(
@@ -166,6 +169,11 @@ public final class ReplicationService implements AutoCloseable {
         });
   }
 
+  /** Returns whether a coordinator has accepted this process, and its disk as the cluster's. */
+  public boolean isRegistered() {
+    return isRegistered;
+  }
+
   /** Waits for the disk writes in progress. The caller closes the transport first. */
   @Override
   public void close() {
@@ -202,12 +210,21 @@ public final class ReplicationService implements AutoCloseable {
     return refreshAndApply();
   }
 
-  private CompletableFuture<NodeReport> handleSyncRequest(SyncRequest request) {
-    if (request.nodeId() != context.nodeId()) {
+  private CompletableFuture<FindDeltas.Found> handleFindDeltas(FindDeltas request) {
+    checkRecipient(request.nodeId());
+    return CompletableFuture.completedFuture(reconciler.findDeltas(request));
+  }
+
+  private void checkRecipient(int nodeId) {
+    if (nodeId != context.nodeId()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this is node %d, not node %d".formatted(context.nodeId(), request.nodeId()));
+          "this is node %d, not node %d".formatted(context.nodeId(), nodeId));
     }
+  }
+
+  private CompletableFuture<NodeReport> handleSyncRequest(SyncRequest request) {
+    checkRecipient(request.nodeId());
     wasPolled = true;
     CompletableFuture<Void> synced;
     if (request.revision() == reconciler.getAssignment().revision()) {
@@ -247,7 +264,8 @@ public final class ReplicationService implements AutoCloseable {
             reconciler.getAssignment().version(),
             minRevision,
             minLoadVersion,
-            reconciler.getAppliedVersion());
+            reconciler.getDurableContentIds(),
+            reconciler.getHeldVersion());
     int askedIndex = coordinatorIndex;
     return context
         .transport()
@@ -262,6 +280,7 @@ public final class ReplicationService implements AutoCloseable {
 
   private void acceptAssignment(NodeAssignment assignment) {
     retryDelay = MIN_RETRY_DELAY;
+    isRegistered = true;
     reconciler.offerAssignment(assignment);
   }
 

@@ -27,6 +27,7 @@ class StagingServiceTest {
   private final ReplicaFixture fixture = new ReplicaFixture(simulation);
   private final Transport node = simulation.startProcess(new Address("node", 1));
   private ReplicaStore store;
+  private boolean isRegistered = true;
 
   @AfterEach
   void closeStore() {
@@ -36,7 +37,7 @@ class StagingServiceTest {
   @BeforeEach
   void startService() {
     store = ReplicaStore.open(directory);
-    StagingService.registerHandler(node, 0, store, Runnable::run);
+    StagingService.registerHandler(node, 0, store, () -> isRegistered, Runnable::run);
   }
 
   @Test
@@ -59,6 +60,14 @@ class StagingServiceTest {
 
     assertThatThrownBy(() -> sendPiece(0, 2, false)).hasMessageContaining("before piece 2");
     assertThatThrownBy(() -> sendPiece(0, 1, true)).hasMessageContaining("before piece 1");
+    assertThat(directory.resolve("staged")).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesDeltasUntilACoordinatorHasAcceptedTheDisk() {
+    isRegistered = false;
+
+    assertThatThrownBy(() -> sendPiece(0, 0, true)).hasMessageContaining("has accepted node 0");
     assertThat(directory.resolve("staged")).isEmptyDirectory();
   }
 

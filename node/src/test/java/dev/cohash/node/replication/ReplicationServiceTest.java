@@ -15,6 +15,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.CopyAssignment;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -150,11 +152,17 @@ class ReplicationServiceTest {
             .toList();
     ReplicaAssignment replica =
         new ReplicaAssignment(
-            0, computeContentId(loadVersion), deltas, false, List.of(1 - request.node().id()));
+            0,
+            computeContentId(loadVersion),
+            deltas,
+            List.of(),
+            false,
+            List.of(1 - request.node().id()));
     return new NodeAssignment(
         new MetadataVersion(1, 1, 1, loadVersion),
         getRevision(),
         List.of(replica),
+        new CopyAssignment(Map.of(), loadVersion, Map.of()),
         NODES,
         Set.of(TABLE_ID),
         DistributionKeys.fromCatalog(CATALOG),

@@ -2,6 +2,7 @@ package dev.cohash.rpc.replication;
 
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.NodeInfo;
+import java.util.Map;
 
 /**
  * Registers a node, if it is new or has restarted, and asks a coordinator for its assignment. A
@@ -11,8 +12,10 @@ import dev.cohash.rpc.cluster.NodeInfo;
  * @param version the newest on which the node has acted
  * @param minRevision a coordinator without this revision first catches up with its quorum
  * @param minLoadVersion likewise
- * @param appliedVersion a load version that all the node's replicas have reached; the assignment
- *     omits deltas up to it
+ * @param contentIds of the stored replicas, by partition index; the assignment omits the deltas
+ *     that they include
+ * @param heldVersion a load version up to which the node has each delta that names it as a holder,
+ *     as of {@code version}
  */
 public record AssignmentRequest(
     NodeInfo node,
@@ -20,5 +23,6 @@ public record AssignmentRequest(
     MetadataVersion version,
     long minRevision,
     long minLoadVersion,
-    long appliedVersion)
+    Map<Integer, Long> contentIds,
+    long heldVersion)
     implements Request<NodeAssignment> {}

@@ -24,6 +24,7 @@ public record NodeAssignment(
     MetadataVersion version,
     long revision,
     List<ReplicaAssignment> replicas,
+    CopyAssignment copies,
     List<NodeInfo> nodes,
     Set<Integer> tableIds,
     DistributionKeys distributionKeys,
@@ -35,7 +36,17 @@ public record NodeAssignment(
   /** Returns the assignment, at revision 0, of a node that has yet to hear from a coordinator. */
   public static NodeAssignment createEmpty(MetadataVersion version) {
     return new NodeAssignment(
-        version, 0, List.of(), List.of(), Set.of(), DistributionKeys.NONE, 0, 0, Set.of(), null);
+        version,
+        0,
+        List.of(),
+        CopyAssignment.EMPTY,
+        List.of(),
+        Set.of(),
+        DistributionKeys.NONE,
+        0,
+        0,
+        Set.of(),
+        null);
   }
 
   public Optional<NodeInfo> findNode(int nodeId) {

@@ -2,6 +2,7 @@ package dev.cohash.rpc.replication;
 
 import dev.cohash.common.manifest.PartitionEntry;
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * The state of a node's replicas on stable storage.
@@ -9,10 +10,15 @@ import java.util.Arrays;
  * @param version the newest on which the node has acted
  * @param partitionIndexes the assigned replicas, in ascending order
  * @param loadVersions for each, a load version up to which it has every batch, or {@link #UNKNOWN}
+ * @param unassignedContentIds of the stored replicas that are not assigned, by partition index
  * @param hasWriteFailure whether its disk was recently full or failing
  */
 public record NodeReport(
-    MetadataVersion version, int[] partitionIndexes, long[] loadVersions, boolean hasWriteFailure) {
+    MetadataVersion version,
+    int[] partitionIndexes,
+    long[] loadVersions,
+    Map<Integer, Long> unassignedContentIds,
+    boolean hasWriteFailure) {
   public static final long UNKNOWN = -1;
 
   /** Returns the load version of a replica, or {@link #UNKNOWN}. */

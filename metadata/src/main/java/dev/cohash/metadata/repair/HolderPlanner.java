@@ -1,0 +1,87 @@
+package dev.cohash.metadata.repair;
+
+import com.google.common.collect.Sets;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Chooses further holders for pending deltas that too few of their holders can keep. */
+final class HolderPlanner {
+  private record Copies(int partitionIndex, Set<Integer> nodeIds) {}
+
+  private final ReplicaInventory inventory;
+  private final MetadataState state;
+  private final Set<Integer> usableIds;
+  private final Set<Integer> candidateIds;
+  private final int requiredCount;
+  private final Map<Copies, List<Integer>> additions = new HashMap<>();
+
+  /** Only the holders among {@code usableIds} count as copies. */
+  HolderPlanner(ReplicaInventory inventory, Set<Integer> usableIds) {
+    this.inventory = inventory;
+    this.usableIds = usableIds;
+    state = inventory.state();
+    candidateIds =
+        Sets.intersection(inventory.findWritableNodeIds(), state.getServingNodeIds())
+            .immutableCopy();
+    requiredCount = state.placement().getRequiredCopyCount();
+  }
+
+  /** Returns none if no node that may have the delta is reachable. */
+  List<Command.AddHolders.Holder> planHolders(int partitionIndex, PendingDelta delta) {
+    Set<Integer> copyIds = new HashSet<>(delta.holderNodeIds());
+    if (Sets.intersection(copyIds, usableIds).size() >= requiredCount) {
+      return List.of();
+    }
+    state.placement().getReplicaNodeIds(partitionIndex).stream()
+        .filter(id -> inventory.findStoredVersion(id, partitionIndex) >= delta.loadVersion())
+        .forEach(copyIds::add);
+    if (copyIds.stream().noneMatch(inventory.reports()::containsKey)) {
+      return List.of();
+    }
+    copyIds.retainAll(usableIds);
+    return additions
+        .computeIfAbsent(new Copies(partitionIndex, copyIds), this::selectNodes)
+        .stream()
+        .map(nodeId -> new Command.AddHolders.Holder(partitionIndex, delta.stagingId(), nodeId))
+        .toList();
+  }
+
+  /** Prefers another host, then a replica, then the partition's cell. */
+  private List<Integer> selectNodes(Copies copies) {
+    List<Integer> replicaIds = state.placement().getReplicaNodeIds(copies.partitionIndex());
+    int cellIndex = state.placement().findCellIndex(replicaIds.getFirst());
+    List<Integer> cell = cellIndex < 0 ? List.of() : state.placement().cells().get(cellIndex);
+    Set<Integer> nodeIds = new HashSet<>(copies.nodeIds());
+    List<Integer> addedIds = new ArrayList<>();
+    while (nodeIds.size() < requiredCount) {
+      Set<String> hosts = nodeIds.stream().map(this::getHost).collect(Collectors.toSet());
+      Optional<Integer> addedId =
+          Sets.difference(candidateIds, nodeIds).stream()
+              .min(
+                  Comparator.comparing((Integer id) -> hosts.contains(getHost(id)))
+                      .thenComparing(id -> !replicaIds.contains(id))
+                      .thenComparing(id -> !cell.contains(id))
+                      .thenComparingInt(id -> id));
+      if (addedId.isEmpty()) {
+        break;
+      }
+      nodeIds.add(addedId.get());
+      addedIds.add(addedId.get());
+    }
+    return addedIds;
+  }
+
+  private String getHost(int nodeId) {
+    return state.membership().getNode(nodeId).host();
+  }
+}

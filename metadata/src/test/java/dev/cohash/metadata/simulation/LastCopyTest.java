@@ -1,0 +1,179 @@
+package dev.cohash.metadata.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.MemoryReplicaStorage;
+import dev.cohash.metadata.MemoryReplicaStorage.Replica;
+import dev.cohash.metadata.repair.LossAssessor;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies outside a partition's replicas: former replicas, and the holders of pending deltas. */
+class LastCopyTest {
+  private static final Duration GRACE_PERIOD = Duration.ofMinutes(10);
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, new SimulatedCluster.Settings(16, 8, 2, GRACE_PERIOD, 1));
+  private final SimulatedLoader loader = new SimulatedLoader(cluster);
+
+  @ParameterizedTest(name = "areReplicasReplaced={0}")
+  @ValueSource(booleans = {true, false})
+  void formerReplicaRestoresAPartitionWhoseReplicasWereDestroyed(boolean areReplicasReplaced) {
+    loader.loadBatches(1);
+    int formerId = rebuildFirstReplica();
+    Replica expected = cluster.disks.get(formerId).getReplica(0);
+    for (int nodeId : getReplicaIds()) {
+      wipeNode(nodeId);
+      if (!areReplicasReplaced) {
+        cluster.stopNode(nodeId);
+      }
+    }
+
+    cluster.startNode(formerId);
+
+    cluster.runUntil(() -> getReplicaIds().contains(formerId), TIMEOUT);
+    cluster.runUntil(() -> countReplicas(expected) >= 2, TIMEOUT.plus(GRACE_PERIOD));
+  }
+
+  @Test
+  void outdatedFormerReplicaStaysWhileNoLaterOneExists() {
+    loader.loadBatches(1);
+    int formerId = rebuildFirstReplica();
+    Replica expected = cluster.disks.get(formerId).getReplica(0);
+    loader.loadBatches(1);
+    cluster.runUntil(() -> cluster.getState().staging().getPendingDeltas(0).isEmpty(), TIMEOUT);
+    getReplicaIds().forEach(this::wipeNode);
+
+    cluster.startNode(formerId);
+    cluster.simulation.runFor(Duration.ofHours(1));
+
+    assertThat(cluster.disks.get(formerId).getReplica(0)).isEqualTo(expected);
+    assertThat(assessLoss().join().orElseThrow().contentId()).isEqualTo(expected.contentId());
+    cluster.stopNode(formerId);
+    assertThatThrownBy(assessLoss()::join).hasMessageContaining("node %d is unreachable", formerId);
+  }
+
+  @ParameterizedTest(name = "isResent={0}")
+  @ValueSource(booleans = {false, true})
+  void holderThatIsDestroyedAtTheCommitIsReplacedBeforeTheAcknowledgement(boolean isResent) {
+    int lostId = getReplicaIds().getFirst();
+    loader.sendFullBatch(cluster.coordinators.get(1));
+    assertThat(cluster.simulation.runUntil(() -> cluster.getState().getLoadVersion() == 1, TIMEOUT))
+        .isTrue();
+    long stagingId = cluster.getState().staging().getPendingDeltas(0).getFirst().stagingId();
+    cluster.stopNode(lostId);
+    cluster.disks.put(lostId, new MemoryReplicaStorage());
+
+    if (isResent) {
+      cluster.startCoordinator(1);
+      var publication = cluster.coordinators.get(2).submitter().publisher().publishVersion(1);
+      assertThat(cluster.simulation.runUntil(publication::isDone, TIMEOUT)).isTrue();
+      assertThat(publication).isCompleted();
+    } else {
+      assertThat(cluster.simulation.runUntil(() -> loader.getAcknowledgedCount() == 1, TIMEOUT))
+          .isTrue();
+    }
+
+    assertThat(countStagedCopies(stagingId)).isEqualTo(2);
+  }
+
+  @Test
+  void wipedSubstituteFetchesItsDeltasAgain() {
+    cluster.stopNode(getReplicaIds().getFirst());
+    loader.loadBatches(1);
+    PendingDelta delta = cluster.getState().staging().getPendingDeltas(0).getFirst();
+
+    wipeNode(findSubstitute(delta));
+
+    cluster.runUntil(() -> countStagedCopies(delta.stagingId()) == 2, Duration.ofSeconds(30));
+  }
+
+  @Test
+  void lostSubstituteIsReplacedWhileTheReplicasAreDown() {
+    List<Integer> replicaIds = getReplicaIds();
+    replicaIds.forEach(cluster::stopNode);
+    loader.loadBatches(1);
+    PendingDelta delta = cluster.getState().staging().getPendingDeltas(0).getFirst();
+    int lostId = findSubstitute(delta);
+
+    cluster.stopNode(lostId);
+    cluster.disks.put(lostId, new MemoryReplicaStorage());
+
+    cluster.runUntil(() -> countStagedCopies(delta.stagingId()) == 2, GRACE_PERIOD.plus(TIMEOUT));
+  }
+
+  @Test
+  void decommissionedHolderLeavesWhileAnotherNodeIsDown() {
+    rebuildFirstReplica();
+    loader.loadBatches(1);
+    int leavingId =
+        cluster.getState().staging().getPendingDeltas(-1).getFirst().holderNodeIds().getFirst();
+
+    cluster.decommissionNode(leavingId);
+
+    cluster.runUntil(
+        () -> !cluster.getState().membership().nodes().containsKey(leavingId), TIMEOUT);
+  }
+
+  private CompletableFuture<Optional<PartitionEntry>> assessLoss() {
+    SimulatedCluster.Coordinator coordinator = cluster.coordinators.get(0);
+    var survivor =
+        coordinator
+            .submitter()
+            .publisher()
+            .synchronizer()
+            .requestInventory()
+            .thenCompose(
+                inventory ->
+                    new LossAssessor(coordinator.transport(), inventory).assessPartition(0));
+    cluster.runUntil(survivor::isDone, TIMEOUT);
+    return survivor;
+  }
+
+  /** Returns the node of partition 0 that stays down for the grace period. */
+  private int rebuildFirstReplica() {
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    int nodeId = getReplicaIds().getFirst();
+    cluster.stopNode(nodeId);
+    cluster.runUntil(() -> !getReplicaIds().contains(nodeId), GRACE_PERIOD.plus(TIMEOUT));
+    return nodeId;
+  }
+
+  private List<Integer> getReplicaIds() {
+    return cluster.getState().placement().getReplicaNodeIds(0);
+  }
+
+  private int findSubstitute(PendingDelta delta) {
+    return delta.holderNodeIds().stream()
+        .filter(id -> !getReplicaIds().contains(id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private long countReplicas(Replica expected) {
+    return cluster.disks.values().stream()
+        .filter(disk -> disk.getReplica(0).equals(expected))
+        .count();
+  }
+
+  private long countStagedCopies(long stagingId) {
+    return cluster.disks.values().stream()
+        .filter(disk -> disk.getDeltaCount(stagingId, 0) > 0)
+        .count();
+  }
+
+  private void wipeNode(int nodeId) {
+    cluster.checker.recordDiskLoss();
+    cluster.disks.put(nodeId, new MemoryReplicaStorage());
+    cluster.startNode(nodeId);
+  }
+}

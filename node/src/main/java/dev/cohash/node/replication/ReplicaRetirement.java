@@ -1,0 +1,106 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.DescribeReplica;
+import dev.cohash.rpc.replication.NodeAssignment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides when a replica that is no longer assigned may be deleted: once two of the partition's
+ * replicas confirm that they have its content, or a later one. The assignment alone is no evidence,
+ * because they may have been destroyed since. Confined to the event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed check is repeated.
+final class ReplicaRetirement {
+  /** A replica that moved away stays this long, for queries that use the previous placement. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
+
+  /** The pause between two checks, and how long the outcome of one is valid. */
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final int REQUIRED_COPY_COUNT = 2;
+
+  private final ReplicationContext context;
+  private final Runnable refreshRequester;
+  private final Map<Integer, Long> nextCheckNanos = new HashMap<>();
+  private final Map<Integer, Long> confirmationExpiryNanos = new HashMap<>();
+
+  /** {@code refreshRequester} fetches the assignment again, which causes a pass. */
+  ReplicaRetirement(ReplicationContext context, Runnable refreshRequester) {
+    this.context = context;
+    this.refreshRequester = refreshRequester;
+  }
+
+  /** Returns the content ids of the stored replicas that {@code assignment} omits. */
+  Map<Integer, Long> findUnassignedReplicas(NodeAssignment assignment) {
+    Map<Integer, Long> contentIds = new HashMap<>(context.storage().getContentIds());
+    assignment.replicas().forEach(replica -> contentIds.remove(replica.partitionIndex()));
+    return contentIds;
+  }
+
+  /** Returns the replicas that may be deleted now, and starts the checks that are due. */
+  Set<Integer> findRetiredPartitions(NodeAssignment assignment) {
+    Set<Integer> unassignedIndexes = new TreeSet<>(findUnassignedReplicas(assignment).keySet());
+    long nowNanos = context.getEventLoop().getTimeNanos();
+    nextCheckNanos.keySet().retainAll(unassignedIndexes);
+    confirmationExpiryNanos.keySet().retainAll(unassignedIndexes);
+    confirmationExpiryNanos.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
+    for (int index : unassignedIndexes) {
+      long checkNanos =
+          nextCheckNanos.computeIfAbsent(index, _ -> nowNanos + RETIREMENT_DELAY.toNanos());
+      if (nowNanos - checkNanos >= 0) {
+        long expiryNanos = nowNanos + CHECK_INTERVAL.toNanos();
+        nextCheckNanos.put(index, expiryNanos);
+        countCopies(assignment, index)
+            .thenAccept(
+                copyCount -> {
+                  if (copyCount >= REQUIRED_COPY_COUNT) {
+                    confirmationExpiryNanos.put(index, expiryNanos);
+                  }
+                  // After a failure too, since the assignment's addresses may be outdated.
+                  refreshRequester.run();
+                });
+      }
+    }
+    return new TreeSet<>(confirmationExpiryNanos.keySet());
+  }
+
+  private CompletableFuture<Long> countCopies(NodeAssignment assignment, int partitionIndex) {
+    // A node, this one included, may have taken the port of one that is down.
+    List<Address> addresses =
+        assignment.copies().getServingNodeIds(partitionIndex).stream()
+            .map(assignment::findNode)
+            .flatMap(Optional::stream)
+            .map(NodeInfo::getAddress)
+            .filter(address -> !address.equals(context.transport().getLocalAddress()))
+            .distinct()
+            .toList();
+    DescribeReplica request = new DescribeReplica(partitionIndex);
+    return context
+        .disk()
+        .runRead(() -> context.storage().describeReplica(partitionIndex))
+        .thenCombine(
+            Futures.collectSuccesses(
+                addresses,
+                address -> context.transport().sendRequest(address, request, REQUEST_TIMEOUT)),
+            (local, others) ->
+                others.values().stream().filter(other -> includesContent(other, local)).count());
+  }
+
+  private static boolean includesContent(
+      DescribeReplica.Description replica, DescribeReplica.Description other) {
+    return replica.entry().contentId() != 0
+        && (replica.entry().contentId() == other.entry().contentId()
+            || replica.loadVersion() > other.loadVersion());
+  }
+}
