@@ -28,9 +28,9 @@ in one of its rows.
 
 ## What remains
 
-An earlier release stored too little for two cases, which are still `23505`: a batch that wrote rows to a table which it then
-dropped or renamed away, and explicit `now()` or `DEFAULT` times in a table without a primary key. It stored no id for a
-transaction without rows.
+An earlier release stored too little for three cases, which are still `23505`, with a hint not to load the batch again: rows for a
+table that the batch then dropped or renamed away, a query whose recursion or temporary table the batch changed, and `now()` in a
+table without a primary key that has a later time since. It stored no id for a transaction without rows.
 
 ## Test
 

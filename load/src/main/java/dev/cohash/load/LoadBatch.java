@@ -23,6 +23,7 @@ import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.digest.FirstAttempt;
+import dev.cohash.load.digest.StatementText;
 import dev.cohash.load.routing.StatementKeyCheck;
 import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.RowPage;
@@ -150,10 +151,10 @@ public final class LoadBatch implements AutoCloseable {
    * Precedes {@link #insertQueryResult} or {@link #deleteRows}.
    *
    * @param table null if the statement's table does not exist
-   * @param text the statement as the client sent it, followed by its parameter values
    * @param query null if the statement cannot be bound
    */
-  public void digestStatement(@Nullable Table table, String text, @Nullable QueryPlan query) {
+  public void digestStatement(
+      @Nullable Table table, StatementText text, @Nullable QueryPlan query) {
     if (table == null) {
       digest.addUnboundStatement(text);
     } else {
@@ -169,7 +170,7 @@ public final class LoadBatch implements AutoCloseable {
    */
   public void digestUpsert(
       Table table,
-      String text,
+      StatementText text,
       QueryPlan query,
       int earlierColumnCount,
       Batch proposedRows,
@@ -273,6 +274,7 @@ public final class LoadBatch implements AutoCloseable {
   @Override
   public void close() {
     keyCheck.close();
+    rows.close();
     spool.close();
   }
 

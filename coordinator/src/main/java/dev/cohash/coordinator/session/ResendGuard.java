@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.load.LoadBatch;
+import dev.cohash.load.digest.StatementText;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
@@ -56,8 +57,8 @@ record ResendGuard(
   }
 
   /** Returns the text by which the row digest covers a statement that reads tables. */
-  static String formatStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
-    return parsed.sql() + parameters;
+  static StatementText formatStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
+    return new StatementText(parsed.sql(), parameters);
   }
 
   StatementResult executeWrite(Supplier<StatementResult> execution) {

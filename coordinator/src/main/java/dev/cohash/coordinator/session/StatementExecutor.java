@@ -19,6 +19,7 @@ import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
 import dev.cohash.load.copy.CopyFormatter;
+import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.backup.BackupRunner;
 import dev.cohash.metadata.backup.MaintenanceContext;
@@ -55,7 +56,7 @@ final class StatementExecutor {
    * @param inStatementList whether further statements of the same message share its transaction
    */
   record Execution(
-      Supplier<String> text,
+      Supplier<StatementText> text,
       StateRead read,
       Supplier<Role> committedRole,
       long receiptNanos,
@@ -356,7 +357,7 @@ final class StatementExecutor {
 
   private void digestQuery(Statement.Insert insert, Execution execution) {
     Statement.WholeRowUpsert earlier = insert.earlierBinding();
-    String text = execution.text().get();
+    StatementText text = execution.text().get();
     if (earlier == null
         || earlier.source().readsUserTable()
         || transaction.getAttempt().findFirstAttempt().isEmpty()) {

@@ -115,10 +115,13 @@ final class Transaction {
   /** Called before each statement that reads or writes. */
   void fixAccessMode() {
     isAccessModeFixed = true;
-    if (settings.isReadOnly()) {
-      // It no longer follows default_transaction_read_only.
-      settings.setValue(Setting.TRANSACTION_READ_ONLY, "on", true);
-    }
+    detachAccessMode();
+  }
+
+  /** A later change of default_transaction_read_only applies only to later transactions. */
+  private void detachAccessMode() {
+    settings.setValue(
+        Setting.TRANSACTION_READ_ONLY, settings.getValue(Setting.TRANSACTION_READ_ONLY), true);
   }
 
   /** Called after a statement that has made a read-only transaction writable. */
@@ -149,12 +152,19 @@ final class Transaction {
     }
   }
 
-  /** Refuses a statement that a rollback could not undo. */
+  /** Refuses a statement that a rollback could not undo, and that sees only committed writes. */
   void checkNoBlock(String commandName) {
     if (status != TransactionStatus.IDLE) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "%s cannot run inside a transaction block".formatted(commandName));
+    }
+    if (requiredLevel != null) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "%s cannot run after uncommitted writes of the same message or pipeline"
+              .formatted(commandName),
+          "Put COMMIT before it, or send it on its own.");
     }
   }
 
@@ -216,6 +226,7 @@ final class Transaction {
     }
     status = TransactionStatus.IN_TRANSACTION;
     hasObservedState = true;
+    detachAccessMode();
   }
 
   /** Called before a statement that may write. */

@@ -60,6 +60,29 @@ public final class RetailLoader {
         }
       }
       statement.execute("COMMIT");
+      if (statement.getWarnings() != null) {
+        checkTablesLoaded(statement, batchId, rowNumbers);
+      }
+    }
+  }
+
+  /** A batch id outlives its tables, so a resend stores nothing after they were created again. */
+  private static void checkTablesLoaded(
+      Statement statement, String batchId, Map<RetailTable, OrderRange> rowNumbers)
+      throws SQLException {
+    for (Map.Entry<RetailTable, OrderRange> entry : rowNumbers.entrySet()) {
+      String tableName = entry.getKey().getTableName();
+      statement.execute(
+          "BEGIN; SET LOCAL cohash.answer_mode = exact; SET LOCAL cohash.deadline = '1min'");
+      boolean hasRows =
+          statement.executeQuery("SELECT 1 FROM %s LIMIT 1".formatted(tableName)).next();
+      statement.execute("COMMIT");
+      if (!hasRows && entry.getValue().start() < entry.getValue().end()) {
+        throw new SQLException(
+            "batch \"%s\" has committed, but table %s has been emptied since; generate into a new cluster"
+                .formatted(batchId, tableName),
+            "55000");
+      }
     }
   }
 }

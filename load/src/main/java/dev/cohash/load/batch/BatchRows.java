@@ -18,13 +18,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The rows and deleted keys that the statements of a batch have added so far. Not thread-safe. */
-public final class BatchRows {
+public final class BatchRows implements AutoCloseable {
   public static final int PAGE_ROW_COUNT = 1 << 15;
 
   /** Rows of consecutive statements, which would otherwise each be a page. */
@@ -46,6 +47,9 @@ public final class BatchRows {
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<Integer> truncatedTableIds = new HashSet<>();
   private final Map<Integer, Buffer> buffersByTableId = new HashMap<>();
+
+  /** The rewritten rows of each table have their own file, which the next rewrite deletes. */
+  private final Map<Integer, SpoolFile> rewriteSpoolsByTableId = new HashMap<>();
 
   public BatchRows(SpoolFile spool) {
     this.spool = spool;
@@ -101,8 +105,23 @@ public final class BatchRows {
     return skippedKeys;
   }
 
+  /**
+   * Replaces the rows of {@code table} by {@code pages}. Takes ownership of {@code rewriteSpool}.
+   */
+  public void replaceRows(Table table, List<RowPage> pages, SpoolFile rewriteSpool) {
+    clearRows(table);
+    rewriteSpoolsByTableId.put(table.id(), rewriteSpool);
+    pages.forEach(this::appendRows);
+  }
+
+  @Override
+  public void close() {
+    rewriteSpoolsByTableId.values().forEach(SpoolFile::close);
+  }
+
   /** Removes the rows of {@code table}, and keeps its deleted keys. */
-  public void clearRows(Table table) {
+  private void clearRows(Table table) {
+    Optional.ofNullable(rewriteSpoolsByTableId.remove(table.id())).ifPresent(SpoolFile::close);
     pagesByTableId.removeAll(table.id());
     buffersByTableId.remove(table.id());
   }
@@ -182,7 +201,9 @@ public final class BatchRows {
   private void flushBuffer(int tableId) {
     Buffer buffer = buffersByTableId.remove(tableId);
     if (buffer != null) {
-      pagesByTableId.put(tableId, new SpooledPage(buffer.buildPage(), spool));
+      pagesByTableId.put(
+          tableId,
+          new SpooledPage(buffer.buildPage(), rewriteSpoolsByTableId.getOrDefault(tableId, spool)));
     }
   }
 }

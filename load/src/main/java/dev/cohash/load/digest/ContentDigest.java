@@ -31,7 +31,7 @@ public final class ContentDigest {
   public enum Format {
     /** Includes trailing NULLs. */
     VERSION_1,
-    /** Does not tell a NULL from an omitted column that has a default. */
+    /** Does not tell a NULL from an omitted column that has a default, nor all parameters apart. */
     VERSION_2,
     CURRENT
   }
@@ -73,17 +73,17 @@ public final class ContentDigest {
    *
    * @param plan null if the statement cannot be bound
    */
-  public static Term describeStatement(String text, @Nullable PlanNode plan) {
+  public static Term describeStatement(StatementText text, @Nullable PlanNode plan) {
     List<Batch> embeddedRows = new ArrayList<>();
     if (plan != null) {
       collectEmbeddedRows(plan, embeddedRows);
     }
     return tableKey -> {
-      long seed = hashText(tableKey + " " + text);
-      Map<Format, HashSum> sums = createSums(new HashSum(seed, hashText(text)));
-      for (Batch rows : embeddedRows) {
-        hashRows(rows, seed).forEach((format, sum) -> sums.merge(format, sum, HashSum::addSum));
-      }
+      Map<Format, HashSum> sums = hashStatement(tableKey, text.formatAmbiguousText(), embeddedRows);
+      sums.put(
+          Format.CURRENT,
+          requireNonNull(
+              hashStatement(tableKey, text.formatText(), embeddedRows).get(Format.CURRENT)));
       return sums;
     };
   }
@@ -115,8 +115,8 @@ public final class ContentDigest {
   }
 
   /** Adds a statement whose table does not exist, so that no stored row digest is equal. */
-  public void addUnboundStatement(String text) {
-    trees.values().forEach(tree -> tree.addSum(new HashSum(hashText(text), 1)));
+  public void addUnboundStatement(StatementText text) {
+    trees.values().forEach(tree -> tree.addSum(new HashSum(hashText(text.formatText()), 1)));
   }
 
   /** Returns whether nothing was added, as in a transaction that only changes the schema. */
@@ -144,6 +144,16 @@ public final class ContentDigest {
 
   private DigestTree getTree(Format format) {
     return requireNonNull(trees.get(format));
+  }
+
+  private static Map<Format, HashSum> hashStatement(
+      String tableKey, String text, List<Batch> embeddedRows) {
+    long seed = hashText(tableKey + " " + text);
+    Map<Format, HashSum> sums = createSums(new HashSum(seed, hashText(text)));
+    for (Batch rows : embeddedRows) {
+      hashRows(rows, seed).forEach((format, sum) -> sums.merge(format, sum, HashSum::addSum));
+    }
+    return sums;
   }
 
   private static Map<Format, HashSum> hashRows(Batch rows, long seed) {

@@ -1,5 +1,6 @@
 package dev.cohash.load.digest;
 
+import com.google.common.base.Strings;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
@@ -112,7 +113,9 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
     Stream<Integer> similarIds =
         committed.tables().reversed().stream()
             .filter(other -> !isCommitted(table, committed) && hasColumnTypesOf(other, table))
-            .sorted(Comparator.comparing(other -> !other.name().equals(table.name())))
+            .sorted(
+                Comparator.comparingInt(
+                    other -> countDifferentCharacters(other.name(), table.name())))
             .limit(MAX_TABLE_KEY_COUNT / 2)
             .map(Table::id);
     Stream<Integer> droppedIds =
@@ -120,6 +123,17 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
             .filter(id -> !tableIds.contains(id))
             .boxed();
     return Stream.concat(similarIds, droppedIds);
+  }
+
+  /**
+   * Counts those outside the common prefix or suffix, as in {@code sales_new} and {@code sales}.
+   */
+  private static int countDifferentCharacters(String first, String second) {
+    int commonLength =
+        Math.max(
+            Strings.commonPrefix(first, second).length(),
+            Strings.commonSuffix(first, second).length());
+    return first.length() + second.length() - 2 * commonLength;
   }
 
   private static boolean hasColumnTypesOf(Table table, Table narrowerTable) {

@@ -6,6 +6,7 @@ import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchRows;
 import dev.cohash.load.batch.DeletedKeys;
@@ -13,6 +14,7 @@ import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyFingerprintSet;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.ScratchMemory;
+import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +55,9 @@ public final class StatementKeyCheck implements AutoCloseable {
   private final LoadContext context;
   private final BatchRows batchRows;
   private final Supplier<ClusterState> stateSupplier;
-  private final ScratchMemory memory;
+
+  /** Holds the indexes below, and is replaced with them. */
+  private ScratchMemory memory;
 
   /** The keys of {@code batchRows}, for each table in which a statement has looked for them. */
   private final Map<Integer, KeyFingerprintSet> writtenKeysByTableId = new HashMap<>();
@@ -163,23 +168,36 @@ public final class StatementKeyCheck implements AutoCloseable {
         }
       }
     }
-    batchRows.clearRows(table);
-    keptPages.forEach(batchRows::appendRows);
+    batchRows.replaceRows(table, keptPages, new SpoolFile(context.spoolDirectory()));
     if (!areKeysRewritten) {
-      writtenKeysByTableId.remove(table.id());
+      resetIndexes();
     }
     return supersedesInsertion ? OptionalLong.of(state.getLoadVersion()) : OptionalLong.empty();
   }
 
-  /** Returns a column of the committed row that has the key of the only row of {@code page}. */
+  /**
+   * Returns a time column of the committed row that has the key of the only row of {@code page}.
+   * Without a key, it returns the column's latest time, as a batch is usually resent before the
+   * next.
+   */
   public Optional<Object> findStoredValue(RowPage page, int columnIndex) {
     ClusterState state = context.metadata().getLastKnownState();
     Table table = state.catalog().findTable(page.table().name()).orElse(null);
     if (table == null
-        || table.primaryKey().isEmpty()
         || !table.primaryKey().equals(page.table().primaryKey())
         || !table.getColumnTypes().equals(page.table().getColumnTypes())) {
       return Optional.empty();
+    }
+    if (table.primaryKey().isEmpty()) {
+      return Stream.concat(
+              Stream.of(state.manifest().replicated()), state.manifest().partitions().stream())
+          .map(entry -> entry.statistics().getTable(table.id()).getColumn(columnIndex).max())
+          .filter(Double::isFinite)
+          .max(Double::compare)
+          .map(
+              max ->
+                  LongEncoding.decodeValue(
+                      table.columns().get(columnIndex).type(), max.longValue()));
     }
     List<Object> values = new ArrayList<>();
     int[] _ =
@@ -194,10 +212,13 @@ public final class StatementKeyCheck implements AutoCloseable {
     return values.stream().findFirst();
   }
 
-  /** Must be called after a table was truncated or dropped. */
+  /** Must be called after a table was truncated or dropped. Frees the memory of the indexes. */
   public void resetIndexes() {
     writtenKeysByTableId.clear();
     deletedKeys = null;
+    ScratchMemory previousMemory = memory;
+    memory = new ScratchMemory(context.spoolDirectory());
+    previousMemory.close();
   }
 
   @Override

@@ -228,6 +228,16 @@ class AtomicCommitTest {
     assertSqlState("40001", () -> execute(connection, "COMMIT"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM stage; PURGE DELETED ROWS",
+        "CREATE TABLE t (id integer); BACKUP TO '/nonexistent'"
+      })
+  void refusesMaintenanceThatWouldMissItsOwnWrites(String sql) {
+    assertSqlState("25001", () -> execute(connection, sql));
+  }
+
   private List<String> listTables() throws SQLException {
     return queryColumn(other, "SELECT tablename FROM pg_tables ORDER BY 1");
   }

@@ -1,5 +1,6 @@
 package dev.cohash.system.load;
 
+import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +38,7 @@ class ParallelLoadTest {
       execute(
           connection,
           "DROP TABLE returns, line_items, orders, customers, promotions, products, stores");
+      assertSqlState("55000", () -> RetailLoader.loadHistory(connection, GENERATOR, 2));
 
       Future<Boolean> secondSlice = executor.submit(() -> loadSlice(cluster, 1));
       loadSlice(cluster, 0);
