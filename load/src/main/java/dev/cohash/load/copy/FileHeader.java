@@ -70,14 +70,16 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
 
   /**
    * Returns whether {@code fields}, of a line above the header, may be values of {@code types}. A
-   * single text, or words in place of all numbers and dates, are taken for a title.
+   * single text is taken for a title, and so is a word in place of a number or date, unless another
+   * is valid and most fields are filled.
    */
   public static boolean mayBeRow(List<? extends @Nullable String> fields, List<DataType> types) {
     if (fields.size() != types.size()) {
       return false;
     }
     int textCount = 0;
-    boolean hasInvalidValue = false;
+    int validCount = 0;
+    int invalidCount = 0;
     for (int index = 0; index < fields.size(); index++) {
       String field = fields.get(index);
       if (field == null || field.isBlank()) {
@@ -86,12 +88,13 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
       if (types.get(index).kind().isString()) {
         textCount++;
       } else if (mayBeValue(types.get(index), field.strip())) {
-        return true;
+        validCount++;
       } else {
-        hasInvalidValue = true;
+        invalidCount++;
       }
     }
-    return textCount > 1 && !hasInvalidValue;
+    boolean isMostlyFilled = 2 * (textCount + validCount + invalidCount) > fields.size();
+    return invalidCount == 0 ? validCount > 0 || textCount > 1 : validCount > 0 && isMostlyFilled;
   }
 
   /**

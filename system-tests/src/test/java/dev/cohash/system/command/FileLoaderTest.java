@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -86,6 +87,7 @@ class FileLoaderTest {
             HEADER + "1,Crème,1234.4999999,1.5,2024-02-01 18:00,2024-02-01 09:30+01",
             "--round --time-zone=Europe/Paris"),
         arguments("\"a,b\"," + HEADER + "x," + ROW, "--ignore-column=a,b"),
+        arguments("Exported in,,2024,,,\n" + HEADER + ROW, ""),
         arguments(ROW, "--no-header"));
   }
 
@@ -266,6 +268,28 @@ class FileLoaderTest {
     assertThat(loadParquet(value + " AS id").errorOutput()).contains("--round");
     assertThat(listRows()).isEmpty();
     assertLoaded(loadParquet(value + " AS id", "--round"));
+  }
+
+  /** Of 48 rows, those whose index is a multiple of 3, or of 7 plus 1, have it as their value. */
+  @Test
+  void readsTheBitPackedNullLevelsOfOldParquetFiles() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (v integer)");
+    String content =
+        """
+        UEFSMRUAFbQBFbQBLBVgFQAVCBUGHAAAANLJJpZJNAAAAAABAAAAAwAAAAYAAAAIAAAACQAAAAwAAAAPAAAAEgAA
+        ABUAAAAWAAAAGAAAABsAAAAdAAAAHgAAACEAAAAkAAAAJwAAACoAAAArAAAALQAAAAAAAAAAFQQZLDUAGAZzY2hl
+        bWEVAgAVAiUCGAF2ABZgGRwZHCYAHBUCGSUGABkYAXYVABZgFugBFugBJghJHBUAFQAVAgA8KQYZJjYqAAAAFugB
+        FmAmCBboAQAZHBgMQVJST1c6c2NoZW1hGKwBLy8vLy8zZ0FBQUFRQUFBQUFBQUtBQXdBQmdBRkFBZ0FDZ0FBQUFB
+        QkJBQU1BQUFBQ0FBSUFBQUFCQUFJQUFBQUJBQUFBQUVBQUFBVUFBQUFFQUFVQUFnQUJnQUhBQXdBQUFBUUFCQUFB
+        QUFBQUFFQ0VBQUFBQndBQUFBRUFBQUFBQUFBQUFFQUFBQjJBQUFBQ0FBTUFBZ0FCd0FJQUFBQUFBQUFBU0FBQUFB
+        PQAYIHBhcnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGRwcAAAAPgEAAFBBUjE=""";
+
+    assertLoaded(
+        runLoad(
+            Files.write(
+                directory.resolve("prices.parquet"), Base64.getMimeDecoder().decode(content))));
+    assertThat(queryColumn(connection, "SELECT count(*) || ' ' || count(v) FROM prices"))
+        .containsExactly("48 21");
   }
 
   @Test
