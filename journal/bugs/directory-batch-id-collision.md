@@ -15,5 +15,6 @@ the path including the argument's name, a renamed tree loads twice without a mes
 
 **Test.** `directory_batch_id_collision.py`; `BatchLoaderTest`, also for the earlier ids.
 
-**Cost.** A moved tree needs `--duplicates skip`. An id of the earlier form is recognized only among the 100,000 that
-`cohash.batches` lists, and needs a second pass over the files.
+**Cost.** A moved tree needs `--duplicates skip`. An id of the earlier form needs a second pass over the files, and is
+recognized only if `cohash.batches` lists it. That view therefore also lists 100,000 older ids of directories, and scans
+all ids to find them.

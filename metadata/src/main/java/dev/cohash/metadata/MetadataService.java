@@ -225,7 +225,7 @@ public final class MetadataService implements AutoCloseable {
     return store.getWrittenKeys(tableId);
   }
 
-  /** Returns the last known batch ids, the newest first. */
+  /** Returns the last known batch ids, the newest first, and as many older ones of directories. */
   public Map<String, CommittedBatch> listRecentBatches(int maxCount) {
     return store.listRecentBatches(maxCount);
   }

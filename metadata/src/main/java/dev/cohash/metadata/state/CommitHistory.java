@@ -83,10 +83,20 @@ final class CommitHistory {
     return Optional.ofNullable(batches.get(batchId));
   }
 
+  /**
+   * Also returns up to {@code maxCount} older ids with an at sign. The file loader gives such ids
+   * to directories and resumes from this list, so other batches must not displace them.
+   */
   Map<String, CommittedBatch> listRecentBatches(int maxCount) {
-    return batches.reversed().entrySet().stream()
-        .limit(maxCount)
-        .collect(ImmutableMap.toImmutableMap(Map.Entry::getKey, Map.Entry::getValue));
+    ImmutableMap.Builder<String, CommittedBatch> result = ImmutableMap.builder();
+    long listedCount = 0;
+    for (Map.Entry<String, CommittedBatch> entry : batches.reversed().entrySet()) {
+      if (listedCount < maxCount || (listedCount < 2L * maxCount && entry.getKey().contains("@"))) {
+        result.put(entry.getKey(), entry.getValue());
+        listedCount++;
+      }
+    }
+    return result.buildOrThrow();
   }
 
   /** Fails with 54000 unless there is room to record the new id {@code batchId}. */

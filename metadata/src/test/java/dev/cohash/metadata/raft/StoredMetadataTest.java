@@ -58,6 +58,13 @@ class StoredMetadataTest {
     assertRoundTrips();
   }
 
+  @Test
+  void listsTheIdsOfDirectoriesBehindNewerBatches() {
+    List.of("a@1", "b@2", "c@3", "d", "e", "f").forEach(this::commitBatch);
+
+    assertThat(store.listRecentBatches(2).keySet()).containsExactly("f", "e", "c@3", "b@2");
+  }
+
   /** The batch ids of a year, which is as many as a cluster keeps. */
   @Test
   void keepsTheLargestMapOfCollidingIds() throws IOException {
