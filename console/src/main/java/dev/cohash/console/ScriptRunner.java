@@ -1,7 +1,10 @@
 package dev.cohash.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.pgwire.Client;
@@ -82,6 +85,8 @@ final class ScriptRunner implements AutoCloseable {
 
   private void runStatements(
       String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
+    checkEncoding(sql);
+    parameters.forEach(ScriptRunner::checkEncoding);
     long receiptNanos = startNanos;
     for (ClientStatement statement : session.parseStatements(sql, List.of())) {
       List<@Nullable Object> values =
@@ -107,6 +112,14 @@ final class ScriptRunner implements AutoCloseable {
     session.commitImplicitTransaction();
   }
 
+  /** A JSON escape can give half of a surrogate pair, which UTF-8 cannot store. */
+  private static void checkEncoding(@Nullable String text) {
+    if (text != null && !UTF_8.newEncoder().canEncode(text)) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "the request has an unpaired Unicode surrogate");
+    }
+  }
+
   private void checkCancellation() {
     if (cancelled) {
       throw new SqlException(SqlState.QUERY_CANCELED, "the request was cancelled");
@@ -121,13 +134,15 @@ final class ScriptRunner implements AutoCloseable {
           "the statement has %d parameters, but the request supplies %d"
               .formatted(types.size(), texts.size()));
     }
+    InputSettings settings = session.getInputSettings();
     List<@Nullable Object> values = new ArrayList<>();
     for (int index = 0; index < types.size(); index++) {
       String text = texts.get(index);
       values.add(
           text == null
               ? null
-              : TextFormat.parseValue(types.get(index), text, session.getTimeZone()));
+              : TextFormat.parseValue(
+                  types.get(index), text, settings.timeZone(), settings.dateOrder()));
     }
     return values;
   }

@@ -2,6 +2,7 @@ package dev.cohash.pgwire;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.type.DataType;
 import java.time.ZoneId;
 import java.util.List;
@@ -52,6 +53,9 @@ public interface ClientSession extends AutoCloseable {
   Map<String, String> getReportedSettings();
 
   ZoneId getTimeZone();
+
+  /** Returns the settings by which the text of a parameter is read. */
+  InputSettings getInputSettings();
 
   /** Notes that the results are sent, and that the session waits for its client. */
   void recordIdle();

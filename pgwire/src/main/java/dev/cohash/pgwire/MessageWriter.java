@@ -2,6 +2,7 @@ package dev.cohash.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
@@ -139,11 +140,17 @@ final class MessageWriter {
   /** {@code severity} is ERROR, or FATAL if the connection then closes. */
   void writeError(String severity, SqlException error) throws IOException {
     writeFields(severity, error.getSqlState(), error.getMessage(), error.getHint());
+    if (error instanceof ResultChangedException) {
+      // asyncpg and pgjdbc prepare a statement again only if this routine reports the error.
+      writeString("RRevalidateCachedQuery");
+    }
+    body.writeByte(0);
     finishMessage('E');
   }
 
   void writeNotice(Notice notice) throws IOException {
     writeFields(notice.severity().name(), notice.sqlState(), notice.message(), null);
+    body.writeByte(0);
     finishMessage('N');
   }
 
@@ -167,7 +174,6 @@ final class MessageWriter {
     if (hint != null) {
       writeString("H" + hint);
     }
-    body.writeByte(0);
   }
 
   /** A NUL in {@code value}, which may quote a user's data, would start another field. */

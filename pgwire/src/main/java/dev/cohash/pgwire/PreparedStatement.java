@@ -3,11 +3,11 @@ package dev.cohash.pgwire;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.BinaryFormat;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import java.nio.ByteBuffer;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,7 +64,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
 
   /** Reads the parameter formats and values of a Bind message. */
   List<@Nullable Object> readParameters(
-      FrontendMessage message, ZoneId timeZone, long receiptNanos) {
+      FrontendMessage message, InputSettings settings, long receiptNanos) {
     ValueFormats formats = ValueFormats.readFormats(message);
     List<DataType> types = getParameterTypes(receiptNanos);
     int valueCount = message.readUnsignedShort();
@@ -83,7 +83,9 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
       } else if (formats.isBinary(values.size())) {
         values.add(BinaryFormat.decodeValue(type, bytes));
       } else {
-        values.add(TextFormat.parseValue(type, BinaryFormat.decodeUtf8(bytes), timeZone));
+        values.add(
+            TextFormat.parseValue(
+                type, BinaryFormat.decodeUtf8(bytes), settings.timeZone(), settings.dateOrder()));
       }
     }
     return values;

@@ -198,7 +198,7 @@ final class QueryProtocol {
       portals.removeObject(portalName);
     }
     List<@Nullable Object> parameters =
-        prepared.readParameters(message, session.getTimeZone(), startClock());
+        prepared.readParameters(message, session.getInputSettings(), startClock());
     portals.addObject(
         portalName,
         new Portal(

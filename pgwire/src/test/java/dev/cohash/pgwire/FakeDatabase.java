@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
@@ -103,6 +105,11 @@ final class FakeDatabase implements SessionFactory {
     @Override
     public Map<String, String> getReportedSettings() {
       return Map.of();
+    }
+
+    @Override
+    public InputSettings getInputSettings() {
+      return new InputSettings(getTimeZone(), DateOrder.UNSPECIFIED);
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class BinaryFormat {
   private static final BigInteger NUMERIC_BASE = BigInteger.valueOf(10_000);
   private static final int NUMERIC_BASE_DIGITS = 4;
   private static final int NUMERIC_NEGATIVE = 0x4000;
+  private static final Set<Integer> NON_FINITE_SIGNS = Set.of(0xC000, 0xD000, 0xF000);
   private static final int NUMERIC_SCALE_MASK = 0x3FFF;
 
   private BinaryFormat() {}
@@ -161,11 +163,16 @@ public final class BinaryFormat {
   private static BigDecimal readNumeric(ByteBuffer input) {
     int digitCount = Short.toUnsignedInt(input.getShort());
     int weight = input.getShort();
-    int sign = input.getShort();
-    int displayScale = input.getShort() & NUMERIC_SCALE_MASK;
-    if (sign != 0 && sign != NUMERIC_NEGATIVE) {
+    int sign = Short.toUnsignedInt(input.getShort());
+    int displayScale = input.getShort();
+    if (NON_FINITE_SIGNS.contains(sign)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "numeric NaN and infinity are not supported");
+    }
+    if ((sign != 0 && sign != NUMERIC_NEGATIVE) || (displayScale & ~NUMERIC_SCALE_MASK) != 0) {
+      throw new SqlException(
+          SqlState.INVALID_BINARY_REPRESENTATION,
+          "invalid sign 0x%x or scale %d in a binary numeric".formatted(sign, displayScale));
     }
     BigInteger unscaled = BigInteger.ZERO;
     for (int digitIndex = 0; digitIndex < digitCount; digitIndex++) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The units of extract, date_trunc and interval literals, with PostgreSQL's spellings. */
@@ -32,6 +33,8 @@ public enum DateField {
   EPOCH("epoch"),
   TIMEZONE("timezone");
 
+  private static final Set<String> UNSUPPORTED_NAMES =
+      Set.of("julian", "j", "jd", "timezone_hour", "timezone_h", "timezone_minute", "timezone_m");
   private static final Map<String, DateField> FIELDS_BY_NAME = new HashMap<>();
 
   static {
@@ -47,9 +50,13 @@ public enum DateField {
     this.aliases = aliases;
   }
 
-  /** Returns the field called {@code name}, or throws SQLSTATE 22023. */
+  /** Returns the field called {@code name}, or throws SQLSTATE 22023 or 0A000. */
   public static DateField parseField(String name) {
     DateField field = findField(name);
+    if (field == null && UNSUPPORTED_NAMES.contains(name.toLowerCase(Locale.ROOT))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "unit \"%s\" is not supported".formatted(name));
+    }
     if (field == null) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized".formatted(name));

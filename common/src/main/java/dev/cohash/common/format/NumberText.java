@@ -117,6 +117,14 @@ final class NumberText {
     BigDecimal decimal =
         new BigDecimal(isReal ? Float.toString((float) magnitude) : Double.toString(magnitude))
             .stripTrailingZeros();
+    if (decimal.precision() == 2 && magnitude < (isReal ? Float.MIN_NORMAL : Double.MIN_NORMAL)) {
+      // Java's text has at least two digits, although one identifies the least subnormal values.
+      BigDecimal rounded =
+          new BigDecimal(magnitude).round(new MathContext(1, RoundingMode.HALF_EVEN));
+      if ((isReal ? rounded.floatValue() : rounded.doubleValue()) == magnitude) {
+        decimal = rounded;
+      }
+    }
     double spacing = isReal ? Math.ulp((float) magnitude) : Math.ulp(magnitude);
     if (spacing > 1) {
       // Java's text may lie exactly between two values; PostgreSQL then writes more digits.

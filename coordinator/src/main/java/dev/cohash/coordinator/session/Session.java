@@ -3,13 +3,14 @@ package dev.cohash.coordinator.session;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.type.PgType;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.pgwire.Client;
@@ -138,6 +139,11 @@ public final class Session implements ClientSession {
   @Override
   public Map<String, String> getReportedSettings() {
     return settings.getReportedValues();
+  }
+
+  @Override
+  public InputSettings getInputSettings() {
+    return new InputSettings(settings.getTimeZone(), settings.getDateOrder());
   }
 
   @Override
@@ -364,12 +370,9 @@ public final class Session implements ClientSession {
                       read, receiptNanos, parsed.category() == ParsedStatement.Category.QUERY));
       currentRead = null;
       if (describedColumns != null
-          && !getTypeOids(describedColumns)
-              .equals(executor.describeResult(statement).map(Session::getTypeOids).orElse(null))) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "cached plan must not change result type",
-            "The schema or cohash.answer_mode changed. Prepare the statement again.");
+          && !matchesDescription(
+              executor.describeResult(statement).orElse(List.of()), describedColumns)) {
+        throw new ResultChangedException();
       }
       if (parsed.category() == ParsedStatement.Category.WRITE) {
         transaction.recordWrite();
@@ -398,7 +401,10 @@ public final class Session implements ClientSession {
     }
   }
 
-  private static List<Integer> getTypeOids(List<ResultColumn> columns) {
-    return columns.stream().map(column -> PgType.getTypeOid(column.type())).toList();
+  private static boolean matchesDescription(
+      List<ResultColumn> columns, List<ResultColumn> described) {
+    return columns.size() == described.size()
+        && IntStream.range(0, columns.size())
+            .allMatch(index -> columns.get(index).matchesDescription(described.get(index)));
   }
 }

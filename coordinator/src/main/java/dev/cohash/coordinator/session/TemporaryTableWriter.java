@@ -45,7 +45,7 @@ record TemporaryTableWriter(
   }
 
   StatementResult createView(Statement.CreateTemporaryView create) {
-    View view = create.view();
+    View view = create.view().definition();
     if (!create.orReplace() && tables.containsTable(view.name())) {
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(view.name()));
@@ -59,7 +59,7 @@ record TemporaryTableWriter(
             List.of(),
             List.of(),
             new Distribution.Replicated()),
-        view);
+        create.view());
     return new Command("CREATE VIEW");
   }
 
@@ -99,7 +99,8 @@ record TemporaryTableWriter(
             .filter(
                 table ->
                     table.view() != null
-                        && !Collections.disjoint(table.view().dependencies(), qualifiedNames))
+                        && !Collections.disjoint(
+                            table.view().definition().dependencies(), qualifiedNames))
             .map(SystemTable::name)
             .toList();
     if (dependents.isEmpty()) {

@@ -7,7 +7,6 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
@@ -15,6 +14,7 @@ import dev.cohash.load.digest.HashSum;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.context.SystemTable;
+import dev.cohash.sql.context.TemporaryView;
 import dev.cohash.sql.system.SystemCatalog;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class TemporaryTables {
   /** The bytes of the committed tables and of everything that the transaction has added. */
   private int reservedBytes;
 
-  private record Contents(Table table, Batch rows, int byteCount, @Nullable View view) {}
+  private record Contents(Table table, Batch rows, int byteCount, @Nullable TemporaryView view) {}
 
   TemporaryTables(ClientMemory.Account memory) {
     this.memory = memory;
@@ -96,7 +96,7 @@ final class TemporaryTables {
                     + contents.table().columns().stream().map(Column::name).toList()
                     + (contents.view() == null
                         ? HashSum.hashRows(contents.rows(), 0).formatSum()
-                        : contents.view().querySql()))
+                        : contents.view().definition().querySql()))
         .sorted()
         .collect(Collectors.joining(" "));
   }
@@ -109,7 +109,7 @@ final class TemporaryTables {
   /**
    * Creates or replaces an empty table, or {@code view} with the name and columns of {@code table}.
    */
-  void createTable(Table table, @Nullable View view) {
+  void createTable(Table table, @Nullable TemporaryView view) {
     checkLimit(
         Sets.union(tables.keySet(), Set.of(table.name())).size(),
         MAX_TABLE_COUNT,

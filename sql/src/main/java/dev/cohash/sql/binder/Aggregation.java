@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,7 +99,9 @@ final class Aggregation {
       return key;
     }
     if (expression instanceof Variable variable) {
-      return replacements.getOrDefault(variable, variable);
+      return findMergedValue(variable)
+          .map(this::rewriteExpression)
+          .orElse(replacements.getOrDefault(variable, variable));
     }
     Expression rewritten = Expressions.mapOperands(expression, this::rewriteExpression);
     if (rewritten instanceof Subquery subquery) {
@@ -127,13 +130,23 @@ final class Aggregation {
       return;
     }
     if (expression instanceof Variable variable && inputVariables.contains(variable)) {
-      checkDependentColumn(variable);
-      addKey(variable);
+      Optional<Expression> merged = findMergedValue(variable);
+      if (merged.isPresent()) {
+        addDependentKeys(merged.get(), grouped);
+      } else {
+        checkDependentColumn(variable);
+        addKey(variable);
+      }
     }
     Expressions.getOperands(expression).forEach(operand -> addDependentKeys(operand, grouped));
     if (expression instanceof Subquery subquery) {
       Plans.getFreeVariables(subquery.plan()).forEach(item -> addDependentKeys(item, grouped));
     }
+  }
+
+  /** A column of USING that is not grouped itself may be computed from grouped ones. */
+  private Optional<Expression> findMergedValue(Variable variable) {
+    return context.findMergedValue(variable).filter(_ -> inputVariables.contains(variable));
   }
 
   private void checkDependentColumn(Variable column) {

@@ -16,6 +16,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.context.SystemTable;
+import dev.cohash.sql.context.TemporaryView;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
@@ -190,8 +191,9 @@ public final class CommandBinder {
           .findTemporaryTable(create.name())
           .filter(_ -> create.orReplace())
           .map(SystemTable::view)
-          .ifPresent(existing -> checkReplacement(existing, view));
-      return new Statement.CreateTemporaryView(view, create.orReplace());
+          .ifPresent(existing -> checkReplacement(existing.definition(), view));
+      return new Statement.CreateTemporaryView(
+          new TemporaryView(view, context.getDependencyColumnNames()), create.orReplace());
     }
     if (create.orReplace()) {
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));

@@ -132,10 +132,41 @@ final class FromBinder {
     }
     Optional<View> view =
         context.getCatalog().findView(name.name()).filter(_ -> SchemaNames.isUserSchema(name));
-    return view.isPresent()
-        ? bindView(
-            view.get(), getVisibleColumnCount(name.name(), view.get().columns().size()), false)
-        : bindTable(SchemaNames.resolveTable(context.getCatalog(), name));
+    Source source =
+        view.isPresent()
+            ? bindView(
+                view.get(), getVisibleColumnCount(name.name(), view.get().columns().size()), false)
+            : bindTable(SchemaNames.resolveTable(context.getCatalog(), name));
+    if (outer.view() == null) {
+      context.recordColumnNames(
+          name.name(), Lists.transform(source.namespace().fields(), Field::name));
+    }
+    return findOriginalColumnNames(name.name())
+        .map(names -> selectColumns(source, names))
+        .orElse(source);
+  }
+
+  /**
+   * Returns the columns that {@code relationName} had when the temporary view that is being bound
+   * was created. The relation may have been replaced since, so its column count means nothing.
+   */
+  private Optional<List<String>> findOriginalColumnNames(String relationName) {
+    return Optional.ofNullable(outer.view())
+        .flatMap(view -> context.findTemporaryTable(new QualifiedName(null, view.name())))
+        .map(SystemTable::view)
+        .filter(view -> view.definition().equals(outer.view()))
+        .map(view -> view.dependencyColumnNames().get(relationName));
+  }
+
+  /** Returns the only relation of {@code source} with those of {@code names} that it still has. */
+  private static Source selectColumns(Source source, List<String> names) {
+    Namespace.Relation relation = source.namespace().relations().getFirst();
+    List<Field> fields =
+        names.stream()
+            .flatMap(name -> Namespace.findField(relation.fields(), name).stream())
+            .toList();
+    return new Source(
+        source.plan(), Namespace.fromRelation(relation.name(), fields, relation.primaryKey()));
   }
 
   private Source bindTemporaryTable(SystemTable table) {
@@ -143,7 +174,7 @@ final class FromBinder {
     int columnCount = getVisibleColumnCount(table.getQualifiedName(), table.columns().size());
     return table.view() == null
         ? bindSystemTable(table)
-        : bindView(table.view(), columnCount, true);
+        : bindView(table.view().definition(), columnCount, true);
   }
 
   private Source bindSystemTable(SystemTable table) {
@@ -199,7 +230,9 @@ final class FromBinder {
   /** A view does not see the columns that its tables and views gained after it was created. */
   private int getVisibleColumnCount(String relationName, int columnCount) {
     if (outer.view() != null) {
-      return outer.view().dependencyColumnCounts().getOrDefault(relationName, columnCount);
+      return findOriginalColumnNames(relationName).isPresent()
+          ? columnCount
+          : outer.view().dependencyColumnCounts().getOrDefault(relationName, columnCount);
     }
     context.recordDependency(relationName, columnCount);
     return columnCount;
@@ -282,7 +315,10 @@ final class FromBinder {
         new Projection(context, createJoin(kind, left, right, Expressions.createAnd(equalities)));
     List<Field> fields = new ArrayList<>();
     for (String name : names) {
-      fields.add(new Field(name, projection.addExpression(mergedValues.get(fields.size()), name)));
+      Expression value = mergedValues.get(fields.size());
+      Variable column = projection.addExpression(value, name);
+      context.recordMergedColumn(column, value);
+      fields.add(new Field(name, column));
     }
     both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);
     return new Source(projection.buildPlan(), new Namespace(both.relations(), fields));

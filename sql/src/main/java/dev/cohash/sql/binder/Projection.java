@@ -38,6 +38,12 @@ final class Projection {
         typed -> context.deriveVariable(name, typed.type(), List.of(typed)));
   }
 
+  /** Returns the variable that was added for {@code expression}, or else that itself. */
+  Expression findVariable(Expression expression) {
+    Variable variable = addedVariables.get(expression);
+    return variable == null ? expression : variable;
+  }
+
   /** Returns one variable for each distinct expression. */
   List<Variable> addKeys(List<Expression> expressions) {
     return expressions.stream().map(item -> addExpression(item, "key")).distinct().toList();

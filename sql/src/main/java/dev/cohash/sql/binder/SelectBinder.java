@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Binds one SELECT, and builds its plan in SQL's order of evaluation. */
 final class SelectBinder {
@@ -98,12 +99,42 @@ final class SelectBinder {
       plan = Plans.createFilter(aggregation.buildPlan(laterExpressions), rewrite.apply(having));
     }
     plan = WindowBinder.appendWindows(context, plan, calls, rewrite);
-    plan = calls.setFunctionRows().repeatRows(plan, rewrite);
+    order = SortExpression.mapValues(order, rewrite);
+    distinctOn = distinctOn.stream().map(rewrite).toList();
     for (int index = 0; index < fields.size(); index++) {
       fields.set(index, fields.get(index).replaceValue(rewrite.apply(fields.get(index).value())));
     }
-    return buildOutput(
-        plan, SortExpression.mapValues(order, rewrite), distinctOn.stream().map(rewrite).toList());
+    if (precedesSetFunctions(order, distinctOn)) {
+      Projection projection = new Projection(context, plan);
+      List<SortKey> sortKeys = projection.addSortKeys(order);
+      List<Variable> distinctKeys = projection.addKeys(distinctOn);
+      plan = keepFirstRows(projection.buildPlan(), distinctKeys, sortKeys);
+      order = SortExpression.mapValues(order, projection::findVariable);
+      fields.replaceAll(field -> field.replaceValue(projection.findVariable(field.value())));
+      distinctOn = List.of();
+    }
+    return buildOutput(calls.setFunctionRows().repeatRows(plan, rewrite), order, distinctOn);
+  }
+
+  /** PostgreSQL evaluates set-returning functions after ORDER BY and DISTINCT ON if it can. */
+  private boolean precedesSetFunctions(List<SortExpression> order, List<Expression> distinctOn) {
+    return !distinctOn.isEmpty()
+        && !order.isEmpty()
+        && !calls.setFunctionRows().isEmpty()
+        && Stream.concat(order.stream().map(SortExpression::value), distinctOn.stream())
+            .noneMatch(key -> calls.setFunctionRows().isReadBy(Expressions.getVariables(key)));
+  }
+
+  private PlanNode keepFirstRows(
+      PlanNode input, List<Variable> distinctKeys, List<SortKey> sortKeys) {
+    int prefixLength = Math.min(distinctKeys.size(), sortKeys.size());
+    if (!distinctKeys.containsAll(Plans.getSortVariables(sortKeys.subList(0, prefixLength)))) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    return WindowBinder.keepFirstRows(
+        context, input, distinctKeys, sortKeys.subList(prefixLength, sortKeys.size()));
   }
 
   /** Returns the output column that a position or a bare name in {@code clause} refers to. */
@@ -309,15 +340,7 @@ final class SelectBinder {
       }
       plan = new PlanNode.Aggregate(plan, distinctKeys, List.of());
     } else if (!distinctKeys.isEmpty()) {
-      int prefixLength = Math.min(distinctKeys.size(), sortKeys.size());
-      if (!distinctKeys.containsAll(sortVariables.subList(0, prefixLength))) {
-        throw createError(
-            SqlState.INVALID_COLUMN_REFERENCE,
-            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
-      }
-      plan =
-          WindowBinder.keepFirstRows(
-              context, plan, distinctKeys, sortKeys.subList(prefixLength, sortKeys.size()));
+      plan = keepFirstRows(plan, distinctKeys, sortKeys);
     }
     return new BoundQuery(
         sortKeys.isEmpty() ? plan : new PlanNode.Sort(plan, sortKeys), outputs, sortKeys);

@@ -63,6 +63,10 @@ final class SetFunctionRows {
     return variable;
   }
 
+  boolean isEmpty() {
+    return rowCounts.isEmpty();
+  }
+
   boolean isReadBy(Set<Variable> variables) {
     return !rowCounts.isEmpty() && variables.contains(getPosition());
   }

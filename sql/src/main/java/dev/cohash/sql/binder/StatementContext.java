@@ -35,6 +35,7 @@ import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.PseudoTypeEraser;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,8 @@ final class StatementContext {
   private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
   private final Set<Variable> groupingSetInputs = new HashSet<>();
   private final Set<OrderDependence> sharedDependences = EnumSet.noneOf(OrderDependence.class);
+  private final Map<Variable, Expression> mergedColumns = new HashMap<>();
+  private final Map<String, List<String>> dependencyColumnNames = new TreeMap<>();
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -166,6 +169,26 @@ final class StatementContext {
 
   Map<String, Integer> getDependencyColumnCounts() {
     return dependencyColumnCounts;
+  }
+
+  void recordColumnNames(String relationName, List<String> columnNames) {
+    dependencyColumnNames.put(relationName, List.copyOf(columnNames));
+  }
+
+  /** Returns the columns of each permanent table or view that the statement's own text names. */
+  Map<String, List<String>> getDependencyColumnNames() {
+    return dependencyColumnNames;
+  }
+
+  /** Records that the column {@code variable} of a USING join stands for {@code value}. */
+  void recordMergedColumn(Variable variable, Expression value) {
+    if (!variable.equals(value)) {
+      mergedColumns.put(variable, value);
+    }
+  }
+
+  Optional<Expression> findMergedValue(Variable variable) {
+    return Optional.ofNullable(mergedColumns.get(variable));
   }
 
   void recordFromItem(PlanNode plan) {

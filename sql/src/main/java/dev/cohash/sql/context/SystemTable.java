@@ -1,7 +1,6 @@
 package dev.cohash.sql.context;
 
 import dev.cohash.common.catalog.Column;
-import dev.cohash.common.catalog.View;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ public record SystemTable(
     String name,
     List<Column> columns,
     Supplier<? extends List<? extends List<?>>> rows,
-    @Nullable View view) {
+    @Nullable TemporaryView view) {
   public SystemTable(
       String schemaName,
       String name,

@@ -77,7 +77,7 @@ final class NumberFunctions {
   }
 
   /** Subtracts the remainder first, so that the division does not round up to an integer. */
-  private static Expression divideTruncating(List<Expression> arguments) {
+  static Expression divideTruncating(List<Expression> arguments) {
     Expression dividend = arguments.getFirst();
     Expression divisor = arguments.getLast();
     Expression multiple =

@@ -108,13 +108,9 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
     Expression start = coercer.convertValue(numbers.getFirst(), DataType.NUMERIC);
     Expression step = numbers.getLast();
     Expression distance = createArithmetic(ScalarFunction.SUBTRACT, numbers.get(1), start);
-    Expression stepCount =
-        createCall(
-            Types.createNumeric(0),
-            ScalarFunction.FLOOR,
-            createArithmetic(ScalarFunction.DIVIDE, distance, step));
     return new SetFunction(
-        createArithmetic(ScalarFunction.ADD, stepCount, createInteger(1)),
+        NumberFunctions.divideTruncating(
+            List.of(createArithmetic(ScalarFunction.ADD, distance, step), step)),
         position -> {
           Expression index =
               createArithmetic(ScalarFunction.SUBTRACT, position, Expressions.createBigint(1));

@@ -25,6 +25,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /** Builds operators and predicates from the parse tree of one statement. */
@@ -86,7 +87,28 @@ final class ExpressionBuilder {
     return buildNested(() -> buildOperation(context));
   }
 
+  /** PostgreSQL gives a chain of predicates of one precedence no associativity. */
+  private static void checkUnchained(SqlGrammar.ExpressionContext context) {
+    ParseTree left = context.getChild(0);
+    boolean isChained =
+        switch (context) {
+          case SqlGrammar.DistinctTestContext test ->
+              left instanceof SqlGrammar.DistinctTestContext
+                  || test.expression(1) instanceof SqlGrammar.TestContext;
+          case SqlGrammar.BetweenContext _, SqlGrammar.InContext _, SqlGrammar.LikeContext _ ->
+              left instanceof SqlGrammar.BetweenContext || left instanceof SqlGrammar.LikeContext;
+          default -> false;
+        };
+    if (isChained) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "syntax error at or near \"" + context.getChild(1).getText() + "\"",
+          "These predicates cannot be chained. Use parentheses.");
+    }
+  }
+
   private ParsedExpression buildPredicate(SqlGrammar.ExpressionContext context) {
+    checkUnchained(context);
     return switch (context) {
       case SqlGrammar.ConnectiveContext connective -> buildConnective(connective);
       case SqlGrammar.NotContext not -> negateIf(true, buildExpression(not.expression()));
@@ -191,21 +213,15 @@ final class ExpressionBuilder {
     if (context instanceof SqlGrammar.PlainPrimaryContext plain) {
       return new PrimaryBuilder(queries, this).buildPrimary(plain.primary());
     }
+    if (isSubscript(context)) {
+      return buildSubscripts(context);
+    }
     List<ParsedExpression> operands =
         context.getRuleContexts(SqlGrammar.OperandContext.class).stream()
             .map(this::buildOperand)
             .toList();
     ParsedExpression first = operands.getFirst();
     return switch (context) {
-      case SqlGrammar.SubscriptContext subscript ->
-          new Subscript(first, buildExpression(subscript.expression()));
-      case SqlGrammar.SliceContext slice ->
-          new Slice(
-              first,
-              slice.lower == null ? new NumberLiteral("1") : buildExpression(slice.lower),
-              slice.upper == null
-                  ? new NumberLiteral(Integer.toString(Integer.MAX_VALUE))
-                  : buildExpression(slice.upper));
       case SqlGrammar.PostfixCastContext cast ->
           new Cast(first, Tokens.readTypeName(cast.typeName()));
       case SqlGrammar.SignContext sign ->
@@ -231,6 +247,50 @@ final class ExpressionBuilder {
           new Operation(readSymbol(operation.otherSymbol()), operands);
       default -> throw new IllegalArgumentException("unhandled " + context.getClass());
     };
+  }
+
+  private static boolean isSubscript(SqlGrammar.OperandContext context) {
+    return context instanceof SqlGrammar.SubscriptContext
+        || context instanceof SqlGrammar.SliceContext;
+  }
+
+  /** Consecutive subscripts address several dimensions, so they select nothing of an array. */
+  private ParsedExpression buildSubscripts(SqlGrammar.OperandContext context) {
+    List<SqlGrammar.OperandContext> subscripts = new ArrayList<>();
+    SqlGrammar.OperandContext operand = context;
+    for (;
+        isSubscript(operand);
+        operand = operand.getRuleContext(SqlGrammar.OperandContext.class, 0)) {
+      subscripts.addFirst(operand);
+      Limits.NESTING_DEPTH.checkCount(nestingDepth + subscripts.size());
+    }
+    ParsedExpression array = buildOperand(operand);
+    if (subscripts.size() == 1 && context instanceof SqlGrammar.SubscriptContext subscript) {
+      return new Subscript(array, buildExpression(subscript.expression()));
+    }
+    ParsedExpression firstIndex = new NumberLiteral("1");
+    for (SqlGrammar.OperandContext subscript : subscripts) {
+      array =
+          subscript instanceof SqlGrammar.SliceContext slice
+              ? new Slice(
+                  array,
+                  slice.lower == null ? firstIndex : buildExpression(slice.lower),
+                  slice.upper == null
+                      ? new NumberLiteral(Integer.toString(Integer.MAX_VALUE))
+                      : buildExpression(slice.upper))
+              : new Slice(
+                  array,
+                  firstIndex,
+                  buildExpression(((SqlGrammar.SubscriptContext) subscript).expression()));
+    }
+    if (subscripts.size() == 1) {
+      return array;
+    }
+    // The slices above make the result NULL if any subscript is.
+    ParsedExpression empty = new Slice(array, firstIndex, new NumberLiteral("0"));
+    return subscripts.stream().anyMatch(SqlGrammar.SliceContext.class::isInstance)
+        ? empty
+        : new Subscript(empty, firstIndex);
   }
 
   /** Returns the symbol of an operator, which may be wrapped in {@code OPERATOR(schema.symbol)}. */

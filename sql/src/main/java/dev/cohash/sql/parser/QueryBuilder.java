@@ -62,20 +62,42 @@ final class QueryBuilder {
                         query.RECURSIVE() != null))
             .toList();
     Body body = buildBody(query.queryBody());
-    if (body instanceof ParsedQuery.Nested(ParsedQuery inner) && inner.hasOnlyBody()) {
-      body = inner.body();
-    }
     SqlGrammar.LimitContext limit = query.limit();
     ParsedExpression rowCount =
         limit == null ? null : expressions.buildOptional(limit.expression());
+    ParsedQuery built =
+        new ParsedQuery(
+            commonTables,
+            body,
+            expressions.buildSortItems(query.orderBy()),
+            rowCount == null && limit != null && limit.FETCH() != null
+                ? new ParsedExpression.NumberLiteral("1")
+                : rowCount,
+            query.offset() == null
+                ? null
+                : expressions.buildExpression(query.offset().expression()));
+    return body instanceof ParsedQuery.Nested(ParsedQuery inner)
+        ? mergeClauses(built, inner)
+        : built;
+  }
+
+  /**
+   * As in PostgreSQL, the clauses around a query in parentheses belong to that query. If both have
+   * the same clause, which PostgreSQL refuses, they apply to its result.
+   */
+  private static ParsedQuery mergeClauses(ParsedQuery outer, ParsedQuery inner) {
+    if ((!outer.commonTables().isEmpty() && !inner.commonTables().isEmpty())
+        || (!outer.orderBy().isEmpty() && !inner.orderBy().isEmpty())
+        || (outer.limit() != null && inner.limit() != null)
+        || (outer.offset() != null && inner.offset() != null)) {
+      return outer;
+    }
     return new ParsedQuery(
-        commonTables,
-        body,
-        expressions.buildSortItems(query.orderBy()),
-        rowCount == null && limit != null && limit.FETCH() != null
-            ? new ParsedExpression.NumberLiteral("1")
-            : rowCount,
-        query.offset() == null ? null : expressions.buildExpression(query.offset().expression()));
+        outer.commonTables().isEmpty() ? inner.commonTables() : outer.commonTables(),
+        inner.body(),
+        outer.orderBy().isEmpty() ? inner.orderBy() : outer.orderBy(),
+        outer.limit() == null ? inner.limit() : outer.limit(),
+        outer.offset() == null ? inner.offset() : outer.offset());
   }
 
   List<TableReference> buildFromList(List<SqlGrammar.TableReferenceContext> references) {

@@ -2,12 +2,12 @@ package dev.cohash.sql.statement;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.catalog.View;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.CursorMotion;
+import dev.cohash.sql.context.TemporaryView;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ public sealed interface Statement {
   record CreateTemporaryTable(Table table, boolean ifNotExists, @Nullable QueryPlan source)
       implements Statement {}
 
-  record CreateTemporaryView(View view, boolean orReplace) implements Statement {}
+  record CreateTemporaryView(TemporaryView view, boolean orReplace) implements Statement {}
 
   /** DROP TABLE, or DROP VIEW if {@code views}, of names among which none is permanent. */
   record DropTemporaryTables(boolean views, List<String> names, boolean ifExists, boolean cascade)

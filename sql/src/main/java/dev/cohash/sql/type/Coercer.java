@@ -9,6 +9,7 @@ import static dev.cohash.sql.type.Types.describeType;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.plan.Call;
@@ -156,6 +157,14 @@ public final class Coercer {
     }
     if (isUnknown(expression)) {
       return convertUnknown(expression, type);
+    }
+    // The engine has no DateStyle, so a constant, such as a parameter of type varchar, is read
+    // here.
+    if (expression instanceof Literal(_, String text)
+        && source.kind().isString()
+        && inputSettings.dateOrder() != DateOrder.UNSPECIFIED
+        && Objects.requireNonNullElse(type.elementType(), type).kind().isTemporal()) {
+      return convertUnknown(createText(text), type);
     }
     if (type.equals(DataType.NUMERIC)
         && source.kind().isNumber()

@@ -99,6 +99,32 @@ class HttpApiTest {
   }
 
   @Test
+  void readsParametersByDateStyle() {
+    JsonNode result =
+        runSql(
+            Map.of(
+                "sql",
+                "SET DateStyle = DMY; SELECT $1::date",
+                "parameters",
+                List.of("01/02/2024")));
+
+    assertThat(result.at("/results/1/rows/0/0").asString()).isEqualTo("2024-02-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"sql\": \"SELECT 'a\\ud800'\"}",
+        "{\"sql\": \"SELECT $1\", \"parameters\": [\"\\udc00\"]}"
+      })
+  void rejectsUnpairedSurrogate(String body) {
+    HttpResponse<String> response = postText("sql", ADMIN, "application/json", body);
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("22021");
+  }
+
+  @Test
   void countsAuthenticationTowardTheDeadline() {
     runSql(Map.of("sql", "CREATE ROLE throttled PASSWORD 'correct password'"));
     Map<String, ?> body =

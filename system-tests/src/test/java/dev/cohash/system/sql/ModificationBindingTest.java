@@ -63,6 +63,23 @@ final class ModificationBindingTest {
         .isEqualTo(expectedState);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {"'EU'::text, EU", "upper('eu'), EU", "NULL::text,"})
+  void insertsTypedConstantIntoBoundedString(String value, String expected) throws SQLException {
+    execute(
+        connection,
+        """
+        DROP TABLE IF EXISTS labels;
+        CREATE TABLE labels (id bigint, code varchar(10), padded char(2))
+        """);
+    execute(
+        connection, "INSERT INTO labels SELECT order_id, %1$s, %1$s FROM orders".formatted(value));
+    assertThat(queryColumn(connection, "SELECT code FROM labels UNION SELECT padded FROM labels"))
+        .containsExactly(expected);
+  }
+
   @Test
   void deletesEachMatchingRowOnce() throws SQLException {
     execute(

@@ -46,7 +46,8 @@ public final class CallRewriter {
   /** Returns the outermost subexpression that determines {@code call} and may have few values. */
   public static @Nullable Expression findLookupKey(Call call) {
     int index = findOnlyVariableArgument(call);
-    if (index < 0) {
+    // A key is evaluated for every row, which a later operand of a conditional must not be.
+    if (index < 0 || (index > 0 && isConditional(call))) {
       return null;
     }
     Expression operand = call.arguments().get(index);
@@ -58,6 +59,13 @@ public final class CallRewriter {
       return operand;
     }
     return operand instanceof Call inner ? findLookupKey(inner) : null;
+  }
+
+  private static boolean isConditional(Call call) {
+    return switch (call.function()) {
+      case CASE, COALESCE, AND, OR -> true;
+      default -> false;
+    };
   }
 
   private static Expression rewriteCall(Call call) {

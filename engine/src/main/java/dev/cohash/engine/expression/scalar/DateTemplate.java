@@ -20,6 +20,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.JulianFields;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -127,7 +128,7 @@ public final class DateTemplate {
       case "A.M.", "P.M." -> formatName(token, time.getHour() < 12 ? "A.M." : "P.M.", 0);
       case "BC", "AD" -> formatName(token, time.getYear() > 0 ? "AD" : "BC", 0);
       case "B.C.", "A.D." -> formatName(token, time.getYear() > 0 ? "A.D." : "B.C.", 0);
-      case "TZ" -> formatName(token, ZONE_NAME.format(time), 0);
+      case "TZ" -> formatName(token, formatZoneName(time), 0);
       case "OF" ->
           (offsetMinutes < 0 ? "-" : "+")
               + padDigits(token, Math.abs(offsetMinutes) / 60, 2)
@@ -217,5 +218,13 @@ public final class DateTemplate {
     String suffix =
         lastDigit >= 1 && lastDigit <= 3 ? List.of("st", "nd", "rd").get(lastDigit - 1) : "th";
     return digits + (token.ordinalSuffix().equals("TH") ? Ascii.toUpperCase(suffix) : suffix);
+  }
+
+  /** Before its first transition, a zone has local mean time. */
+  private static String formatZoneName(ZonedDateTime time) {
+    ZoneRules rules = time.getZone().getRules();
+    return !rules.isFixedOffset() && rules.previousTransition(time.toInstant().plusNanos(1)) == null
+        ? "LMT"
+        : ZONE_NAME.format(time);
   }
 }

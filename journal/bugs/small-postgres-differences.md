@@ -1,0 +1,12 @@
+# Four small differences from PostgreSQL
+
+- **Found by** a model, testing independently.
+- **Tests.** `postgres_semantics.test`.
+- **Cost.** A chain of predicates that PostgreSQL refuses needs parentheses.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The column of `FULL JOIN ... USING` was 42803 under `GROUP BY a.id, b.id` | It is a variable of its own | `Aggregation` replaces it by its definition |
+| `a IS DISTINCT FROM b IS NULL` and chains of `BETWEEN`, `LIKE` and `IN` were accepted | The grammar gives them an associativity | 42601 |
+| `extract(julian ...)` was 22023 | The field was unknown | 0A000, also for `timezone_hour` and `timezone_minute` |
+| `to_char(..., 'TZ')` gave `CET` for the year 44 BC | Java has only a zone's current names | `LMT` before its first transition. Other discontinued names, such as `PMT`, remain a documented difference. |

@@ -1,0 +1,14 @@
+package dev.cohash.sql.context;
+
+import dev.cohash.common.catalog.View;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A view of one session. It does not prevent changes to its tables, so it reads their columns by
+ * name.
+ *
+ * @param dependencyColumnNames the columns, when the view was created, of each permanent table and
+ *     view that it names
+ */
+public record TemporaryView(View definition, Map<String, List<String>> dependencyColumnNames) {}
