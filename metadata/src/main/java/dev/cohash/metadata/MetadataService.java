@@ -88,8 +88,9 @@ public final class MetadataService implements AutoCloseable {
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     transport.registerBlockingHandler(
         PurgeRunner.TakeSnapshot.class,
-        _ -> {
+        request -> {
           checkWritable();
+          store.forgetManifestsBefore(request.loadVersion());
           takeSnapshot();
           return new Acknowledgement();
         });

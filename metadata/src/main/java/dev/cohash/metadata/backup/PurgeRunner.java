@@ -1,5 +1,6 @@
 package dev.cohash.metadata.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
@@ -12,22 +13,27 @@ import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Request;
-import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.PurgeReplicas;
 import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Removes the rows that are deleted, replaced or dropped from the disks of all processes. */
 public record PurgeRunner(MaintenanceContext context) {
   /**
    * Asks a coordinator for a snapshot of the latest state, which deletes the log segments that it
-   * covers.
+   * covers, and to forget the manifests before {@code loadVersion}.
    */
-  public record TakeSnapshot() implements Request<Acknowledgement> {}
+  public record TakeSnapshot(long loadVersion) implements Request<Acknowledgement> {}
+
+  /** Longer than the copy of a full-size partition takes. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(15);
 
   /** Returns a summary for the user. Fails with 55000 if a process is down. */
   public String purgeRows() {
@@ -43,7 +49,7 @@ public record PurgeRunner(MaintenanceContext context) {
         throw failures.values().iterator().next();
       }
     } while (mayHaveCopiedReplicas(state));
-    purgeLogs();
+    purgeLogs(loadVersion);
     return "purged the rows that were deleted up to load version %d from %d nodes"
         .formatted(loadVersion, state.membership().nodes().size());
   }
@@ -52,6 +58,8 @@ public record PurgeRunner(MaintenanceContext context) {
    * A staged delta holds the rows that its batch added, and queries must not need an older version.
    */
   private MetadataState awaitReleasedDeltas(long loadVersion) {
+    long minRemainingCount = Long.MAX_VALUE;
+    Stopwatch sinceProgress = Stopwatch.createStarted();
     while (true) {
       ReplicaInventory inventory = context.inventorySupplier().get();
       MetadataState state = inventory.state();
@@ -63,13 +71,43 @@ public record PurgeRunner(MaintenanceContext context) {
             "nodes %s are unreachable, so their disks cannot be purged".formatted(downNodeIds),
             "Start or decommission them, and repeat the statement.");
       }
-      if (state.getVisibleVersion() >= loadVersion
-          && state.staging().pendingDeltas().values().stream()
-              .allMatch(deltas -> deltas.getFirst().loadVersion() > loadVersion)
-          && state.placement().partitions().stream().noneMatch(PartitionPlacement::isMoving)) {
+      long remainingCount = countRemainingSteps(state, loadVersion);
+      if (remainingCount == 0) {
         return state;
       }
+      checkWritableDisks(inventory);
+      if (remainingCount < minRemainingCount) {
+        minRemainingCount = remainingCount;
+        sinceProgress.reset().start();
+      } else if (sinceProgress.elapsed().compareTo(PROGRESS_TIMEOUT) > 0) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the replicas have made no progress toward load version %d for %d minutes"
+                .formatted(loadVersion, PROGRESS_TIMEOUT.toMinutes()),
+            "See cohash.nodes and cohash.lost_partitions, and repeat the statement.");
+      }
       context.pauseFor(Duration.ofMillis(200 + inventory.reports().size()));
+    }
+  }
+
+  /** Counts the versions to publish, the deltas to release and the replicas to move. */
+  private static long countRemainingSteps(MetadataState state, long loadVersion) {
+    return Math.max(0, loadVersion - state.getVisibleVersion())
+        + state.staging().pendingDeltas().values().stream()
+            .flatMap(List::stream)
+            .filter(delta -> delta.loadVersion() <= loadVersion)
+            .count()
+        + state.placement().partitions().stream().filter(PartitionPlacement::isMoving).count();
+  }
+
+  private static void checkWritableDisks(ReplicaInventory inventory) {
+    Set<Integer> nodeIds =
+        new TreeSet<>(Maps.filterValues(inventory.reports(), NodeReport::hasWriteFailure).keySet());
+    if (!nodeIds.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "nodes %s cannot write to their disks, so those cannot be purged".formatted(nodeIds),
+          "Free space on them or decommission them, and repeat the statement.");
     }
   }
 
@@ -85,7 +123,7 @@ public record PurgeRunner(MaintenanceContext context) {
    * last entries and two snapshots. Chunks of no batch, which have no effect, push all of those
    * out.
    */
-  private void purgeLogs() {
+  private void purgeLogs(long loadVersion) {
     for (int index = 0; index < RatisSettings.SEGMENT_MEBIBYTES + 1; index++) {
       context.submitCommand(new Command.UploadChunk(0, 0, 0, new byte[1 << 20]));
     }
@@ -95,21 +133,23 @@ public record PurgeRunner(MaintenanceContext context) {
       for (int index = 0; index <= RatisSettings.PRESERVED_ENTRY_COUNT; index++) {
         context.submitCommand(new Command.UploadChunk(0, 0, 0, new byte[0]));
       }
-      takeSnapshots();
+      takeSnapshots(loadVersion);
     }
   }
 
-  private void takeSnapshots() {
+  private void takeSnapshots(long loadVersion) {
     for (Address address : context.coordinatorAddresses()) {
       try {
         Futures.awaitResult(
-            context.transport().sendRequest(address, new TakeSnapshot(), Duration.ofMinutes(2)));
-      } catch (TransportException failure) {
+            context
+                .transport()
+                .sendRequest(address, new TakeSnapshot(loadVersion), Duration.ofMinutes(2)));
+      } catch (SqlException failure) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the nodes are purged, but not the log of the coordinator at %s: %s"
                 .formatted(address, failure.getMessage()),
-            "Start it, and repeat the statement.");
+            "Start it or free its disk, and repeat the statement.");
       }
     }
   }

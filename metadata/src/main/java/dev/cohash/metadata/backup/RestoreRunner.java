@@ -6,6 +6,7 @@ import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommitCodec;
+import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.StateLimits;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.TransportException;
@@ -36,7 +37,8 @@ public record RestoreRunner(MaintenanceContext context) {
               : path;
       BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile);
       ReplicaInventory inventory = context.inventorySupplier().get();
-      if (!indexFile.toString().equals(inventory.state().restoreSource())) {
+      if (!indexFile.toString().equals(inventory.state().restoreSource())
+          && !isRestored(inventory.state(), index, indexFile)) {
         BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
         inventory.state().checkRestorable(metadata.partitionCount());
         List<PartitionBackup> incomplete =
@@ -58,6 +60,14 @@ public record RestoreRunner(MaintenanceContext context) {
     } catch (IOException exception) {
       throw BackupDirectory.translateException(path, exception);
     }
+  }
+
+  /** Returns whether the nodes have finished this restore, and nothing has changed since. */
+  private boolean isRestored(MetadataState state, BackupIndex index, Path indexFile)
+      throws IOException {
+    return state.lastTableId() > 0
+        && state.getLoadVersion() == index.loadVersion()
+        && context.store().hasRestoredContent(BackupDirectory.readMetadata(indexFile).snapshot());
   }
 
   private void commitMetadata(byte[] snapshot, Path indexFile) {

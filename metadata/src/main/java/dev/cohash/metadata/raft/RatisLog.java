@@ -186,24 +186,41 @@ final class RatisLog implements AutoCloseable {
   void requestSnapshotIfDue() {
     if (stateMachine.getBytesSinceSnapshot() >= RatisSettings.SNAPSHOT_INTERVAL_BYTES
         && isTakingSnapshot.compareAndSet(false, true)) {
-      Thread.startVirtualThread(this::takeSnapshot);
+      Thread.startVirtualThread(this::takePeriodicSnapshot);
     }
   }
 
-  void takeSnapshot() {
+  private void takePeriodicSnapshot() {
     try {
-      server.snapshotManagement(
-          SnapshotManagementRequest.newCreate(
-              clientId,
-              server.getId(),
-              GROUP_ID,
-              CallId.getAndIncrement(),
-              SNAPSHOT_TIMEOUT_MILLIS,
-              1));
-    } catch (IOException exception) {
-      LoggerFactory.getLogger(RatisLog.class).warn("Cannot take a snapshot", exception);
+      takeSnapshot();
+    } catch (SqlException exception) {
+      LoggerFactory.getLogger(RatisLog.class).warn("A periodic snapshot failed", exception);
     } finally {
       isTakingSnapshot.set(false);
+    }
+  }
+
+  /** Fails with 58030 unless the snapshot is stored. */
+  void takeSnapshot() {
+    try {
+      RaftClientReply reply =
+          server.snapshotManagement(
+              SnapshotManagementRequest.newCreate(
+                  clientId,
+                  server.getId(),
+                  GROUP_ID,
+                  CallId.getAndIncrement(),
+                  SNAPSHOT_TIMEOUT_MILLIS,
+                  1));
+      if (!reply.isSuccess()) {
+        throw new IOException(reply.getException());
+      }
+    } catch (IOException exception) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot write a snapshot of the metadata: " + exception.getMessage(),
+          "The coordinator's log has the cause, such as a full disk.",
+          exception);
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,11 @@ public final class MetadataStore {
 
   public Optional<Manifest> findManifest(long loadVersion) {
     return recentManifests.findManifest(loadVersion);
+  }
+
+  /** Makes the versions before {@code loadVersion} unavailable. They hold rows of split keys. */
+  public void forgetManifestsBefore(long loadVersion) {
+    recentManifests.removeManifestsBefore(loadVersion);
   }
 
   public synchronized Optional<CommittedBatch> findBatch(String batchId) {
@@ -119,6 +125,24 @@ public final class MetadataStore {
   public synchronized EncodedSnapshot encodeSnapshot() {
     return new EncodedSnapshot(
         state, Cbor.encodeValue(MetadataSnapshot.createSnapshot(state, history.getContents())));
+  }
+
+  /** Returns whether the tables, views and rows are those of another cluster's encoded snapshot. */
+  public boolean hasRestoredContent(byte[] encodedSnapshot) {
+    MetadataState current = state;
+    MetadataState backup = Cbor.decodeValue(encodedSnapshot, MetadataSnapshot.class).restoreState();
+    return current.getClusterId() != backup.getClusterId()
+        && current.getLoadVersion() == backup.getLoadVersion()
+        && current.catalog().tables().equals(backup.catalog().tables())
+        && current.catalog().views().equals(backup.catalog().views())
+        && listContentIds(current).equals(listContentIds(backup));
+  }
+
+  private static List<Long> listContentIds(MetadataState state) {
+    return Stream.concat(
+            Stream.of(state.manifest().replicated()), state.manifest().partitions().stream())
+        .map(PartitionEntry::contentId)
+        .toList();
   }
 
   /** Returns the load version of the backup that {@code restore} would restore, or else 0. */

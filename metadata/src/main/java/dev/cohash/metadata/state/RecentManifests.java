@@ -46,6 +46,10 @@ final class RecentManifests {
     }
   }
 
+  synchronized void removeManifestsBefore(long loadVersion) {
+    manifests.headMap(Math.min(loadVersion, manifests.lastKey())).clear();
+  }
+
   synchronized Optional<Manifest> findManifest(long loadVersion) {
     return Optional.ofNullable(manifests.get(loadVersion)).map(RetainedManifest::manifest);
   }
