@@ -4,6 +4,8 @@ import dev.cohash.storage.compaction.Compactor;
 import dev.cohash.storage.replica.ReplicaSet;
 import dev.cohash.storage.replica.Scrubber;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,12 +21,14 @@ final class Maintenance implements AutoCloseable {
   private static final Duration COMPACTION_DELAY = Duration.ofSeconds(1);
 
   private static final Duration TICK_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration FILE_CHECK_INTERVAL = Duration.ofSeconds(5);
 
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("storage-maintenance").daemon().factory());
   private final AtomicBoolean isCompactionScheduled = new AtomicBoolean();
   private final AtomicBoolean isScrubScheduled = new AtomicBoolean();
+  private final Set<Integer> unverifiedIndexes = ConcurrentHashMap.newKeySet();
   private final ReplicaSet replicas;
   private final Compactor compactor;
   private final Scrubber scrubber;
@@ -42,6 +46,9 @@ final class Maintenance implements AutoCloseable {
     long intervalMillis = TICK_INTERVAL.toMillis();
     executor.scheduleWithFixedDelay(
         () -> runTask(this::runTick), intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    long checkMillis = FILE_CHECK_INTERVAL.toMillis();
+    executor.scheduleWithFixedDelay(
+        () -> runTask(this::checkFiles), checkMillis, checkMillis, TimeUnit.MILLISECONDS);
     requestCompaction();
   }
 
@@ -58,6 +65,14 @@ final class Maintenance implements AutoCloseable {
   void requestScrub() {
     if (!executor.isShutdown() && !isScrubScheduled.getAndSet(true)) {
       executor.submit(() -> runTask(this::runScrub));
+    }
+  }
+
+  /** Verifies the current version of one replica as soon as possible. */
+  @SuppressWarnings("FutureReturnValueIgnored") // runTask logs every failure.
+  void requestVerification(int partitionIndex) {
+    if (isStarted && !executor.isShutdown() && unverifiedIndexes.add(partitionIndex)) {
+      executor.submit(() -> runTask(() -> runVerification(partitionIndex)));
     }
   }
 
@@ -81,6 +96,21 @@ final class Maintenance implements AutoCloseable {
       scrubber.scrubAllReplicas();
     } finally {
       isScrubScheduled.set(false);
+    }
+  }
+
+  private void runVerification(int partitionIndex) {
+    try {
+      replicas.getCurrent(partitionIndex).verifyChecksums();
+    } finally {
+      unverifiedIndexes.remove(partitionIndex);
+    }
+  }
+
+  private void checkFiles() {
+    replicas.detectMissingFiles();
+    if (!replicas.getMissingFiles().isEmpty()) {
+      requestCompaction();
     }
   }
 

@@ -230,7 +230,10 @@ public final class ReplicaStore implements AutoCloseable {
         .filter(_ -> contentId != 0)
         .map(
             snapshot ->
-                new PartitionExport(snapshot, Set.copyOf(replicas.getContext().droppedTableIds())));
+                new PartitionExport(
+                    snapshot,
+                    Set.copyOf(replicas.getContext().droppedTableIds()),
+                    () -> maintenance.requestVerification(partitionIndex)));
   }
 
   public PartitionImport beginImport(int partitionIndex) {
@@ -307,6 +310,7 @@ public final class ReplicaStore implements AutoCloseable {
   /** Does at once all the compaction that would happen in the background. */
   public void compactReplicas() {
     replicas.detectDamage();
+    replicas.detectMissingFiles();
     while (compactor.compactReplicas() && !Thread.currentThread().isInterrupted()) {
       replicas.saveManifest();
     }

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.replica.PartitionImport;
 import dev.cohash.storage.table.TableSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -134,6 +141,52 @@ class LateDamageTest {
       store.scrubReplicas();
 
       assertThat(store.getReplicaStates()).isEmpty();
+    }
+  }
+
+  @Test
+  void rewritesFilesThatAnotherProgramDeleted() throws IOException {
+    try (ReplicaStore store = loadAndRead()) {
+      Files.delete(getFirstFile());
+      Files.delete(directory.resolve("data/manifest"));
+
+      readPartition(store);
+      assertThat(store.getReplicaStates()).isEmpty();
+
+      store.compactReplicas();
+      assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+      Files.delete(directory.resolve("data/manifest"));
+      store.compactReplicas();
+    }
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      readPartition(store);
+    }
+  }
+
+  @Test
+  void sendsTheFirstPieceOfALargeReplicaWithoutReadingTheRest() throws IOException {
+    Catalog catalog = TestSchema.createSingleTable(DataType.BIGINT, DataType.TEXT);
+    Batch rows =
+        Batch.fromRows(
+            List.of(DataType.BIGINT, DataType.TEXT),
+            LongStream.range(0, 70)
+                .mapToObj(key -> List.of(key, key + "x".repeat(1 << 20)))
+                .toList());
+    disk.hidesWrites = true;
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      loader.loadBatch(
+          store,
+          Map.of(
+              0,
+              List.of(new DeltaEncoder(catalog).encodeDelta(Map.of(TestSchema.CUSTOMERS, rows)))));
+      damageFile(getFirstFile());
+
+      byte[] bytes = store.exportPartition(0).orElseThrow().readBytes(0, Integer.MAX_VALUE);
+
+      try (PartitionImport copy = store.beginImport(0)) {
+        copy.appendBytes(bytes);
+        assertThatThrownBy(copy::finishImport).isInstanceOf(CorruptDataException.class);
+      }
     }
   }
 

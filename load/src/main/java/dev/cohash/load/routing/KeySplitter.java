@@ -11,6 +11,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class KeySplitter {
   /** Every query of the table carries its split keys and their rows. */
   private static final int MAX_SPLIT_KEY_COUNT = 100;
+
+  /** A key stays whole if the copies of its root row would have more bytes. */
+  private static final long MAX_COPIED_BYTE_COUNT = 256 << 20;
 
   /** Written by each batch that changes the split rows, so that any two of them conflict. */
   private static final KeyRanges SPLIT_ROWS_LOCK =
@@ -124,8 +128,13 @@ final class KeySplitter {
     keys.retainAll(rows.keySet());
     for (Object key : keys) {
       List<@Nullable Object> row = Objects.requireNonNull(rows.get(key));
-      rowsByKey.put(key, row);
       Batch copy = Batch.fromRows(root.getColumnTypes(), List.of(row));
+      if (!rowsByKey.containsKey(key)
+          && PageSizes.measureRows(copy) * state.catalog().partitionCount()
+              > MAX_COPIED_BYTE_COUNT) {
+        continue;
+      }
+      rowsByKey.put(key, row);
       copyRow(copy, copy.selectColumns(root.primaryKey()), role, sink);
     }
   }
@@ -163,7 +172,13 @@ final class KeySplitter {
     int homePartition = PartitionHash.computePartitions(key, partitionCount)[0];
     int[] partitions =
         IntStream.range(0, partitionCount).filter(index -> index != homePartition).toArray();
-    sink.addRows(root.id(), role, row.selectRows(new int[partitions.length]), partitions);
+    int pageRowCount =
+        Math.clamp(PageSizes.MAX_BYTE_COUNT / PageSizes.measureRows(row), 1, partitionCount);
+    for (int start = 0; start < partitions.length; start += pageRowCount) {
+      int[] pagePartitions =
+          Arrays.copyOfRange(partitions, start, Math.min(partitions.length, start + pageRowCount));
+      sink.addRows(root.id(), role, row.selectRows(new int[pagePartitions.length]), pagePartitions);
+    }
     changedKeys = changedKeys.computeUnion(SPLIT_ROWS_LOCK).computeUnion(KeyLocator.coverKeys(key));
   }
 

@@ -1,5 +1,6 @@
 package dev.cohash.storage.compaction;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.file.CorruptDataException;
@@ -89,7 +90,8 @@ public final class Compactor {
     }
     firstRunIndexes.forEach(
         (snapshot, firstRunIndex) -> keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex)));
-    Set<DataFile> filesToEmpty = fileChooser.apply(keptExtents);
+    Set<DataFile> filesToEmpty =
+        Sets.union(fileChooser.apply(keptExtents), replicas.getMissingFiles());
     Deque<Map.Entry<PartitionSnapshot, Integer>> pending =
         new ArrayDeque<>(firstRunIndexes.entrySet());
     pending.removeIf(

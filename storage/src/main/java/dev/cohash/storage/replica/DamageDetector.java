@@ -5,6 +5,7 @@ import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ final class DamageDetector {
   private final Disk disk;
   private final Supplier<List<PartitionSnapshot>> openSnapshots;
   private final Map<DataFile, FileTime> verifiedChangeTimes = new ConcurrentHashMap<>();
+  private final Set<DataFile> missingFiles = ConcurrentHashMap.newKeySet();
   private volatile long nextEvictionSearchNanos = System.nanoTime();
 
   DamageDetector(Disk disk, Supplier<List<PartitionSnapshot>> openSnapshots) {
@@ -52,6 +54,12 @@ final class DamageDetector {
   synchronized void releaseFile(DataFile file) {
     verifyIfChanged(file);
     verifiedChangeTimes.remove(file);
+    missingFiles.remove(file);
+  }
+
+  /** Returns the tracked files that another program has deleted. Their mappings are intact. */
+  Set<DataFile> getMissingFiles() {
+    return Set.copyOf(missingFiles);
   }
 
   /** Returns when each file that was written before the call is verified again. */
@@ -101,7 +109,12 @@ final class DamageDetector {
     if (verifiedTime == null || verifiedTime.equals(changeTime)) {
       return;
     }
-    LOGGER.warn("Verifying {}, which another program has changed", file);
+    if (Files.notExists(file.getPath())) {
+      LOGGER.error("Another program has deleted {}; rewriting it from its mapping", file);
+      missingFiles.add(file);
+    } else {
+      LOGGER.warn("Verifying {}, which another program has changed", file);
+    }
     Set<Extent> visitedExtents = new HashSet<>();
     inspectSnapshots(
         snapshot ->

@@ -27,10 +27,17 @@ import java.util.function.Consumer;
  * </pre>
  */
 public final class PartitionExport {
+  /** Verifying more bytes that are not cached could outlast the request for the first piece. */
+  private static final long MAX_INLINE_VERIFICATION_BYTES = 64 << 20;
+
   private final PartitionSnapshot snapshot;
+  private final Runnable verificationRequester;
   private final List<MemorySegment> parts = new ArrayList<>();
 
-  public PartitionExport(PartitionSnapshot snapshot, Set<Integer> droppedTableIds) {
+  /** {@code verificationRequester} has the replica verified in the background. */
+  public PartitionExport(
+      PartitionSnapshot snapshot, Set<Integer> droppedTableIds, Runnable verificationRequester) {
+    this.verificationRequester = verificationRequester;
     this.snapshot = snapshot;
     parts.add(encodePart(FileFormat.DATA::writeHeader));
     Map<Extent, Extent> exportedExtents = new HashMap<>();
@@ -66,13 +73,16 @@ public final class PartitionExport {
   }
 
   /**
-   * Returns up to {@code maxByteCount} bytes from {@code offset}. Reading offset 0 verifies the
-   * whole partition, so that a corrupt replica is dropped instead of being sent again and again.
+   * Returns up to {@code maxByteCount} bytes from {@code offset}. The importer verifies them.
+   * Reading offset 0 also verifies the replica, in the background if it is large, so that a corrupt
+   * one is dropped instead of being sent again and again.
    */
   public byte[] readBytes(long offset, int maxByteCount) {
     checkIndex(offset, getByteCount() + 1);
-    if (offset == 0) {
+    if (offset == 0 && getByteCount() <= MAX_INLINE_VERIFICATION_BYTES) {
       verifyChecksums();
+    } else if (offset == 0) {
+      verificationRequester.run();
     }
     byte[] bytes = new byte[(int) Math.min(maxByteCount, getByteCount() - offset)];
     long partStart = 0;

@@ -14,6 +14,7 @@ import dev.cohash.storage.partition.PartitionVersion;
 import dev.cohash.storage.partition.ReplicaState;
 import dev.cohash.storage.partition.SnapshotContext;
 import dev.cohash.storage.segment.SharedDictionaries;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class ReplicaSet {
   private final DamageDetector damageDetector;
   private final Quarantine quarantine;
   private volatile List<PartitionVersion> durableVersions;
+  private volatile boolean isManifestMissing;
 
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
   private final Set<DataFile> newFiles = new HashSet<>();
@@ -122,13 +124,21 @@ public final class ReplicaSet {
     return replicas.values().stream().map(Replica::current).toList();
   }
 
+  /** Omits a replica that would not survive a restart, because a file of it was deleted. */
   public Map<Integer, ReplicaState> getDurableStates() {
     Map<Integer, ReplicaState> states = new TreeMap<>();
+    if (isManifestMissing) {
+      return states;
+    }
+    Set<DataFile> missingFiles = damageDetector.getMissingFiles();
     for (PartitionVersion version : durableVersions) {
       Replica replica = replicas.get(version.partitionIndex());
       if (replica != null
-          && replica.current().getVersion().state().loadVersion()
-              >= version.state().loadVersion()) {
+          && replica.current().getVersion().state().loadVersion() >= version.state().loadVersion()
+          && (missingFiles.isEmpty()
+              || version.listExtents().stream()
+                  .map(Extent::file)
+                  .noneMatch(missingFiles::contains))) {
         states.put(version.partitionIndex(), version.state());
       }
     }
@@ -155,6 +165,27 @@ public final class ReplicaSet {
   public void detectDamage() {
     damageDetector.expireEvictedPages();
     damageDetector.verifyChangedFiles();
+  }
+
+  /** Returns the files that another program has deleted, as far as reads have noticed. */
+  public Set<DataFile> getMissingFiles() {
+    return damageDetector.getMissingFiles();
+  }
+
+  /**
+   * Looks for files that another program has deleted, and writes the manifest again if it is one.
+   */
+  public void detectMissingFiles() {
+    damageDetector.verifyChangedFiles();
+    if (!durableVersions.isEmpty()
+        && Files.notExists(directory.getPath().resolve(StoreManifest.FILE_NAME))) {
+      LOGGER.error("Another program has deleted the manifest in {}", directory.getPath());
+      synchronized (saveLock) {
+        isManifestMissing = true;
+        hasUnsavedChanges.set(true);
+        saveManifest();
+      }
+    }
   }
 
   /** Verifies every byte of a replica, both in the page cache and on the device. */
@@ -258,6 +289,7 @@ public final class ReplicaSet {
         quarantine.linkFiles();
         directory.saveManifest(manifest, files, damageDetector::releaseFile);
         durableVersions = manifest.versions();
+        isManifestMissing = false;
         quarantine.releasePartitions(durableVersions);
       } catch (RuntimeException exception) {
         hasUnsavedChanges.set(true);
