@@ -36,6 +36,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final LongConsumer appliedIndexListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
+  private int lastFormatVersion = LogEntry.FORMAT_VERSION;
 
   RatisStateMachine(
       RaftDirectory directory, MetadataStore store, LongConsumer appliedIndexListener) {
@@ -116,6 +117,11 @@ final class RatisStateMachine extends BaseStateMachine {
             : store.applyCommand(
                 entry.command(), HistoryGuard.identifyCommand(proto), entry.getLimits());
     bytesSinceSnapshot.addAndGet(bytes.length);
+    if (entry.formatVersion() > lastFormatVersion) {
+      // Makes a snapshot due, whose version the earlier release refuses before it joins the group.
+      bytesSinceSnapshot.addAndGet(RatisSettings.SNAPSHOT_INTERVAL_BYTES);
+    }
+    lastFormatVersion = entry.formatVersion();
     notifyTermIndexUpdated(proto.getTerm(), proto.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Cbor.encodeValue(result))));
