@@ -1,5 +1,6 @@
 package dev.cohash.estimation;
 
+import static dev.cohash.common.plan.Expressions.createIsNull;
 import static dev.cohash.common.plan.Expressions.createNot;
 import static dev.cohash.common.plan.Expressions.createNull;
 
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the bounded result of the final plan into the rows of an approximate answer. */
@@ -95,12 +97,18 @@ final class ApproximateRows {
       }
     }
     hasPossiblyMissingRow = !nearMisses.isEmpty() || !unseenRows.isEmpty();
-    nearMisses.stream()
-        .limit(maxMissingGroups)
+    // The only row of an answer, such as that of a lone count, keeps its bounds at any limit.
+    int maxCount =
+        rows.getRowCount() == 1 && unseenRows.size() == 1
+            ? Math.max(1, maxMissingGroups)
+            : maxMissingGroups;
+    Stream.concat(nearMisses.stream(), unseenRows.stream())
+        .limit(maxCount)
         .forEach(rowIndex -> appendRow(rowIndex, RowStatus.POSSIBLY_MISSING));
-    // These are in the true result, through an outer join or an Aggregate without keys.
-    unseenRows.forEach(rowIndex -> appendRow(rowIndex, RowStatus.POSSIBLY_MISSING));
-    appendUnseenNames(maxMissingGroups - nearMisses.size());
+    if (!unseenRows.isEmpty()) {
+      relativeError = Double.POSITIVE_INFINITY;
+    }
+    appendUnseenNames(maxMissingGroups - nearMisses.size() - unseenRows.size());
     return columns;
   }
 
@@ -236,8 +244,10 @@ final class ApproximateRows {
     double low = column.lows()[rowIndex];
     double high = column.highs()[rowIndex];
     Range bounds = new Range(Math.min(low, high), Math.max(low, high));
-    if (!Double.isNaN(estimate) && rows.isEstimated(rowIndex) && column.isUnseen()[rowIndex] != 1) {
-      bounds = bounds.spanRange(new Range(estimate, estimate));
+    boolean hasEstimate = !rows.getEstimates().columns().get(outputIndex).isNull(rowIndex);
+    if (hasEstimate && rows.isEstimated(rowIndex) && column.isUnseen()[rowIndex] != 1) {
+      // NaN is above every number.
+      bounds = bounds.spanValue(Double.isNaN(estimate) ? Double.POSITIVE_INFINITY : estimate);
     }
     if (bounds.low() < bounds.high()) {
       return bounds;
@@ -310,8 +320,8 @@ final class ApproximateRows {
     }
     for (int listIndex = 0; listIndex < nameLists.size(); listIndex++) {
       Batch names = nameLists.get(listIndex);
-      List<Range> ranges =
-          outputs.stream().map(result.unseenRows().get(listIndex)::getRange).toList();
+      UnseenRows unseen = result.unseenRows().get(listIndex);
+      List<Range> ranges = outputs.stream().map(output -> getUnseenBounds(unseen, output)).toList();
       for (int rowIndex = 0; rowIndex < names.rowCount(); rowIndex++) {
         for (int index = 0; index < outputs.size(); index++) {
           columns.appendValue(index, names.columns().get(index), rowIndex);
@@ -323,6 +333,14 @@ final class ApproximateRows {
         columns.finishRow(RowStatus.POSSIBLY_MISSING);
       }
     }
+  }
+
+  /** A value that may be NULL is not proven, so its bounds have a width. */
+  private static Range getUnseenBounds(UnseenRows unseen, Variable output) {
+    Range range = unseen.getRange(output);
+    return range.low() == range.high() && unseen.getRange(createIsNull(output)).high() > 0
+        ? range.spanValue(range.high() + ValueEncoding.getResolution(output.type(), range.high()))
+        : range;
   }
 
   /** Returns the outputs of {@code node} that are keys of its last Aggregate. */

@@ -15,10 +15,27 @@ public record TableStatistics(
     long rowCount, long maxFamilyRowCount, List<ColumnStatistics> columns) {
   public static final TableStatistics EMPTY = new TableStatistics(0, 0, List.of());
 
+  /** Covers millions of additions of doubles, relative to the largest possible partial sum. */
+  public static final double SUM_ROUNDING_ERROR = 1e-9;
+
   public ColumnStatistics getColumn(int columnIndex) {
     return columnIndex < columns.size()
         ? columns.get(columnIndex)
         : new ColumnStatistics(rowCount, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, 0);
+  }
+
+  /**
+   * Returns an upper bound of the rounding error of a column's sum. A huge value absorbs the small
+   * ones, and its removal does not restore them, so the error is not relative to the sum. It is
+   * relative to the column's bounds, which still contain every removed value.
+   */
+  public double getSumError(int columnIndex) {
+    ColumnStatistics column = getColumn(columnIndex);
+    if (!Double.isFinite(column.sum())) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double magnitude = Math.max(0, Math.max(-column.min(), column.max()));
+    return SUM_ROUNDING_ERROR * Math.max(1, rowCount) * magnitude;
   }
 
   /** See {@link PartitionStatistics#merge}. One family may be the largest on both sides. */

@@ -226,7 +226,10 @@ public enum ScalarFunction {
   PARTITION_INDEX,
 
   /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */
-  REQUIRE_SINGLE_ROW;
+  REQUIRE_SINGLE_ROW,
+
+  /** (value) -> boolean, never NULL: whether the argument fails. Its error is not raised. */
+  HAS_ERROR;
 
   public boolean isComparison() {
     return this == EQUAL || this == NOT_EQUAL || mirrorComparison() != this;

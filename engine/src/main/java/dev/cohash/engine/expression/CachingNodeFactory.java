@@ -15,6 +15,7 @@ import dev.cohash.engine.expression.graph.FusedNode;
 import dev.cohash.engine.expression.graph.Node;
 import dev.cohash.engine.expression.graph.NodeFactory;
 import dev.cohash.engine.expression.predicate.ConnectiveNode;
+import dev.cohash.engine.expression.predicate.HasErrorNode;
 import dev.cohash.engine.expression.predicate.RangeNode;
 import dev.cohash.engine.expression.rewrite.CallRewriter;
 import dev.cohash.engine.expression.rewrite.LongRange;
@@ -79,6 +80,10 @@ final class CachingNodeFactory implements NodeFactory {
   }
 
   private Node createCallNode(Call call) {
+    // A lookup would raise the errors of its key.
+    if (call.function() == ScalarFunction.HAS_ERROR) {
+      return new HasErrorNode(getNode(call.arguments().getFirst()));
+    }
     if (maxKeyCount > 0 && call.function() != ScalarFunction.IS_NULL) {
       List<Variable> variables = List.copyOf(Expressions.getVariables(call));
       if (!variables.isEmpty()

@@ -165,8 +165,7 @@ public final class AggregateBounder {
   private BoundedValue boundCall(AggregateCall call, Reduction reduction) {
     Expression argument = Reduction.getAggregatedValue(call.arguments(), call.filter());
     BoundedValue value =
-        new ExpressionBounder(input.values(), inputColumns::bindExpression)
-            .boundExpression(argument);
+        new ExpressionBounder(input, inputColumns::bindExpression).boundExpression(argument);
     AggregateFunction function = call.function();
     boolean isPlain =
         switch (function) {
@@ -175,7 +174,8 @@ public final class AggregateBounder {
           default -> false;
         };
     if (isPlain) {
-      return reduction.boundCall(function, call.output().type(), argument, value);
+      BoundedValue result = reduction.boundCall(function, call.output().type(), argument, value);
+      return mergesTotals() ? reduction.ignoreEmptyTotals(result, value) : result;
     }
     Expression estimate = reduceEstimates(call);
     BoundedValue bounds =
@@ -199,9 +199,21 @@ public final class AggregateBounder {
         : reduction.completeValue(function, bounds, value);
   }
 
+  /** Returns whether each input row holds the totals of one branch, which may have had no row. */
+  private boolean mergesTotals() {
+    return aggregate.input() instanceof PlanNode.UnionAll union
+        && union.inputs().stream().allMatch(AggregateBounder::isTotal);
+  }
+
+  private static boolean isTotal(PlanNode node) {
+    return (node instanceof PlanNode.Project || node instanceof PlanNode.Gather)
+        ? isTotal(node.getInputs().getFirst())
+        : node instanceof PlanNode.Aggregate total && total.keys().isEmpty();
+  }
+
   /** Returns {@code call} over the estimates of the estimated rows. */
   private Expression reduceEstimates(AggregateCall call) {
-    ExpressionBounder bounder = new ExpressionBounder(input.values(), inputColumns::bindExpression);
+    ExpressionBounder bounder = new ExpressionBounder(input, inputColumns::bindExpression);
     AggregateCall mapped =
         Plans.mapExpressions(
             call,

@@ -9,6 +9,7 @@ import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
@@ -41,18 +42,34 @@ final class ExpressionBounder {
   /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
   private Expression guard = Literal.TRUE;
 
+  /** Holds in the rows in which the exact query certainly evaluates the current CASE branch. */
+  private Expression isEvaluated;
+
   /**
    * @param binder returns a variable or literal that equals its argument
    */
   ExpressionBounder(Map<Expression, BoundedValue> values, UnaryOperator<Expression> binder) {
+    this(values, Literal.TRUE, binder);
+  }
+
+  /** Raises no error in a row of {@code input} that may not belong in the true relation. */
+  ExpressionBounder(BoundedPlan input, UnaryOperator<Expression> binder) {
+    this(input.values(), input.state().certain(), binder);
+  }
+
+  private ExpressionBounder(
+      Map<Expression, BoundedValue> values,
+      Expression isEvaluated,
+      UnaryOperator<Expression> binder) {
     this.values = values;
+    this.isEvaluated = isEvaluated;
     this.binder = binder;
   }
 
   /** Returns a value whose estimate is a variable or a literal. */
   BoundedValue boundExpression(Expression expression) {
     if (!isUncertain(expression)) {
-      return BoundedValue.createCertain(bindGuarded(expression));
+      return BoundedValue.createCertain(bindGuarded(suppressErrors(expression, isEvaluated)));
     }
     if (!(expression instanceof Call call)) {
       return requireNonNull(values.get(expression));
@@ -62,12 +79,32 @@ final class ExpressionBounder {
     if (linearized != null) {
       value = applyLinearization(bindValue(value), linearized);
     }
-    return bindValue(value);
+    return bindValue(MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value)) : value);
+  }
+
+  /** Keeps only the bounds of a point or of NULL. */
+  private static BoundedValue openBounds(BoundedValue value) {
+    Expression isKnown = createOr(isAbsent(value.low()), value.isPoint());
+    return value.replaceBounds(
+        selectCase(isKnown, value.low(), MINUS_INFINITY),
+        selectCase(isKnown, value.high(), PLUS_INFINITY));
+  }
+
+  /**
+   * Returns {@code expression}, but NULL in a row in which it fails, unless {@code isExact} says
+   * that the exact query fails too.
+   */
+  static Expression suppressErrors(Expression expression, Expression isExact) {
+    if (!(expression instanceof Call) || isExact.equals(Literal.TRUE)) {
+      return expression;
+    }
+    Expression hasError = Call.createCall(DataType.BOOLEAN, ScalarFunction.HAS_ERROR, expression);
+    return keepWhere(createOr(createNot(hasError), isExact), expression);
   }
 
   Truth boundPredicate(Expression predicate) {
     if (!isUncertain(predicate)) {
-      return Truth.createCertain(bindGuarded(predicate));
+      return Truth.createCertain(bindGuarded(suppressErrors(predicate, isEvaluated)));
     }
     if (!(predicate instanceof Call call && isPredicate(call))) {
       return Truth.fromValue(boundExpression(predicate));
@@ -185,6 +222,9 @@ final class ExpressionBounder {
       return boundCase(call, 0);
     }
     List<BoundedValue> arguments = call.arguments().stream().map(this::boundExpression).toList();
+    if (call.function() == ScalarFunction.REQUIRE_SINGLE_ROW) {
+      return boundSingleRow(call, arguments.getFirst(), arguments.getLast());
+    }
     List<Expression> estimates = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       Expression estimate = arguments.get(index).estimate();
@@ -193,8 +233,28 @@ final class ExpressionBounder {
               ? restrictToDomain(call.function(), index, estimate)
               : estimate);
     }
-    Expression estimate = bindGuarded(new Call(call.type(), call.function(), estimates));
+    Expression isExact =
+        createAnd(isEvaluated, createAnd(arguments.stream().map(BoundedValue::isCertain).toList()));
+    Expression estimate =
+        bindGuarded(suppressErrors(new Call(call.type(), call.function(), estimates), isExact));
     return new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction();
+  }
+
+  /** The estimate of a row count is scaled, so only its lower bound can show a second row. */
+  private BoundedValue boundSingleRow(Call call, BoundedValue rowCount, BoundedValue value) {
+    Expression minCount =
+        createCast(
+            applyFunction(
+                ScalarFunction.FLOOR,
+                keepWhere(
+                    createAnd(
+                        isEvaluated,
+                        negatePredicate(rowCount.mayBeNull()),
+                        isLess(ZERO, rowCount.low())),
+                    rowCount.low())),
+            DataType.BIGINT);
+    return value.replaceEstimate(
+        Call.createCall(call.type(), call.function(), minCount, value.estimate()));
   }
 
   /** Keeps an estimate from raising an error that the true value would not raise. */
@@ -220,11 +280,15 @@ final class ExpressionBounder {
     Expression mayTakeFirst = binder.apply(condition.mayBeTrue());
     Expression mayTakeRest = binder.apply(negatePredicate(condition.isCertainlyTrue()));
     Expression outerGuard = guard;
+    Expression isCaseEvaluated = isEvaluated;
     guard = binder.apply(createAnd(outerGuard, mayTakeFirst));
+    isEvaluated = binder.apply(createAnd(isCaseEvaluated, negatePredicate(mayTakeRest)));
     BoundedValue first = boundExpression(arguments.get(index + 1));
     guard = binder.apply(createAnd(outerGuard, mayTakeRest));
+    isEvaluated = binder.apply(createAnd(isCaseEvaluated, negatePredicate(mayTakeFirst)));
     BoundedValue rest = boundCase(call, index + 2);
     guard = outerGuard;
+    isEvaluated = isCaseEvaluated;
 
     Expression estimate =
         Call.createCall(

@@ -25,6 +25,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
@@ -179,7 +180,7 @@ final class FunctionBounder {
       case POWER -> boundPower(first);
       case AT_TIME_ZONE -> boundTemporalFunction(0);
       case DATE_TRUNC, DATE_BIN -> boundTemporalFunction(1);
-      case EXTRACT -> isMonotonicField() ? boundTemporalFunction(1) : null;
+      case EXTRACT -> isMonotonicField() ? openForMonths(boundTemporalFunction(1), 1) : null;
       default -> null;
     };
   }
@@ -189,13 +190,42 @@ final class FunctionBounder {
     return new Ends(binder.apply(argument.low()), binder.apply(argument.high()));
   }
 
-  private Ends boundAddition() {
+  /** Opens {@code ends} in the rows in which an argument is an interval with months. */
+  private @Nullable Ends openForMonths(@Nullable Ends ends, int argumentIndex) {
+    Expression hasMonths = hasMonths(argumentIndex);
+    return ends == null
+        ? null
+        : new Ends(
+            selectCase(hasMonths, MINUS_INFINITY, ends.low()),
+            selectCase(hasMonths, PLUS_INFINITY, ends.high()));
+  }
+
+  private Expression hasMonths(int argumentIndex) {
+    return binder.apply(MonthIntervals.hasMonths(arguments.get(argumentIndex).estimate()));
+  }
+
+  /**
+   * Adding months maps the last days of a long month to one day, so a later time may get a result
+   * that is up to a day earlier.
+   */
+  private Ends boundShiftedTime() {
+    Ends ends = requireNonNull(boundTemporalFunction(0));
+    if (Expressions.stripLosslessCasts(call.arguments().getFirst()).type().kind()
+        == TypeKind.DATE) {
+      return ends;
+    }
+    Expression margin =
+        selectCase(hasMonths(1), createDouble(ValueEncoding.getUnit(DataType.DATE)), ZERO);
+    return new Ends(createDifference(ends.low(), margin), createSum(ends.high(), margin));
+  }
+
+  private @Nullable Ends boundAddition() {
     DataType leftType = call.arguments().getFirst().type();
     DataType rightType = call.arguments().get(1).type();
-    if (leftType.kind().isTemporal()
-        && rightType.kind() == TypeKind.INTERVAL
-        && isOnlyUncertain(0)) {
-      return requireNonNull(boundTemporalFunction(0));
+    boolean shiftsTime =
+        rightType.kind() == TypeKind.INTERVAL && leftType.kind() != TypeKind.INTERVAL;
+    if (shiftsTime && isOnlyUncertain(0)) {
+      return boundShiftedTime();
     }
     Literal day = createDouble(ValueEncoding.getUnit(DataType.DATE));
     boolean addsDays = leftType.kind() == TypeKind.DATE && rightType.kind().isInteger();
@@ -205,6 +235,9 @@ final class FunctionBounder {
       right = negateEnds(right);
     }
     Ends sum = new Ends(createSum(left.low(), right.low()), createSum(left.high(), right.high()));
+    if (shiftsTime) {
+      return openForMonths(sum, 1);
+    }
     return rightType.kind() == TypeKind.DATE ? mapEnds(sum, end -> createQuotient(end, day)) : sum;
   }
 

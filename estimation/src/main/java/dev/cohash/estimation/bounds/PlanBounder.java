@@ -105,7 +105,10 @@ public final class PlanBounder {
                   !context.isAggregated(node) || readsEstimates(window, input),
                   context);
           case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), true, context);
-          case PlanNode.Project project -> boundProject(input, project.assignments());
+          case PlanNode.Project project -> {
+            NullExtension extension = NullExtension.describeNulls(project, input, context);
+            yield boundProject(extension.input(), extension.assignments());
+          }
           case PlanNode.Sort sort -> sortByEstimates(input, sort.keys(), context);
           case PlanNode.Limit limit -> new LimitBounder(limit, input, context).boundLimit();
           case PlanNode.Window window -> new WindowBounder(window, input, context).boundWindow();
@@ -181,8 +184,7 @@ public final class PlanBounder {
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Truth truth =
-        new ExpressionBounder(input.values(), columns::bindExpression)
-            .boundPredicate(uncertainPart);
+        new ExpressionBounder(input, columns::bindExpression).boundPredicate(uncertainPart);
     RowState state =
         columns.bindState(
             input.state().restrictRows(truth.isEstimatedTrue(), truth.isCertainlyTrue()));
@@ -228,13 +230,15 @@ public final class PlanBounder {
     List<Assignment> computed =
         assignments.stream().filter(item -> !item.output().equals(item.expression())).toList();
     ProjectionBuilder columns = new ProjectionBuilder(context);
-    ExpressionBounder bounder = new ExpressionBounder(input.values(), columns::bindExpression);
+    ExpressionBounder bounder = new ExpressionBounder(input, columns::bindExpression);
     Map<Expression, BoundedValue> values = new LinkedHashMap<>(input.values());
     for (Assignment item : computed) {
       if (input.isUncertain(item.expression())) {
         values.put(item.output(), bounder.boundExpression(item.expression()));
       } else {
-        columns.assignVariable(item.output(), item.expression());
+        columns.assignVariable(
+            item.output(),
+            ExpressionBounder.suppressErrors(item.expression(), input.state().certain()));
       }
     }
     return new BoundedPlan(

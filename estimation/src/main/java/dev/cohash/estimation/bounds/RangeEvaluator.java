@@ -36,6 +36,9 @@ public final class RangeEvaluator {
     if (known != null) {
       return known;
     }
+    if (MonthIntervals.hasMonthLiteral(expression)) {
+      return Range.UNBOUNDED;
+    }
     Map<Expression, BoundedValue> values = new HashMap<>();
     ranges.forEach(
         (key, range) -> {

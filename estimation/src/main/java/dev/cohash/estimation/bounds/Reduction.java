@@ -127,8 +127,13 @@ public final class Reduction {
               negatePredicate(
                   isTrue(createOr(isLess(ZERO, bounds.low()), isLess(bounds.high(), ZERO)))));
     }
+    // An uncertain row may only stand in for unseen matches, and its 0 for their values.
     Expression contributes =
-        createAnd(state.estimated(), negatePredicate(isAbsent(value.estimate())));
+        createAnd(
+            state.estimated(),
+            function == AggregateFunction.COUNT
+                ? negatePredicate(isAbsent(value.estimate()))
+                : isNonzero(value.estimate()));
     Expression isSeen =
         createAnd(negatePredicate(value.unseen()), createOr(state.certain(), contributes));
     return new BoundedValue(
@@ -137,6 +142,27 @@ public final class Reduction {
         bounds.high(),
         mayBeNull,
         negatePredicate(holdsForAnyRow(isSeen, Side.ESTIMATE)));
+  }
+
+  /** Marks {@code result} as unseen if a total is, and no seen one is other than 0 or NULL. */
+  BoundedValue ignoreEmptyTotals(BoundedValue result, BoundedValue totals) {
+    Expression isSeen = createAnd(negatePredicate(totals.unseen()), isNonzero(totals.estimate()));
+    Expression isUnseen =
+        createAnd(
+            holdsForAnyRow(totals.unseen(), Side.ESTIMATE),
+            negatePredicate(holdsForAnyRow(isSeen, Side.ESTIMATE)));
+    return new BoundedValue(
+        result.estimate(),
+        result.low(),
+        result.high(),
+        result.mayBeNull(),
+        createOr(result.unseen(), isUnseen));
+  }
+
+  private static Expression isNonzero(Expression value) {
+    return value.type().kind().isNumber()
+        ? isTrue(negatePredicate(isEqual(ValueEncoding.encodeExpression(value), ZERO)))
+        : negatePredicate(isAbsent(value));
   }
 
   Expression holdsForAnyRow(Expression predicate, Side side) {

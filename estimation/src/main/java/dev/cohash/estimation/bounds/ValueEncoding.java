@@ -8,6 +8,8 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static java.util.Objects.requireNonNull;
@@ -108,7 +110,14 @@ public final class ValueEncoding {
     return switch (type.kind()) {
       case BOOLEAN -> selectCase(value, ONE, selectCase(createNot(value), ZERO, NULL_DOUBLE));
       case TEXT, VARCHAR, CHAR, ARRAY, UUID -> selectCase(createIsNull(value), NULL_DOUBLE, ZERO);
-      case DATE, TIMESTAMP, INTERVAL -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value);
+      case DATE, TIMESTAMP -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value);
+      // The epoch counts a year as 365.25 days, but a comparison as 360.
+      case INTERVAL ->
+          createDifference(
+              applyFunction(ScalarFunction.EXTRACT, EPOCH, value),
+              createProduct(
+                  MonthIntervals.extractField("year", value),
+                  createDouble(5.25 * SECONDS_PER_DAY)));
       case TIMESTAMPTZ -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value, UTC);
       default -> createCast(value, DataType.DOUBLE);
     };

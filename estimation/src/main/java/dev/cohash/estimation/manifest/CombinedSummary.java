@@ -3,6 +3,7 @@ package dev.cohash.estimation.manifest;
 import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ final class CombinedSummary implements PartitionSummary {
   private final int[] partitions;
   private final Map<Integer, RowCounts> rowCounts = new ConcurrentHashMap<>();
   private final Map<ColumnReference, ColumnStatistics> columns = new ConcurrentHashMap<>();
+  private final Map<ColumnReference, Double> sumErrors = new ConcurrentHashMap<>();
 
   /** {@code tables} returns the statistics of a table id, by partition index. */
   CombinedSummary(IntFunction<TableStatistics[]> tables, BitSet partitions) {
@@ -32,6 +34,18 @@ final class CombinedSummary implements PartitionSummary {
   @Override
   public ColumnStatistics getColumn(int tableId, int columnIndex) {
     return columns.computeIfAbsent(new ColumnReference(tableId, columnIndex), this::combineColumn);
+  }
+
+  @Override
+  public double getSumError(int tableId, int columnIndex) {
+    return sumErrors.computeIfAbsent(
+        new ColumnReference(tableId, columnIndex),
+        _ -> {
+          TableStatistics[] statistics = tables.apply(tableId);
+          return Arrays.stream(partitions)
+              .mapToDouble(partition -> statistics[partition].getSumError(columnIndex))
+              .sum();
+        });
   }
 
   private RowCounts combineRowCounts(int tableId) {

@@ -59,7 +59,8 @@ public sealed interface Covariate {
     public Range getRange(PartitionSummary summary, Extent extent) {
       ColumnStatistics column = summary.getColumn(tableId, columnIndex);
       double size = column.maxFamilyAbsoluteSum();
-      return new Range(0, extent == Extent.TOTAL ? Math.max(size, column.sum()) : size);
+      double total = column.sum() + summary.getSumError(tableId, columnIndex);
+      return new Range(0, extent == Extent.TOTAL ? Math.max(size, total) : size);
     }
   }
 }

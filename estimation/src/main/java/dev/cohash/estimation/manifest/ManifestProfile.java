@@ -25,6 +25,12 @@ public final class ManifestProfile {
    */
   private static final double OUTLIER_FACTOR = 20;
 
+  /**
+   * Sums whose error may exceed this share of them serve only as bounds. The limit affects only the
+   * width of intervals, since every bound allows for the error.
+   */
+  private static final double MAX_RELATIVE_SUM_ERROR = 1e-3;
+
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
   private static final LoadingCache<Manifest, ManifestProfile> CACHE =
       CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ManifestProfile::new));
@@ -88,6 +94,14 @@ public final class ManifestProfile {
 
   public Distribution getDistribution(Covariate covariate) {
     return distributions.computeIfAbsent(covariate, this::computeDistribution);
+  }
+
+  /** Returns whether the partitions' sums of a column are precise enough for an estimate. */
+  boolean hasPreciseSums(int tableId, int columnIndex) {
+    double[] sums = getDistribution(new Covariate.ColumnSum(tableId, columnIndex)).values();
+    double error = overallSummary.getSumError(tableId, columnIndex);
+    return Double.isFinite(error)
+        && error <= MAX_RELATIVE_SUM_ERROR * Arrays.stream(sums).map(Math::abs).sum();
   }
 
   private Distribution computeDistribution(Covariate covariate) {

@@ -3,12 +3,12 @@ package dev.cohash.estimation.manifest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.cohash.common.analysis.NullAnalysis;
 import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
@@ -73,6 +73,12 @@ public final class NamedPartitions {
 
   private static Optional<List<Object>> findValues(
       PlanFacts facts, Variable variable, DataType type) {
+    // A variable of a wider type equals the key, but its values are not hashed as the key's are.
+    if (!PartitionHash.getHashType(variable.type())
+        .kind()
+        .equals(PartitionHash.getHashType(type).kind())) {
+      return Optional.empty();
+    }
     Optional<List<Literal>> literals = facts.findRequiredValues(variable);
     if (literals.isPresent()) {
       // Rows with a NULL key span the partitions, and a numeric hashes only at the column's scale.
@@ -86,9 +92,10 @@ public final class NamedPartitions {
           : Optional.empty();
     }
     Range range = facts.getFilterRange(variable);
+    // The range says nothing about the rows in which an outer join sets the variable to NULL.
     boolean isRequired =
         facts.getRequiredConjuncts().stream()
-            .anyMatch(conjunct -> Expressions.getVariables(conjunct).equals(Set.of(variable)));
+            .anyMatch(conjunct -> NullAnalysis.rejectsNull(conjunct, Set.of(variable)));
     if (isRequired
         && type.kind().isInteger()
         && range.high() - range.low() < MAX_KEY_COUNT

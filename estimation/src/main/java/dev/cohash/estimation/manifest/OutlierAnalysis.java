@@ -47,6 +47,7 @@ record OutlierAnalysis(PlanFacts facts, RowCountBounds rowCounts, ManifestProfil
               covariates.add(new Covariate.RowCount(rowCounts.findGrainTables(aggregate.input())));
               yield aggregate.calls().get(index - aggregate.keys().size()).arguments();
             }
+            case PlanNode.Project project -> List.of(project.assignments().get(index).expression());
             case PlanNode.Window window ->
                 window.calls().get(index - window.input().getOutputs().size()).arguments();
             default -> PlanFacts.getBranchValues(node, index);

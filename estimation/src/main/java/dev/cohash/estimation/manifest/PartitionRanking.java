@@ -62,6 +62,15 @@ public final class PartitionRanking {
             findRanked(column, "sum", ColumnStatistics::sum, rank),
             findRanked(column, "root key sum", ColumnStatistics::maxFamilyAbsoluteSum, rank));
       }
+
+      @Override
+      public double getSumError(int tableId, int columnIndex) {
+        return findRanked(
+            List.of(new ColumnReference(tableId, columnIndex), "sum error"),
+            tableId,
+            table -> table.getSumError(columnIndex),
+            rank);
+      }
     };
   }
 

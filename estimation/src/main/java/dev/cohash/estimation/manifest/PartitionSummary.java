@@ -11,6 +11,11 @@ public interface PartitionSummary {
 
   ColumnStatistics getColumn(int tableId, int columnIndex);
 
+  /**
+   * Returns an upper bound of the error of a column's sum; see {@link TableStatistics#getSumError}.
+   */
+  double getSumError(int tableId, int columnIndex);
+
   /** Returns the summary of one partition, given its statistics by table id. */
   static PartitionSummary describePartition(IntFunction<TableStatistics> tables) {
     return new PartitionSummary() {
@@ -23,6 +28,11 @@ public interface PartitionSummary {
       @Override
       public ColumnStatistics getColumn(int tableId, int columnIndex) {
         return tables.apply(tableId).getColumn(columnIndex);
+      }
+
+      @Override
+      public double getSumError(int tableId, int columnIndex) {
+        return tables.apply(tableId).getSumError(columnIndex);
       }
     };
   }

@@ -4,6 +4,7 @@ import static dev.cohash.common.plan.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.analysis.ConstantComparison;
+import dev.cohash.common.analysis.NullAnalysis;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Where the variables of a per-partition plan come from, and what its filters require of them. */
 public final class PlanFacts {
@@ -38,7 +40,10 @@ public final class PlanFacts {
     return requireNonNull(definingNodes.get(variable), variable::toString);
   }
 
-  /** Returns {@code expression} with the variables of Project nodes replaced by their values. */
+  /**
+   * Returns {@code expression} with the variables of Project nodes replaced by their values, except
+   * those that an outer join may set to NULL where their expression would not be.
+   */
   public Expression inlineProjections(Expression expression) {
     return Expressions.substituteVariables(expression, definitions);
   }
@@ -69,7 +74,7 @@ public final class PlanFacts {
     return requiredConjuncts;
   }
 
-  /** Returns the range to which filters confine the values of {@code variable}. */
+  /** Returns the range to which filters confine {@code variable} where it is not NULL. */
   public Range getFilterRange(Variable variable) {
     return filterRanges.getOrDefault(variable, Range.UNBOUNDED);
   }
@@ -132,7 +137,17 @@ public final class PlanFacts {
     if (!(node instanceof PlanNode.Broadcast)) {
       List<PlanNode> inputs = node.getInputs();
       for (int index = 0; index < inputs.size(); index++) {
+        Set<Variable> earlierVariables = Set.copyOf(definitions.keySet());
         collectFacts(inputs.get(index), isRequired && requiresInput(node, index));
+        if (isNullExtended(node, index)) {
+          definitions
+              .entrySet()
+              .removeIf(
+                  entry ->
+                      !earlierVariables.contains(entry.getKey())
+                          && !NullAnalysis.propagatesNull(
+                              entry.getValue(), Expressions.getVariables(entry.getValue())));
+        }
       }
     }
     node.getOutputs().forEach(output -> definingNodes.putIfAbsent(output, node));
@@ -152,6 +167,11 @@ public final class PlanFacts {
         }
       }
     }
+  }
+
+  private static boolean isNullExtended(PlanNode node, int inputIndex) {
+    return node instanceof PlanNode.Join join
+        && (join.type() == JoinType.FULL || (join.type() == JoinType.LEFT && inputIndex == 1));
   }
 
   private static boolean requiresInput(PlanNode node, int inputIndex) {

@@ -242,7 +242,9 @@ record RowCountBounds(
       return rightCount + (join.type() == JoinType.INNER ? 0 : leftCount);
     }
     if (!isPartitioned(join.left())) {
-      return rightCount == 0 ? 0 : leftCount * rightCount;
+      double pairCount = leftCount == 0 || rightCount == 0 ? 0 : leftCount * rightCount;
+      return (join.type() == JoinType.INNER ? pairCount : Math.max(pairCount, leftCount))
+          + unmatchedRightCount;
     }
     double pairCount =
         getMaxPairCount(join, summary, extent) + (join.type() == JoinType.INNER ? 0 : leftCount);
@@ -301,7 +303,8 @@ record RowCountBounds(
     if (column.min() < 0) {
       return Double.POSITIVE_INFINITY;
     }
-    return 2 * (extent == Extent.TOTAL ? column.sum() : column.maxFamilyAbsoluteSum())
+    double total = column.sum() + summary.getSumError(numbering.tableId(), numbering.columnIndex());
+    return 2 * (extent == Extent.TOTAL ? total : column.maxFamilyAbsoluteSum())
         + (column.min() < 1 ? getTableRowCount(numbering.tableId(), summary, extent) : 0);
   }
 

@@ -38,9 +38,6 @@ import java.util.function.ToDoubleFunction;
  * thread-safe.
  */
 public final class RowSource {
-  /** The manifest adds doubles, so its sums have up to this relative error. */
-  static final double SUM_ROUNDING_ERROR = 1e-9;
-
   private final PlanNode plan;
   private final Catalog catalog;
   private final Manifest manifest;
@@ -174,8 +171,9 @@ public final class RowSource {
         && variable.type().kind().isNumber()
         && rowCounts.getMaxRepetitions(plan, scan, profile.getOverallSummary()) == 1) {
       ColumnStatistics column = getColumnStatistics(scan, variable, profile.getOverallSummary());
-      if (column.min() >= 0 && Double.isFinite(column.sum())) {
-        return new Covariate.ColumnSum(scan.tableId(), PlanFacts.getColumnIndex(scan, variable));
+      int columnIndex = PlanFacts.getColumnIndex(scan, variable);
+      if (column.min() >= 0 && profile.hasPreciseSums(scan.tableId(), columnIndex)) {
+        return new Covariate.ColumnSum(scan.tableId(), columnIndex);
       }
     }
     return getRowCovariate();
@@ -194,6 +192,16 @@ public final class RowSource {
     return new OutlierAnalysis(facts, rowCounts, profile).findCovariates(plan, List.of(argument));
   }
 
+  /** Returns whether {@code argument} reads a partitioned column that has or had a NaN. */
+  public boolean mayReadNaN(Expression argument) {
+    return findCovariates(argument).stream()
+        .anyMatch(
+            covariate ->
+                covariate instanceof Covariate.ColumnSum(int tableId, int columnIndex)
+                    && Double.isNaN(
+                        profile.getOverallSummary().getColumn(tableId, columnIndex).sum()));
+  }
+
   /** Returns the partitions that are outliers by their row counts or by {@code arguments}. */
   public BitSet findOutliers(Collection<? extends Expression> arguments) {
     return new OutlierAnalysis(facts, rowCounts, profile).findOutliers(plan, arguments);
@@ -204,31 +212,7 @@ public final class RowSource {
    * does for a column of an unfiltered table. Otherwise the range is unbounded.
    */
   public Range findRecordedTotal(AggregateCall call) {
-    PlanNode node = plan;
-    while (node instanceof PlanNode.Project project) {
-      node = project.input();
-    }
-    if (!(node instanceof PlanNode.Scan scan) || call.distinct() || call.filter() != null) {
-      return Range.UNBOUNDED;
-    }
-    double rowCount =
-        (double) profile.getOverallSummary().getRowCount(scan.tableId(), Extent.TOTAL);
-    if (call.arguments().isEmpty()) {
-      return new Range(rowCount, rowCount);
-    }
-    if (!(Expressions.stripLosslessCasts(facts.inlineProjections(call.arguments().getFirst()))
-            instanceof Variable variable
-        && variable.type().kind().isNumber())) {
-      return Range.UNBOUNDED;
-    }
-    ColumnStatistics column = getColumnStatistics(scan, variable, profile.getOverallSummary());
-    if (call.function() == AggregateFunction.COUNT) {
-      return new Range(rowCount, rowCount).addOffset((double) -column.nullCount());
-    }
-    // Deleted rows stay within the column's bounds, so this covers their rounding errors too.
-    double error =
-        SUM_ROUNDING_ERROR * rowCount * new Range(column.min(), column.max()).getMagnitude();
-    return new Range(-error, error).addOffset(column.sum());
+    return new RecordedTotals(this).findTotal(plan, call);
   }
 
   /** Returns the range of the non-NULL values of {@code expression}. */
@@ -237,8 +221,13 @@ public final class RowSource {
       return getVariableRange(variable, summary).intersectRange(facts.getFilterRange(variable));
     }
     Map<Expression, Range> ranges = new HashMap<>();
-    Expressions.getVariables(expression)
-        .forEach(variable -> ranges.put(variable, getRange(variable, summary)));
+    for (Variable variable : Expressions.getVariables(expression)) {
+      Range range = getRange(variable, summary);
+      // NaN is recorded as infinity, and stays above every number when it is negated.
+      boolean mayBeNaN =
+          variable.type().kind().isFloatingPoint() && range.high() == Double.POSITIVE_INFINITY;
+      ranges.put(variable, mayBeNaN ? Range.UNBOUNDED : range);
+    }
     return RangeEvaluator.evaluateRange(expression, ranges);
   }
 
@@ -321,10 +310,19 @@ public final class RowSource {
 
   ColumnStatistics getColumnStatistics(
       PlanNode.Scan scan, Variable variable, PartitionSummary summary) {
-    int columnIndex = PlanFacts.getColumnIndex(scan, variable);
+    return selectSummary(scan, summary)
+        .getColumn(scan.tableId(), PlanFacts.getColumnIndex(scan, variable));
+  }
+
+  double getSumError(PlanNode.Scan scan, Variable variable, PartitionSummary summary) {
+    return selectSummary(scan, summary)
+        .getSumError(scan.tableId(), PlanFacts.getColumnIndex(scan, variable));
+  }
+
+  private PartitionSummary selectSummary(PlanNode.Scan scan, PartitionSummary summary) {
     return catalog.getTable(scan.tableId()).isReplicated()
-        ? manifest.replicated().statistics().getTable(scan.tableId()).getColumn(columnIndex)
-        : summary.getColumn(scan.tableId(), columnIndex);
+        ? PartitionSummary.describePartition(manifest.replicated().statistics()::getTable)
+        : summary;
   }
 
   /** Returns {@code value} without an outer {@code CASE WHEN filter THEN value END}. */

@@ -4,6 +4,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 
 import com.google.common.primitives.Doubles;
 import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
@@ -160,13 +161,20 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
         double rowCount = rowCounts.getTableRowCount(scan.tableId(), summary, Extent.TOTAL);
         double total =
             Math.min(
-                column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
-                2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum());
+                    column.sum() + 2 * multiplyBounds(Math.max(0, -column.min()), rowCount),
+                    2 * multiplyBounds(Math.max(0, column.max()), rowCount) - column.sum())
+                + rows.getSumError(scan, variable, summary);
         double padded =
             (extent == Extent.TOTAL ? total : column.maxFamilyAbsoluteSum())
-                * (1 + RowSource.SUM_ROUNDING_ERROR);
+                * (1 + TableStatistics.SUM_ROUNDING_ERROR);
         yield Double.isNaN(padded) ? otherwise : padded;
       }
+      case PlanNode.Project project ->
+          getAbsoluteSum(
+              project.input(),
+              facts.inlineProjections(project.assignments().get(index).expression()),
+              summary,
+              extent);
       case PlanNode.Aggregate aggregate -> {
         AggregateCall call = aggregate.calls().get(index - aggregate.keys().size());
         Expression argument =

@@ -294,6 +294,7 @@ public final class GroupEstimator {
   private CallEstimate estimateExtreme(AggregateCall call) {
     AggregateCall origin = origins.apply(call);
     double[] seen = groups.readValues(call.output());
+    Vector seenVector = groups.getVector(call.output());
     DataType type = call.output().type();
     boolean isFlag = type.kind() == TypeKind.BOOLEAN;
     Range missing = isFlag ? new Range(0, 1) : getMissingRange(origin);
@@ -325,6 +326,12 @@ public final class GroupEstimator {
     return new CallEstimate(
         group -> seen[group],
         group -> {
+          if (Double.isNaN(seen[group]) && !seenVector.isNull(group)) {
+            // NaN is above every number.
+            return new Range(
+                sign > 0 || missing.isEmpty() ? Double.MAX_VALUE : missing.low(),
+                Double.POSITIVE_INFINITY);
+          }
           if (Double.isNaN(seen[group]) || (ValueEncoding.isOpaque(type) && !missing.isEmpty())) {
             return missing.isEmpty() || !ValueEncoding.isOpaque(type) ? missing : Range.UNBOUNDED;
           }
@@ -366,10 +373,15 @@ public final class GroupEstimator {
         estimates.appendValue(decoded);
       }
     }
+    boolean mayBeNaN =
+        type.kind().isFloatingPoint()
+            && origins.apply(call).arguments().stream().anyMatch(sample.getSource()::mayReadNaN);
     IntFunction<Range> ranges =
         group -> {
           if (!localGroups.get(group)) {
-            return estimate.ranges().apply(group);
+            Range range = estimate.ranges().apply(group);
+            // Bounds cannot express NaN, which stays above every number when it is negated.
+            return mayBeNaN && range.high() == Double.POSITIVE_INFINITY ? Range.UNBOUNDED : range;
           }
           return seenVector.isNull(group) ? Range.EMPTY : new Range(seen[group], seen[group]);
         };

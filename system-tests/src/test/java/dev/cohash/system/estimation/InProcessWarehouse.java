@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -81,6 +82,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InProcessWarehouse implements AutoCloseable {
   static final long MEMORY_LIMIT_BYTES = 2L << 30;
+  static final int MAX_MISSING_GROUPS = 20;
 
   /** So few partitions are treated as large ones: stored in bucket order, and sampled by bucket. */
   private static final int MAX_LARGE_PARTITION_COUNT = 16;
@@ -255,13 +257,30 @@ public final class InProcessWarehouse implements AutoCloseable {
     entries.replaceAll(
         (partition, entry) -> {
           Map<Integer, TableStatistics> statistics = new HashMap<>(entry.statistics().tables());
-          statistics.putAll(
-              Maps.filterKeys(
+          Maps.filterKeys(
                   store.measureStatistics(partition, entry.contentId()).orElseThrow().tables(),
-                  tableIds::contains));
+                  tableIds::contains)
+              .forEach(
+                  (tableId, measured) ->
+                      statistics.merge(tableId, measured, InProcessWarehouse::replaceFamilyBounds));
           return new PartitionEntry(entry.contentId(), new PartitionStatistics(statistics));
         });
     manifest = createManifest(refreshedVersion);
+  }
+
+  private static TableStatistics replaceFamilyBounds(
+      TableStatistics recorded, TableStatistics measured) {
+    List<ColumnStatistics> columns = new ArrayList<>();
+    for (ColumnStatistics column : recorded.columns()) {
+      columns.add(
+          new ColumnStatistics(
+              column.nullCount(),
+              column.min(),
+              column.max(),
+              column.sum(),
+              measured.getColumn(columns.size()).maxFamilyAbsoluteSum()));
+    }
+    return new TableStatistics(recorded.rowCount(), measured.maxFamilyRowCount(), columns);
   }
 
   /** Returns a random set of all but {@code percent} of the partitions. */
@@ -380,7 +399,12 @@ public final class InProcessWarehouse implements AutoCloseable {
     }
 
     public LabeledAnswer runQuery(Map<MissingReason, BitSet> missing) {
-      return labelAnswer(executeRounds(AnswerMode.BEST_EFFORT, () -> missing));
+      return runRounds(() -> missing);
+    }
+
+    /** {@code missing} is called once for each fragment. */
+    LabeledAnswer runRounds(Supplier<Map<MissingReason, BitSet>> missing) {
+      return labelAnswer(executeRounds(AnswerMode.BEST_EFFORT, missing));
     }
 
     private static LabeledAnswer labelAnswer(Answer answer) {
@@ -412,7 +436,7 @@ public final class InProcessWarehouse implements AutoCloseable {
                   runner,
                   deadlineNanos,
                   mode,
-                  20,
+                  MAX_MISSING_GROUPS,
                   VersionStatus.COMPLETE,
                   ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)));
       return Optional.ofNullable(maxSampleBytes)

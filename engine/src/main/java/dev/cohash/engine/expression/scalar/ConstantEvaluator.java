@@ -26,6 +26,7 @@ public final class ConstantEvaluator {
     return switch (call.function()) {
       case AND -> evaluateConnective(operands, false);
       case OR -> evaluateConnective(operands, true);
+      case HAS_ERROR -> hasError(operands.getFirst());
       case CASE -> {
         int index = 0;
         while (index + 1 < operands.size()
@@ -49,6 +50,15 @@ public final class ConstantEvaluator {
         yield ScalarFunctions.applyFunction(arguments);
       }
     };
+  }
+
+  private static boolean hasError(Expression expression) {
+    try {
+      evaluateConstant(expression);
+      return false;
+    } catch (SqlException _) {
+      return true;
+    }
   }
 
   private static @Nullable Object evaluateResult(Expression result, Call call) {
