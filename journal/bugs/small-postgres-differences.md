@@ -1,7 +1,7 @@
-# Four small differences from PostgreSQL
+# Small differences from PostgreSQL
 
 - **Found by** a model, testing independently.
-- **Tests.** `postgres_semantics.test`.
+- **Tests.** `postgres_semantics.test`, `SqlParserTest`.
 - **Cost.** A chain of predicates that PostgreSQL refuses needs parentheses.
 
 | Symptom | Cause | Fix |
@@ -10,3 +10,4 @@
 | `a IS DISTINCT FROM b IS NULL` and chains of `BETWEEN`, `LIKE` and `IN` were accepted | The grammar gives them an associativity | 42601 |
 | `extract(julian ...)` was 22023 | The field was unknown | 0A000, also for `timezone_hour` and `timezone_minute` |
 | `to_char(..., 'TZ')` gave `CET` for the year 44 BC | Java has only a zone's current names | `LMT` before its first transition. Other discontinued names, such as `PMT`, remain a documented difference. |
+| `DEFAULT VALUES`, `ONLY`, `AND CHAIN`, `FORCE_QUOTE *`, `COPY ... WHERE`, a bare predicate in `DEFAULT`, an interval as a time zone and `unnest(a, b)` were 42601 or 42883 | They were not listed as PostgreSQL syntax | 0A000 |

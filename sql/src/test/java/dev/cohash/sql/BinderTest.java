@@ -38,6 +38,7 @@ final class BinderTest {
           SELECT date_trunc($1, order_date), round(total, $2) FROM orders => [text, integer]
           SELECT percentile_cont($1) WITHIN GROUP (ORDER BY total) FROM orders => [double precision]
           SELECT sum(total) OVER (ROWS $1 PRECEDING) FROM orders WHERE $2 => [bigint, boolean]
+          SELECT * FROM generate_series($1, $2, interval '1 month') => [timestamp with time zone, timestamp with time zone]
           SELECT $1::regclass, $2::date - $3::int => [text, date, integer]
           INSERT INTO products VALUES ($1, $2, $3) => [integer, character varying, numeric]
           INSERT INTO orders (order_id, order_date) SELECT $1, $2 => [bigint, date]

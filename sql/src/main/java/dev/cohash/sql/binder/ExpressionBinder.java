@@ -102,13 +102,32 @@ final class ExpressionBinder {
         .toList();
   }
 
+  /**
+   * Two grouping keys stay distinct even if their parameters have equal values, so under grouping
+   * sets a value carries its number, in a condition that the planner folds.
+   */
+  private Expression bindParameter(int number) {
+    Expression value = context.getParameters().getParameter(number);
+    SelectCalls calls = scope.calls();
+    if (calls == null
+        || !calls.hasGroupingSets()
+        || scope.clause() == Clause.WHERE
+        || !(value instanceof Literal)) {
+      return value;
+    }
+    return Expressions.createCase(
+        Expressions.createIsNotNull(Expressions.createBigint(number)),
+        value,
+        Expressions.createNull(value.type()));
+  }
+
   private Expression bindNode(ParsedExpression expression) {
     return switch (expression) {
       case ColumnReference column -> scope.resolveColumn(column.names());
       case NumberLiteral number -> parseNumber(number.text());
       case UntypedLiteral literal -> new Literal(PseudoTypes.UNKNOWN, literal.text());
       case BooleanLiteral literal -> new Literal(DataType.BOOLEAN, literal.value());
-      case Parameter parameter -> context.getParameters().getParameter(parameter.number());
+      case Parameter parameter -> bindParameter(parameter.number());
       case Cast cast -> bindCast(cast);
       case Operation operation -> createPredicateBinder().bindOperation(operation);
       case Predicate predicate -> createPredicateBinder().bindPredicate(predicate);

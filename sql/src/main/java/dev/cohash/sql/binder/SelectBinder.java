@@ -60,13 +60,13 @@ final class SelectBinder {
   SelectBinder(StatementContext context, Select select, Scope outer) {
     this.context = context;
     this.select = select;
-    this.calls = new SelectCalls(context, select.windows());
+    this.calls = new SelectCalls(context, select);
     this.source = new FromBinder(context, outer).bindFromClause(select.from());
     this.scope = outer.enterQuery(source.namespace(), Clause.SELECT, calls);
   }
 
   BoundQuery bindSelect(List<SortItem> orderBy) {
-    if (select.groupingSets().size() > 1) {
+    if (calls.hasGroupingSets()) {
       context.recordGroupingSetInputs(source.plan().getOutputs());
     }
     select.items().forEach(this::bindItem);

@@ -4,6 +4,7 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
+import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.WindowDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,15 +17,17 @@ import org.jspecify.annotations.Nullable;
  * variables; equal calls share one.
  */
 record SelectCalls(
+    boolean hasGroupingSets,
     Map<String, WindowDefinition> namedWindows,
     Map<GroupFunction, Variable> aggregates,
     Map<List<Expression>, Variable> groupingMasks,
     Map<Window, Variable> windows,
     SetFunctionRows setFunctionRows) {
 
-  SelectCalls(StatementContext context, Map<String, WindowDefinition> namedWindows) {
+  SelectCalls(StatementContext context, ParsedQuery.Select select) {
     this(
-        namedWindows,
+        select.groupingSets().size() > 1,
+        select.windows(),
         new LinkedHashMap<>(),
         new LinkedHashMap<>(),
         new LinkedHashMap<>(),

@@ -24,6 +24,7 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Constants;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -87,6 +88,14 @@ final class DateFunctions {
                   arguments.getLast(),
                   arguments.getFirst()),
           TEXT,
+          type);
+      table.addOverload(
+          "timezone",
+          (_, _) -> {
+            throw Errors.createUnsupportedError(
+                "an interval as a time zone", "Use a zone name, or add the interval.");
+          },
+          INTERVAL,
           type);
       table.addCall("date_bin", type, ScalarFunction.DATE_BIN, INTERVAL, type, type);
       table.addOverload("age", DateFunctions::computeAge, type, type);

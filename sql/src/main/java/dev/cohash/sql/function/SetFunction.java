@@ -4,6 +4,7 @@ import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.common.plan.Expressions.createArithmetic;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.type.Constants.createInteger;
+import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Expression;
@@ -13,6 +14,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Constants;
@@ -28,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call of a set-returning function, as a function of the row's position.
@@ -61,6 +64,9 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
       return new SetFunction(createInteger(0), _ -> Expressions.createNull(PseudoTypes.REGCLASS));
     } else if (name.equals("unnest") && arrayArgumentCount == 1) {
       return unnestArray(arguments.getFirst());
+    } else if (name.equals("unnest") && arrayArgumentCount > 1) {
+      throw Errors.createUnsupportedError(
+          "unnest of several arrays", "Call unnest for each array in the select list.");
     } else if (name.equals("generate_subscripts") && arrayArgumentCount == 2) {
       return new SetFunction(
           ScalarFunctions.createCall("array_length", arguments, context),
@@ -130,26 +136,28 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
     boolean local = kinds.contains(TypeKind.TIMESTAMP) && !kinds.contains(TypeKind.TIMESTAMPTZ);
     DataType type = local ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
     ZoneId zone = local ? ZoneOffset.UTC : context.session().timeZone();
-    List<Object> values = new ArrayList<>();
+    List<@Nullable Object> values = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       Object value =
           Constants.requireConstant(
               coercer.convertArgument(
                   arguments.get(index), index == 2 ? DataType.INTERVAL : type, "generate_series"),
               "a series of timestamps");
-      if (value == null) {
-        return unnestArray(new Literal(DataType.createArray(type), List.of()));
-      }
       values.add(value instanceof LocalDateTime time ? time.toInstant(ZoneOffset.UTC) : value);
     }
-    Interval step = (Interval) values.getLast();
+    // Every argument is converted first, because that gives a parameter its type.
+    if (values.contains(null)) {
+      return unnestArray(new Literal(DataType.createArray(type), List.of()));
+    }
+    Interval step = (Interval) requireNonNull(values.getLast());
     int direction = step.getComparisonMicros().signum();
     if (direction == 0) {
       throw createError(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
     }
     List<Object> series = new ArrayList<>();
-    ZonedDateTime time = ((Instant) values.getFirst()).atZone(zone);
-    while (Integer.signum(time.toInstant().compareTo((Instant) values.get(1))) != direction) {
+    ZonedDateTime time = ((Instant) requireNonNull(values.getFirst())).atZone(zone);
+    Instant stop = (Instant) requireNonNull(values.get(1));
+    while (Integer.signum(time.toInstant().compareTo(stop)) != direction) {
       series.add(local ? time.toLocalDateTime() : time.toInstant());
       Limits.CONSTANT_SERIES_LENGTH.checkCount(series.size());
       if (step.months() != 0 || step.days() != 0) {
