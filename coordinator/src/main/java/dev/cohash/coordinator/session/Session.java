@@ -3,6 +3,7 @@ package dev.cohash.coordinator.session;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -33,8 +34,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -330,6 +333,9 @@ public final class Session implements ClientSession {
       activity.recordStatement(
           parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
       StateRead committedRead = readState(parsed, receiptNanos);
+      if (parsed.category() == ParsedStatement.Category.QUERY) {
+        return executeQuery(parameters, receiptNanos, committedRead);
+      }
       if (!ResendGuard.isTransactionalWrite(parsed)) {
         return executeStatement(parameters, receiptNanos, committedRead);
       }
@@ -339,6 +345,30 @@ public final class Session implements ClientSession {
               parameters,
               () -> transaction.applySchemaChanges(committedRead.state()).catalog())
           .executeWrite(() -> executeStatement(parameters, receiptNanos, committedRead));
+    }
+
+    /**
+     * Nodes refuse to read a table once it is dropped. A query that meets this starts again at the
+     * later version, within its deadline, since another table may have taken the name.
+     */
+    private StatementResult executeQuery(
+        List<@Nullable Object> parameters, long receiptNanos, StateRead firstRead) {
+      StateRead read = firstRead;
+      while (true) {
+        try {
+          return executeStatement(parameters, receiptNanos, read);
+        } catch (SqlException e) {
+          if (e.getSqlState() != SqlState.UNDEFINED_TABLE || !read.linearizable()) {
+            throw e;
+          }
+          Set<Integer> earlierTableIds = listTableIds(read);
+          read = queryRunner.readState(System.nanoTime());
+          if (listTableIds(read).containsAll(earlierTableIds)) {
+            throw e;
+          }
+          currentRead = read;
+        }
+      }
     }
 
     private StatementResult executeStatement(
@@ -406,5 +436,9 @@ public final class Session implements ClientSession {
     return columns.size() == described.size()
         && IntStream.range(0, columns.size())
             .allMatch(index -> columns.get(index).matchesDescription(described.get(index)));
+  }
+
+  private static Set<Integer> listTableIds(StateRead read) {
+    return read.state().catalog().tables().stream().map(Table::id).collect(Collectors.toSet());
   }
 }
