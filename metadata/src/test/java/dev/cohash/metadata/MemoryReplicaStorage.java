@@ -48,6 +48,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
   private final Map<Integer, Replica> unsyncedReplicas = new TreeMap<>();
+  private final Set<Integer> disputedIndexes = new TreeSet<>();
   private final Set<Integer> failingIndexes = new TreeSet<>();
   private volatile CompletableFuture<?> syncDelay = CompletableFuture.completedFuture(null);
   private int remainingWriteCount = Integer.MAX_VALUE;
@@ -96,6 +97,12 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     replicas.put(
         partitionIndex,
         new Replica(getReplica(partitionIndex).contentId(), List.of(DAMAGED_DELTA)));
+  }
+
+  /** Changes a replica in a way that neither its checksums nor its statistics show. */
+  public synchronized void damageText(int partitionIndex) {
+    replicas.put(
+        partitionIndex, new Replica(getReplica(partitionIndex).contentId(), List.of("other text")));
   }
 
   public void allowWrites() {
@@ -296,6 +303,20 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
                 new AuditReplica.Audit(
                     Map.of(Fixtures.TABLE_ID, (long) replica.deltas().hashCode()),
                     replica.deltas().contains(DAMAGED_DELTA) ? 0.01 : 0));
+  }
+
+  @Override
+  public synchronized Set<Integer> getDisputedIndexes() {
+    return new TreeSet<>(disputedIndexes);
+  }
+
+  @Override
+  public synchronized void setDisputed(int partitionIndex, boolean isDisputed) {
+    if (isDisputed) {
+      disputedIndexes.add(partitionIndex);
+    } else {
+      disputedIndexes.remove(partitionIndex);
+    }
   }
 
   @Override

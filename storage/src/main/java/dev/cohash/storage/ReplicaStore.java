@@ -12,6 +12,7 @@ import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.ReplicaState;
+import dev.cohash.storage.replica.DisputedPartitions;
 import dev.cohash.storage.replica.PartitionExport;
 import dev.cohash.storage.replica.PartitionImport;
 import dev.cohash.storage.replica.ReplicaDigest;
@@ -45,6 +46,7 @@ public final class ReplicaStore implements AutoCloseable {
   private final Supplier<Scratch> scratchFactory;
   private final Compactor compactor;
   private final Maintenance maintenance;
+  private final DisputedPartitions disputedPartitions;
 
   ReplicaStore(Path directory, Disk disk) {
     this(directory, disk, new BucketPolicy(BucketPolicy.getDefaultMinRowCount()));
@@ -59,6 +61,7 @@ public final class ReplicaStore implements AutoCloseable {
     this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
     this.compactor = new Compactor(replicas, scratchFactory);
     this.maintenance = new Maintenance(replicas, compactor);
+    this.disputedPartitions = new DisputedPartitions(disk, directory);
   }
 
   /** Opens or creates a store, and starts its background compaction and scrubbing. */
@@ -80,6 +83,11 @@ public final class ReplicaStore implements AutoCloseable {
    */
   public Optional<PartitionSnapshot> findSnapshot(int partitionIndex, long contentId) {
     return replicas.findSnapshot(partitionIndex, contentId);
+  }
+
+  /** Returns the partitions that queries must not read, although {@link #findSnapshot} has them. */
+  public DisputedPartitions getDisputedPartitions() {
+    return disputedPartitions;
   }
 
   /**

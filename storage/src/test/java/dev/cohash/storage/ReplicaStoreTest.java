@@ -13,6 +13,7 @@ import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.key.KeyLookup;
+import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.StatisticsCodec;
 import dev.cohash.storage.replica.ReplicaDigest;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaStoreTest {
   @TempDir Path directory;
@@ -168,6 +171,41 @@ class ReplicaStoreTest {
     List<DataType> types = TestSchema.CATALOG.getTable(tableId).getColumnTypes();
     return new DeltaEncoder(TestSchema.CATALOG)
         .encodeDelta(Map.of(tableId, Batch.fromRows(types, List.of(Arrays.asList(values)))));
+  }
+
+  @Test
+  void remembersDisputedPartitionsAcrossARestart() {
+    for (int partitionIndex = -1; partitionIndex < 2; partitionIndex++) {
+      store.getDisputedPartitions().setDisputed(partitionIndex, true);
+    }
+    store.getDisputedPartitions().setDisputed(0, false);
+    closeStore();
+    openStore();
+
+    assertThat(store.getDisputedPartitions().getIndexes()).containsExactly(-1, 1);
+  }
+
+  /** A difference between intact replicas would keep queries from both. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void tableHashesSurviveAConversionToBucketOrder(int seed) {
+    ModelPartition partition = new ModelPartition(seed);
+    try (ReplicaStore converted =
+        new ReplicaStore(directory.resolve("second"), new TestDisk(), new BucketPolicy(100))) {
+      TestLoader otherLoader = new TestLoader();
+      for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
+        if (batchIndex == 6) {
+          partition.addColumn(TestSchema.ORDERS, DataType.TEXT);
+        }
+        Map<Integer, List<Delta>> deltas = Map.of(0, partition.changeRows(40));
+        loader.loadBatch(store, deltas);
+        otherLoader.loadBatch(converted, deltas);
+        converted.compactReplicas();
+
+        assertThat(converted.hashTables(0, loader.getContentId(0)))
+            .isEqualTo(store.hashTables(0, loader.getContentId(0)));
+      }
+    }
   }
 
   @Test

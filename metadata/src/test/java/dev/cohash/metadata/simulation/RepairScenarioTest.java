@@ -10,6 +10,7 @@ import dev.cohash.rpc.replication.MetadataVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -199,6 +200,54 @@ class RepairScenarioTest {
 
     cluster.runUntil(() -> disks.getFirst().getReplica(5).equals(intact), Duration.ofHours(1));
     assertThat(disks.getLast().getImportCount()).isZero();
+  }
+
+  @Test
+  void replicasThatDifferInTextAreBothDisputedUntilOneIsRefilled() {
+    loader.loadBatches(2);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    List<Integer> nodeIds = cluster.getState().placement().getReplicaNodeIds(5);
+    List<MemoryReplicaStorage> disks = nodeIds.stream().map(cluster.disks::get).toList();
+    MemoryReplicaStorage.Replica intact = disks.getLast().getReplica(5);
+
+    disks.getFirst().damageText(5);
+
+    cluster.runUntil(
+        () -> disks.stream().allMatch(disk -> disk.getDisputedIndexes().contains(5)),
+        Duration.ofHours(1));
+    cluster.stopNode(nodeIds.getLast());
+    cluster.startNode(nodeIds.getLast());
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+    assertThat(disks)
+        .allMatch(disk -> disk.getDisputedIndexes().contains(5) && disk.getImportCount() == 0);
+
+    disks.getFirst().dropPartitions(Set.of(5));
+
+    cluster.runUntil(
+        () -> disks.stream().allMatch(disk -> disk.getDisputedIndexes().isEmpty()), TIMEOUT);
+    assertThat(disks).allMatch(disk -> disk.getReplica(5).equals(intact));
+  }
+
+  @Test
+  void majorityOfReplicasReplacesOneWithOtherText() {
+    SimulatedCluster triple =
+        new SimulatedCluster(1, new SimulatedCluster.Settings(3, 8, 3, GRACE_PERIOD, 2));
+    SimulatedLoader tripleLoader = new SimulatedLoader(triple);
+    tripleLoader.sendFullBatch();
+    triple.runUntil(() -> tripleLoader.getAcknowledgedCount() > 0 && triple.isConverged(), TIMEOUT);
+    MemoryReplicaStorage.Replica intact = triple.disks.get(0).getReplica(5);
+
+    triple.disks.get(0).damageText(5);
+
+    triple.runUntil(
+        () ->
+            triple.disks.values().stream()
+                .allMatch(
+                    disk ->
+                        disk.getReplica(5).equals(intact) && disk.getDisputedIndexes().isEmpty()),
+        Duration.ofHours(1));
+    assertThat(triple.disks.get(1).getImportCount() + triple.disks.get(2).getImportCount())
+        .isZero();
   }
 
   @Test

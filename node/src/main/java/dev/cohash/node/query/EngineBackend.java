@@ -90,7 +90,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   @Override
   public Optional<Replica> findReplica(int partitionIndex, long contentId) {
-    return store.findSnapshot(partitionIndex, contentId).map(StoredReplica::new);
+    return store.getDisputedPartitions().containsPartition(partitionIndex)
+        ? Optional.empty()
+        : store.findSnapshot(partitionIndex, contentId).map(StoredReplica::new);
   }
 
   @Override

@@ -184,6 +184,16 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
+  public Set<Integer> getDisputedIndexes() {
+    return store.getDisputedPartitions().getIndexes();
+  }
+
+  @Override
+  public void setDisputed(int partitionIndex, boolean isDisputed) {
+    store.getDisputedPartitions().setDisputed(partitionIndex, isDisputed);
+  }
+
+  @Override
   public void dropPartitions(Set<Integer> partitionIndexes) {
     store.dropPartitions(partitionIndexes);
   }

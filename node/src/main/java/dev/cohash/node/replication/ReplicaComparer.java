@@ -1,40 +1,31 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Compares each replica in turn with a peer's, to find damage that has a valid checksum. Of two
- * that differ, the one that is clearly further from its recorded statistics is dropped by its own
- * node, and so refilled. Confined to the event loop.
+ * Compares each replica in turn with a peer's, to find damage that has a valid checksum, and passes
+ * a difference to a {@link DisputeResolver}. Confined to the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The next pass repeats whatever failed.
 final class ReplicaComparer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaComparer.class);
   private static final Duration MIN_PAUSE = Duration.ofMinutes(1);
   private static final Duration ROUND_DURATION = Duration.ofMillis(300);
-  private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(10);
 
   /** A node also scans as much for its peers, so comparisons take at most 1% of one core. */
   private static final int PAUSE_FACTOR = 200;
 
-  /** Sums of doubles in two orders differ by less than this, relative to their size. */
-  private static final double MAX_ROUNDING_ERROR = 1e-9;
-
   private final ReplicationContext context;
   private final ReplicaSource source;
   private final Supplier<NodeAssignment> latestAssignment;
+  private final DisputeResolver resolver;
   private int nextPartitionIndex = Integer.MIN_VALUE;
 
   ReplicaComparer(
@@ -42,6 +33,7 @@ final class ReplicaComparer {
     this.context = context;
     this.source = source;
     this.latestAssignment = latestAssignment;
+    resolver = new DisputeResolver(context, source, latestAssignment);
   }
 
   void scheduleRound(Duration previousRoundDuration) {
@@ -86,38 +78,17 @@ final class ReplicaComparer {
 
   private CompletableFuture<Void> compareReplica(NodeInfo peer, AuditReplica request) {
     CompletableFuture<AuditReplica.Audit> remoteAudit =
-        context.transport().sendRequest(peer.getAddress(), request, AUDIT_TIMEOUT);
+        context.transport().sendRequest(peer.getAddress(), request, DisputeResolver.AUDIT_TIMEOUT);
     return context
         .disk()
         .runRead(() -> source.auditReplica(request))
-        .thenCompose(
-            local -> remoteAudit.thenCompose(remote -> judgeAudits(peer, request, local, remote)));
-  }
-
-  private CompletableFuture<Void> judgeAudits(
-      NodeInfo peer, AuditReplica request, AuditReplica.Audit local, AuditReplica.Audit remote) {
-    // One of the nodes may not have heard yet that a table was dropped, so a table that only one
-    // has is ignored.
-    Set<Integer> tableIds =
-        Maps.difference(local.tableHashes(), remote.tableHashes()).entriesDiffering().keySet();
-    int partitionIndex = request.partitionIndex();
-    if (tableIds.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    if (!request.measuresDeviation()) {
-      return compareReplica(peer, new AuditReplica(partitionIndex, request.contentId(), true));
-    }
-    boolean isLocalDamaged = local.deviation() > MAX_ROUNDING_ERROR + 2 * remote.deviation();
-    LOGGER.error(
-        "The replicas of partition {} differ in the tables with ids {}. The deviation from the statistics is {} here and {} on node {}.{}",
-        partitionIndex,
-        tableIds,
-        local.deviation(),
-        remote.deviation(),
-        peer.id(),
-        isLocalDamaged ? " Dropping this replica." : "");
-    return isLocalDamaged
-        ? context.disk().runWrite(() -> context.storage().dropPartitions(Set.of(partitionIndex)))
-        : CompletableFuture.completedFuture(null);
+        .thenAcceptBothAsync(
+            remoteAudit,
+            (local, remote) -> {
+              if (!DisputeResolver.haveSameRows(local, remote)) {
+                resolver.openDispute(request.partitionIndex(), peer);
+              }
+            },
+            context.getEventLoop());
   }
 }

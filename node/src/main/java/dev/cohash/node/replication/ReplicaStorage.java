@@ -86,6 +86,11 @@ public interface ReplicaStorage {
   /** Empty if the node lacks the requested version. */
   Optional<AuditReplica.Audit> auditReplica(AuditReplica request);
 
+  /** Returns the partitions that queries do not read because a peer's differs. Does not block. */
+  Set<Integer> getDisputedIndexes();
+
+  void setDisputed(int partitionIndex, boolean isDisputed);
+
   void dropPartitions(Set<Integer> partitionIndexes);
 
   /** Does not block. */
