@@ -81,6 +81,7 @@ public final class LocalCluster {
             });
     try {
       cluster.awaitStarted(startedIds);
+      cluster.stopRemovedNodes(startedIds);
     } catch (IOException e) {
       cluster.stopProcesses(startedIds);
       throw e;
@@ -234,10 +235,14 @@ public final class LocalCluster {
     return awaitStatus(this::readStatus, ClusterStatus::isFullyReplicated, List.of(), timeout);
   }
 
-  /** Returns when each of {@code processIds} takes part in queries. Fails if one exits. */
+  /**
+   * Returns when each of {@code processIds} takes part in queries, or is a node that was
+   * decommissioned. Fails if one exits.
+   */
   public void awaitStarted(Collection<String> processIds) throws IOException {
     List<ProcessEntry> started = selectProcesses(processIds);
     Duration timeout = Duration.ofSeconds(120 + 2L * started.size());
+    List<ProcessEntry> joined = started.stream().filter(LocalCluster::hasJoined).toList();
     Predicate<ClusterStatus> isReady =
         status ->
             status.quorumAvailable()
@@ -245,7 +250,9 @@ public final class LocalCluster {
                     .allMatch(
                         process ->
                             process.role() != Role.NODE
-                                || status.isNodeReachable(process.getIndex()));
+                                || status.isNodeReachable(process.getIndex())
+                                || (joined.contains(process)
+                                    && !status.nodes().containsKey(process.getIndex())));
     awaitStatus(this::readStatus, isReady, started, timeout);
     for (ProcessEntry process : started) {
       if (process.role() == Role.COORDINATOR) {
@@ -256,6 +263,26 @@ public final class LocalCluster {
             timeout);
       }
     }
+  }
+
+  /** Stops the nodes that were decommissioned by SQL, which the coordinators refuse. */
+  private void stopRemovedNodes(Collection<String> processIds) throws IOException {
+    List<ProcessEntry> joined =
+        selectProcesses(processIds).stream().filter(LocalCluster::hasJoined).toList();
+    ClusterStatus status = readStatus();
+    if (status.quorumAvailable()) {
+      stopProcesses(
+          joined.stream()
+              .filter(node -> !status.nodes().containsKey(node.getIndex()))
+              .map(ProcessEntry::id)
+              .toList());
+    }
+  }
+
+  /** A node writes its identity after it has registered. */
+  private static boolean hasJoined(ProcessEntry process) {
+    return process.role() == Role.NODE
+        && Files.exists(Path.of(process.dataDirectory()).resolve("identity"));
   }
 
   private interface IoSupplier<T> {

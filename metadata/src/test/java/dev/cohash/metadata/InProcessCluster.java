@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Coordinators with Ratis and real disks, and nodes with disks in memory, on loopback sockets. */
-final class InProcessCluster implements AutoCloseable {
+public final class InProcessCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Path directory;
@@ -281,7 +281,7 @@ final class InProcessCluster implements AutoCloseable {
     }
   }
 
-  static void waitUntil(BooleanSupplier condition) {
+  public static void waitUntil(BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);

@@ -93,7 +93,10 @@ public final class Rebalancer {
     return partition;
   }
 
-  /** Replaces the replicas that are lost, decommissioned or in another cell than the first. */
+  /**
+   * Replaces the replicas that are lost, decommissioned, in another cell than the first, or
+   * needlessly on one host.
+   */
   private void repairPartition(int partitionIndex) {
     List<Integer> nodeIds = partitions.get(partitionIndex).nodeIds();
     List<Integer> liveIds = nodeIds.stream().filter(id -> !condition.mustEvacuate(id)).toList();
@@ -101,10 +104,17 @@ public final class Rebalancer {
     List<Integer> targetIds = new ArrayList<>(liveIds);
     targetIds.removeIf(id -> getCellIndex(id) != cellIndex);
     int targetCount = Math.max(replicaCount, nodeIds.size());
+    List<Integer> candidateIds = cells.get(cellIndex);
+    if (targetIds.size() == targetCount
+        && countHosts(targetIds) < targetCount
+        && candidateIds.stream()
+            .filter(condition.availableNodeIds()::contains)
+            .anyMatch(id -> !sharesHost(id, targetIds))) {
+      removeColocatedReplica(targetIds);
+    }
     if (targetIds.size() == targetCount || !canMove(partitionIndex)) {
       return;
     }
-    List<Integer> candidateIds = cells.get(cellIndex);
     if (findCandidates(candidateIds, nodeIds).count() < targetCount - targetIds.size()
         && candidateIds.stream().filter(condition.availableNodeIds()::contains).count()
             < targetCount) {
@@ -119,12 +129,29 @@ public final class Rebalancer {
       Optional<Integer> addedId =
           findCandidates(candidateIds, targetIds)
               .min(compareHosts(targetIds).thenComparing(compareLoads()));
-      if (addedId.isEmpty()) {
+      if (addedId.isEmpty()
+          || (sharesHost(addedId.get(), targetIds) && expectsOtherHost(candidateIds, targetIds))) {
         return;
       }
       targetIds.add(addedId.get());
     }
     startMove(partitionIndex, targetIds);
+  }
+
+  private void removeColocatedReplica(List<Integer> nodeIds) {
+    nodeIds.stream()
+        .filter(id -> sharesHost(id, subtractIds(nodeIds, List.of(id))))
+        .max(compareLoads())
+        .ifPresent(nodeIds::remove);
+  }
+
+  /** Returns whether a candidate on a further host is only busy with moves, or briefly down. */
+  private boolean expectsOtherHost(List<Integer> candidateIds, List<Integer> nodeIds) {
+    return candidateIds.stream()
+        .filter(id -> !condition.mustEvacuate(id))
+        .filter(id -> !condition.stalledNodeIds().contains(id))
+        .filter(id -> !condition.unwritableNodeIds().contains(id))
+        .anyMatch(id -> !sharesHost(id, nodeIds));
   }
 
   /** Moves replicas only from above the mean load to below it, so that none moves twice. */
@@ -239,7 +266,13 @@ public final class Rebalancer {
     PartitionPlacement partition = partitions.get(partitionIndex);
     return !partition.isMoving()
         && partition.nodeIds().stream()
-            .anyMatch(id -> hasCapacity(id) && condition.isCurrent().test(id, partitionIndex));
+            .anyMatch(id -> hasCapacity(id) && canSupply(id, partitionIndex));
+  }
+
+  /** A replica on a full disk can be read, and the target then fetches the deltas that it lacks. */
+  private boolean canSupply(int nodeId, int partitionIndex) {
+    return condition.isCurrent().test(nodeId, partitionIndex)
+        || condition.unwritableNodeIds().contains(nodeId);
   }
 
   private boolean hasCapacity(int nodeId) {
@@ -258,8 +291,11 @@ public final class Rebalancer {
 
   /** Orders first the nodes whose host has none of {@code nodeIds}. */
   private Comparator<Integer> compareHosts(List<Integer> nodeIds) {
-    return Comparator.comparing(
-        id -> nodeIds.stream().map(this::getHost).anyMatch(getHost(id)::equals));
+    return Comparator.comparing(id -> sharesHost(id, nodeIds));
+  }
+
+  private boolean sharesHost(int nodeId, List<Integer> nodeIds) {
+    return nodeIds.stream().map(this::getHost).anyMatch(getHost(nodeId)::equals);
   }
 
   private long countHosts(List<Integer> nodeIds) {

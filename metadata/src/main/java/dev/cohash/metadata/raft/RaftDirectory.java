@@ -5,16 +5,24 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.MD5FileUtil;
+import org.slf4j.LoggerFactory;
 
 /**
  * Adds the syncs that Ratis omits. It syncs no directory, and installs a received snapshot without
  * syncing it, in two renames, directly before it deletes the log. See journal/raft-power-loss.md.
  */
 final class RaftDirectory {
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
+
   private final Path root;
   private final Path logDirectory;
   private final Path snapshotDirectory;
@@ -44,6 +52,79 @@ final class RaftDirectory {
     if (Files.isDirectory(receivedDirectory)) {
       finishInstallation();
     }
+    repairDigests();
+    checkLogStart();
+    repairTermFile();
+  }
+
+  /** Ratis ignores all snapshots if a full disk truncated one digest. Each has its own checksum. */
+  private void repairDigests() throws IOException {
+    for (Path snapshot : listSnapshots(snapshotDirectory)) {
+      if (!hasReadableDigest(snapshot)) {
+        MD5FileUtil.computeAndSaveMd5ForFile(snapshot.toFile());
+      }
+    }
+  }
+
+  private static boolean hasReadableDigest(Path snapshot) {
+    try {
+      return MD5FileUtil.readStoredMd5ForFile(snapshot.toFile()) != null;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  /** Ratis would start with entries that it can never apply, and could become the leader. */
+  private void checkLogStart() throws IOException {
+    long snapshotIndex = findInstalledIndex();
+    long firstIndex = findSegments().keySet().stream().findFirst().orElse(0L);
+    if (firstIndex > snapshotIndex + 1) {
+      throw new IOException(
+          "the log begins at index %d, but no snapshot in %s has the entries from index %d"
+              .formatted(firstIndex, snapshotDirectory, snapshotIndex + 1));
+    }
+  }
+
+  /** Keeps the log. {@link RecoveryGuard} covers the forgotten votes, as for an empty disk. */
+  private void repairTermFile() throws IOException {
+    Path file = logDirectory.resolve("raft-meta");
+    if (!TermFileRepair.isTruncated(file)) {
+      return;
+    }
+    long term =
+        listSnapshots(snapshotDirectory).stream()
+            .mapToLong(path -> parsePosition(path).getTerm())
+            .max()
+            .orElse(0);
+    for (Path segment : findSegments().values()) {
+      term = Math.max(term, TornTailRepair.readLastTerm(segment));
+    }
+    LoggerFactory.getLogger(RaftDirectory.class)
+        .warn("Replacing the truncated {} with term {}", file, term);
+    Files.deleteIfExists(root.resolve(RecoveryGuard.CAUGHT_UP_MARKER));
+    syncPaths(root);
+    // An interrupted write leaves the file truncated, so the next start repeats it.
+    Files.writeString(file, TermFileRepair.formatTerm(term));
+    syncPaths(file);
+  }
+
+  /** Returns the log's segments by their first index. */
+  private SortedMap<Long, Path> findSegments() throws IOException {
+    SortedMap<Long, Path> segments = new TreeMap<>();
+    for (Path path : listEntries(logDirectory)) {
+      Matcher name = SEGMENT_NAME.matcher(path.getFileName().toString());
+      if (name.matches()) {
+        segments.put(Long.parseLong(name.group(1)), path);
+      }
+    }
+    return segments;
+  }
+
+  private long findInstalledIndex() throws IOException {
+    return listSnapshots(snapshotDirectory).stream()
+        .mapToLong(path -> parsePosition(path).getIndex())
+        .max()
+        .orElse(-1);
   }
 
   /** Makes the snapshot that Ratis is about to install durable under a second name. */
@@ -65,10 +146,9 @@ final class RaftDirectory {
   /** Makes the names of the installed snapshots durable, and removes their second names. */
   synchronized void finishInstallation() throws IOException {
     syncPaths(Files.createDirectories(snapshotDirectory), root);
-    OptionalLong installedIndex =
-        listSnapshots(snapshotDirectory).stream().mapToLong(RaftDirectory::parseLogIndex).max();
+    long installedIndex = findInstalledIndex();
     for (Path snapshot : listSnapshots(receivedDirectory)) {
-      if (parseLogIndex(snapshot) <= installedIndex.orElse(-1)) {
+      if (parsePosition(snapshot).getIndex() <= installedIndex) {
         Files.delete(snapshot);
       }
     }
@@ -83,8 +163,8 @@ final class RaftDirectory {
     }
   }
 
-  private static long parseLogIndex(Path snapshot) {
-    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile()).getIndex();
+  private static TermIndex parsePosition(Path snapshot) {
+    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
   }
 
   private static List<Path> listSnapshots(Path directory) throws IOException {

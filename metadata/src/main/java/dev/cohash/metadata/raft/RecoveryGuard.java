@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
 final class RecoveryGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryGuard.class);
 
+  static final String CAUGHT_UP_MARKER = "caught-up";
+
   private final Path caughtUpMarker;
   private final int coordinatorCount;
   private boolean isWiped;
@@ -30,7 +32,7 @@ final class RecoveryGuard {
   /** The marker is in the log's directory, so that it does not outlive the log. */
   RecoveryGuard(Path logDirectory, int coordinatorCount) {
     this.coordinatorCount = coordinatorCount;
-    caughtUpMarker = logDirectory.resolve("caught-up");
+    caughtUpMarker = logDirectory.resolve(CAUGHT_UP_MARKER);
     isWiped = !Files.exists(caughtUpMarker);
   }
 

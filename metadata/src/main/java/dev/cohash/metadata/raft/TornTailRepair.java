@@ -48,6 +48,19 @@ final class TornTailRepair {
     }
   }
 
+  /** Returns the term of the last entry of {@code segment}, or 0 if it has none. */
+  static long readLastTerm(Path segment) throws IOException {
+    TornTailRepair reader = new TornTailRepair(Files.readAllBytes(segment));
+    long term = 0;
+    for (int offset = HEADER_SIZE; ; offset = (int) reader.findEntryEnd(offset)) {
+      Optional<LogEntryProto> entry = reader.parseEntry(offset);
+      if (entry.isEmpty()) {
+        return term;
+      }
+      term = entry.get().getTerm();
+    }
+  }
+
   private void repairSegment(Path segment) throws IOException {
     long logIndex =
         Long.parseLong(segment.getFileName().toString().substring(OPEN_SEGMENT_PREFIX.length()));

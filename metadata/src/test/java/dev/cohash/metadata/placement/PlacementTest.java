@@ -117,6 +117,32 @@ class PlacementTest {
   }
 
   @Test
+  void repairWaitsForTheBusyNodeOfTheOtherHost() {
+    placeNodes(6, 2, 2);
+    decommissionedIds.addAll(List.of(3, 5));
+
+    for (Placement next = planStep(); !next.equals(placement); next = planStep()) {
+      placement = next;
+      assertThat(placement.partitions()).allMatch(partition -> countHosts(partition) == 2);
+    }
+
+    assertThat(countReplicas(1)).isEqualTo(4_000);
+  }
+
+  @Test
+  void replicasOnOneHostAreSeparatedWhenTheOtherReturns() {
+    placeNodes(4, 2, 2);
+    lostIds.addAll(List.of(1, 3));
+    runSteps();
+    assertThat(placement.partitions()).allMatch(partition -> countHosts(partition) == 1);
+
+    lostIds.remove(1);
+    runSteps();
+
+    assertThat(placement.partitions()).allMatch(partition -> countHosts(partition) == 2);
+  }
+
+  @Test
   void survivorOfLargePartitionsServesOneMoveAtATime() {
     placeNodes(8, 8, 2);
     rowCount = 150_000_000;
@@ -175,6 +201,10 @@ class PlacementTest {
         copiedCount += partition.getAssignedNodeIds().size() - partition.nodeIds().size();
       }
     }
+  }
+
+  private long countHosts(PartitionPlacement partition) {
+    return partition.nodeIds().stream().map(id -> nodes.get(id).host()).distinct().count();
   }
 
   private int countReplicas(int nodeId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.cohash.metadata.Fixtures;
+import dev.cohash.metadata.InProcessCluster;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Address;
@@ -120,6 +121,51 @@ class RaftPowerLossTest {
 
     assertTablesExist();
     assertThat(root.resolve("received")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "#\nterm=1", "#\nvotedFor=0\n"})
+  void startsAfterAFullDiskTruncatedTheTermFile(String content) throws IOException {
+    assertTablesExist(); // Leaves entries of a later term.
+    Files.writeString(findFile("raft-meta"), content);
+
+    runCoordinator(consensus -> consensus.submitCommand(new Command.BeginBatch(1), TIMEOUT).join());
+
+    assertTablesExist();
+  }
+
+  @Test
+  void startsAfterAFullDiskTruncatedTheDigestOfASnapshot() throws IOException {
+    purgeLog();
+    Files.writeString(findFile("snapshot.*md5"), "");
+
+    assertTablesExist();
+  }
+
+  @Test
+  void refusesToStartWithoutTheSnapshotThatPrecedesTheLog() throws IOException {
+    purgeLog();
+    MoreFiles.deleteDirectoryContents(findFile("sm"));
+
+    assertThatThrownBy(this::assertTablesExist)
+        .hasMessageContaining("has the entries from index 0");
+  }
+
+  /** The restart closes the first segment, so that the snapshot purges it. */
+  private void purgeLog() throws IOException {
+    Path logDirectory = findFile("raft-meta").getParent();
+    runCoordinator(
+        consensus -> {
+          for (int index = 0; index < RatisSettings.PRESERVED_ENTRY_COUNT; index++) {
+            consensus.submitCommand(new Command.BeginBatch(index), TIMEOUT).join();
+          }
+          consensus.takeSnapshot();
+          InProcessCluster.waitUntil(() -> !hasFirstSegment(logDirectory));
+        });
+  }
+
+  private static boolean hasFirstSegment(Path logDirectory) {
+    return Arrays.stream(logDirectory.toFile().list()).anyMatch(name -> name.startsWith("log_0-"));
   }
 
   private void assertTablesExist() {

@@ -139,6 +139,21 @@ class LastCopyTest {
     return survivor;
   }
 
+  @Test
+  void pairWithFullDisksIsDecommissioned() {
+    loader.loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    List<Integer> fullIds = getReplicaIds();
+    fullIds.forEach(id -> cluster.disks.get(id).failWritesAfter(0, () -> {}));
+    loader.loadBatches(1);
+
+    fullIds.forEach(cluster::decommissionNode);
+
+    cluster.runUntil(() -> cluster.getState().membership().nodes().size() == 14, TIMEOUT);
+    assertThat(cluster.disks.get(getReplicaIds().getFirst()).getReplica(0).contentId())
+        .isEqualTo(cluster.getState().manifest().getEntry(0).contentId());
+  }
+
   /** Returns the node of partition 0 that stays down for the grace period. */
   private int rebuildFirstReplica() {
     cluster.runUntil(cluster::isConverged, TIMEOUT);

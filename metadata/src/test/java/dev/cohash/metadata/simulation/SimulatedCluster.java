@@ -55,6 +55,7 @@ final class SimulatedCluster {
   final Map<Integer, Coordinator> coordinators = new TreeMap<>();
   final Map<Integer, SimulatedTransport> nodes = new TreeMap<>();
   final Map<Integer, MemoryReplicaStorage> disks = new TreeMap<>();
+  final Map<Integer, ReplicationService> services = new TreeMap<>();
   final HistoryChecker checker;
   private final SimulatedConsensus.Log log;
   private final List<Address> coordinatorAddresses =
@@ -137,10 +138,12 @@ final class SimulatedCluster {
     MemoryReplicaStorage disk = disks.computeIfAbsent(nodeId, _ -> new MemoryReplicaStorage());
     Executor diskExecutor =
         task -> transport.scheduleTask(diskDelay.plusNanos(drawDiskNanos()), task);
-    ReplicationService.start(
-        new ReplicationContext(
-            nodeId, transport, disk, diskExecutor, new SplittableRandom(random.nextLong())),
-        coordinatorAddresses);
+    services.put(
+        nodeId,
+        ReplicationService.start(
+            new ReplicationContext(
+                nodeId, transport, disk, diskExecutor, new SplittableRandom(random.nextLong())),
+            coordinatorAddresses));
     transport.registerBlockingHandler(
         Stage.class,
         stage -> {

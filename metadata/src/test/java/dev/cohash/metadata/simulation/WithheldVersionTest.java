@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +55,21 @@ class WithheldVersionTest {
     assertThat(loader.getAcknowledgedCount()).isZero();
     cluster.nodes.values().forEach(SimulatedTransport::resumeProcess);
     cluster.runUntil(() -> loader.getAcknowledgedCount() == 1, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void nodesLearnAVersionFromAnotherCoordinatorWhileTheAnnouncingOneIsPaused() {
+    startCluster(1);
+    // Node 1 last heard from the leader, coordinator 0.
+    loader.sendFullBatch(cluster.coordinators.get(0));
+    assertThat(cluster.simulation.runUntil(() -> cluster.getState().getLoadVersion() == 1, TIMEOUT))
+        .isTrue();
+    cluster.coordinators.get(0).transport().pauseProcess();
+
+    CompletableFuture<Void> version = cluster.services.get(1).awaitVersion(1);
+
+    assertThat(cluster.simulation.runUntil(version::isDone, Duration.ofSeconds(1))).isTrue();
+    assertThat(cluster.disks.get(1).readVersion().loadVersion()).isEqualTo(1);
   }
 
   @Test

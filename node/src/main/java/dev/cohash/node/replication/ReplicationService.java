@@ -48,6 +48,11 @@ public final class ReplicationService implements AutoCloseable {
   /** A node that no coordinator has polled for this long registers again. */
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(15);
 
+  /** A paused coordinator delays the queries that wait for a new version by about this long. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
+
+  private record AssignmentReply(int coordinatorIndex, NodeAssignment assignment) {}
+
   private record VersionWait(long loadVersion, CompletableFuture<Void> future) {}
 
   private final ReplicationContext context;
@@ -267,10 +272,10 @@ public final class ReplicationService implements AutoCloseable {
             reconciler.getDurableContentIds(),
             reconciler.getHeldVersion());
     int askedIndex = coordinatorIndex;
-    return context
-        .transport()
-        .sendRequest(coordinatorAddresses.get(askedIndex), request, REQUEST_TIMEOUT)
-        .thenAccept(this::acceptAssignment)
+    // A registration is a log entry, which is slow while many nodes start.
+    int hedgeCount = isRegistered ? coordinatorAddresses.size() - 1 : 0;
+    return requestAssignment(request, askedIndex, hedgeCount)
+        .thenAccept(reply -> acceptAssignment(askedIndex, reply))
         .exceptionally(
             failure -> {
               handleFetchFailure(askedIndex, failure);
@@ -278,10 +283,36 @@ public final class ReplicationService implements AutoCloseable {
             });
   }
 
-  private void acceptAssignment(NodeAssignment assignment) {
+  /** While there is no reply, also asks up to {@code hedgeCount} further coordinators in turn. */
+  private CompletableFuture<AssignmentReply> requestAssignment(
+      AssignmentRequest request, int askedIndex, int hedgeCount) {
+    CompletableFuture<AssignmentReply> reply =
+        context
+            .transport()
+            .sendRequest(coordinatorAddresses.get(askedIndex), request, REQUEST_TIMEOUT)
+            .thenApply(assignment -> new AssignmentReply(askedIndex, assignment));
+    if (hedgeCount > 0) {
+      int nextIndex = (askedIndex + 1) % coordinatorAddresses.size();
+      EventLoop.Timer timer =
+          context
+              .getEventLoop()
+              .scheduleTask(
+                  HEDGE_DELAY,
+                  () ->
+                      requestAssignment(request, nextIndex, hedgeCount - 1)
+                          .thenAccept(reply::complete));
+      reply.whenComplete((_, _) -> timer.cancelTimer());
+    }
+    return reply;
+  }
+
+  private void acceptAssignment(int askedIndex, AssignmentReply reply) {
+    if (coordinatorIndex == askedIndex) {
+      coordinatorIndex = reply.coordinatorIndex();
+    }
     retryDelay = MIN_RETRY_DELAY;
     isRegistered = true;
-    reconciler.offerAssignment(assignment);
+    reconciler.offerAssignment(reply.assignment());
   }
 
   private void handleFetchFailure(int askedIndex, Throwable failure) {
