@@ -150,8 +150,7 @@ final class BatchCommitter {
           case CommitResult.Duplicate _, CommitResult.DigestMismatch _ -> {
             return findRepeat().orElseThrow();
           }
-          case CommitResult.Conflict(long loadVersion) -> {
-            checkRetryable(loadVersion, state);
+          case CommitResult.Conflict _ -> {
             if (attemptIndex + 1 >= UNCLAIMED_ATTEMPT_COUNT) {
               priority.claimPriority(routing.tableWrites(), attemptStopwatch.elapsed());
               priority.awaitEarlierClaims(routing.tableWrites(), state.catalog());
@@ -186,14 +185,6 @@ final class BatchCommitter {
             tableId ->
                 state.manifest().splitRows().get(tableId)
                     != staged.state().manifest().splitRows().get(tableId));
-  }
-
-  /** With no batch after the checked version, only a stale read can have caused the conflict. */
-  private static void checkRetryable(long conflictVersion, ClusterState checkedState) {
-    if (conflictVersion == checkedState.getLoadVersion()) {
-      throw LoadContext.createRetryableError(
-          "could not serialize access: a concurrent batch may have changed rows that this transaction read and then updated or deleted");
-    }
   }
 
   private ClusterState readState() {
@@ -284,11 +275,15 @@ final class BatchCommitter {
             .filter(other -> !other.isEmpty() && other.equals(request.requestDigest()))
             .isPresent();
     if (!hasSameRequest && !digest.matchesBatch(committed)) {
+      String hint =
+          BatchDigest.parseDigest(committed).isPresent()
+              ? "If this is another batch, give it its own cohash.batch_id."
+              : "An earlier release committed that id, and stored too little to recognize every resend. If this is the same batch, it is already stored; only another batch needs its own cohash.batch_id.";
       throw new SqlException(
           SqlState.UNIQUE_VIOLATION,
           "batch id \"%s\" was committed at load version %d with different rows"
               .formatted(batchId, committed.loadVersion()),
-          "Nothing changed. If this is another batch, give it its own cohash.batch_id.");
+          "Nothing changed. " + hint);
     }
     return Optional.of(new LoadResult(committed.loadVersion(), true));
   }

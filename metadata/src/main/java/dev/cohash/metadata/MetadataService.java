@@ -17,6 +17,7 @@ import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.metadata.raft.RatisConsensus;
@@ -43,6 +44,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -224,6 +226,19 @@ public final class MetadataService implements AutoCloseable {
    */
   public KeyRanges getWrittenKeys(int tableId) {
     return store.getWrittenKeys(tableId);
+  }
+
+  /**
+   * Returns at least what the versions after {@code afterVersion}, up to {@code lastVersion}, wrote
+   * to a table.
+   */
+  public List<TableWrite> listWrites(int tableId, long afterVersion, long lastVersion) {
+    return store.listWrites(tableId, afterVersion, lastVersion);
+  }
+
+  /** Returns the names whose table was dropped or renamed at or after {@code loadVersion}. */
+  public Set<String> listReplacedNames(long loadVersion) {
+    return store.listReplacedNames(loadVersion);
   }
 
   /** Returns the last known batch ids, the newest first, and as many older ones of directories. */

@@ -196,6 +196,13 @@ final class QueryRunner {
   }
 
   private QueryPlan planQuery(QueryPlan query, ClusterState state, long deadlineNanos) {
+    settings
+        .getPinnedLoadVersion()
+        .ifPresent(
+            version ->
+                new PinnedTableCheck(
+                        state.catalog(), version, services.metadata().listReplacedNames(version))
+                    .checkPlan(query.root()));
     return Planner.planQuery(
         writeOverlay.apply(query, state.catalog()),
         state.catalog(),

@@ -11,6 +11,7 @@ import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyIndex;
 import dev.cohash.load.spool.SpooledPage;
+import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
@@ -92,7 +93,8 @@ public final class BatchRouter implements AutoCloseable {
                 table.id(),
                 state.getKeyRanges(table),
                 deletedKeys.affectsTable(table),
-                contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION)));
+                new ReadVersionCheck(context, contents, clusterState).checkReadVersion(table),
+                coverParentKeys(rows)));
       }
     }
     return new Routing(tableWrites, state.getRouteDigest(), splitRows);
@@ -121,6 +123,21 @@ public final class BatchRouter implements AutoCloseable {
       tableIds.add(page.table().id());
     }
     return tableIds;
+  }
+
+  /** Returns the {@link TableWrite#parentKeys} of {@code rows}. */
+  private static KeyRanges coverParentKeys(TableRows rows) {
+    Table table = rows.getTable();
+    KeyRanges[] ranges = {KeyRanges.EMPTY};
+    table
+        .findParentKey()
+        .filter(table::cascadesDeletes)
+        .ifPresent(
+            key ->
+                rows.processPages(
+                    (page, _) -> KeyLocator.coverKeys(page.readColumns(key.columnIndexes())),
+                    pageRanges -> ranges[0] = ranges[0].computeUnion(pageRanges)));
+    return ranges[0];
   }
 
   private void routeRows(TableRows rows, RowSink tableSink) {

@@ -126,7 +126,7 @@ final class KeyLocator {
   }
 
   /** Returns the value that represents each of {@code keys} in {@link KeyRanges}. */
-  private static long[] getRangeValues(Batch keys) {
+  static long[] getRangeValues(Batch keys) {
     return keys.columns().getFirst() instanceof LongVector column
             && keys.types().getFirst().kind().isInteger()
         ? Arrays.copyOf(column.values(), keys.rowCount())

@@ -2,6 +2,7 @@ package dev.cohash.metadata.commit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.cohash.common.catalog.Catalog;
+import java.util.Objects;
 
 /**
  * What a batch writes to one table. Two concurrent batches conflict if their keys overlap in a
@@ -11,15 +12,20 @@ import dev.cohash.common.catalog.Catalog;
  * @param removesRows whether the batch deletes rows of the table
  * @param readVersion if the batch chose or computed these writes from stored rows, the version that
  *     it read; overlapping keys of any later batch then conflict, however often it is checked again
+ * @param parentKeys covers the parents of the rows written, if their deletion cascades to them;
+ *     null in formats 1 and 2
  */
-public record TableWrite(int tableId, KeyRanges keys, boolean removesRows, long readVersion) {
+public record TableWrite(
+    int tableId, KeyRanges keys, boolean removesRows, long readVersion, KeyRanges parentKeys) {
   public static final long NO_READ_VERSION = Long.MAX_VALUE;
 
   @JsonCreator
-  public TableWrite {}
+  public TableWrite {
+    parentKeys = Objects.requireNonNullElse(parentKeys, KeyRanges.ALL);
+  }
 
   public TableWrite(int tableId, KeyRanges keys, boolean removesRows) {
-    this(tableId, keys, removesRows, NO_READ_VERSION);
+    this(tableId, keys, removesRows, NO_READ_VERSION, KeyRanges.ALL);
   }
 
   public boolean overlapsWith(TableWrite other) {

@@ -79,6 +79,17 @@ final class CommitHistory {
     return writtenKeys.getOrDefault(tableId, KeyRanges.EMPTY);
   }
 
+  /** Empty if the writes after {@code afterVersion} are no longer all recorded. */
+  Optional<List<TableWrite>> findWrites(int tableId, long afterVersion, long lastVersion) {
+    return !footprints.isEmpty() && afterVersion + 1 < footprints.firstKey()
+        ? Optional.empty()
+        : Optional.of(
+            footprints.subMap(afterVersion, false, lastVersion, true).values().stream()
+                .flatMap(List::stream)
+                .filter(write -> write.tableId() == tableId)
+                .toList());
+  }
+
   Optional<CommittedBatch> findBatch(String batchId) {
     return Optional.ofNullable(batches.get(batchId));
   }
@@ -208,7 +219,7 @@ final class CommitHistory {
   private long countFootprintBounds() {
     return footprints.values().stream()
         .flatMap(List::stream)
-        .mapToLong(write -> write.keys().bounds().length)
+        .mapToLong(write -> write.keys().bounds().length + write.parentKeys().bounds().length)
         .sum();
   }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class MetadataStore {
           StateHistory.EMPTY);
 
   private final RecentManifests recentManifests = new RecentManifests();
+  private final ReplacedNames replacedNames = new ReplacedNames();
   private volatile MetadataState state = INITIAL_STATE;
   private CommitHistory history =
       new CommitHistory(CommitHistory.Contents.EMPTY, INITIAL_STATE.catalog());
@@ -87,6 +89,23 @@ public final class MetadataStore {
     long visibleVersion = state.getVisibleVersion();
     return Maps.filterValues(
         history.listRecentBatches(maxCount), batch -> batch.loadVersion() <= visibleVersion);
+  }
+
+  /** Covers all keys if the writes after {@code afterVersion} are no longer recorded. */
+  public synchronized List<TableWrite> listWrites(
+      int tableId, long afterVersion, long lastVersion) {
+    return history
+        .findWrites(tableId, afterVersion, lastVersion)
+        .orElseGet(
+            () ->
+                state.transactions().lastWriteVersions().getOrDefault(tableId, 0L) > afterVersion
+                    ? List.of(new TableWrite(tableId, KeyRanges.ALL, true))
+                    : List.of());
+  }
+
+  /** Returns the names that another table, or none, has had since {@code loadVersion}. */
+  public Set<String> listReplacedNames(long loadVersion) {
+    return replacedNames.listNames(loadVersion);
   }
 
   /** Returns ranges that cover each primary key that a batch has written to a table. */
@@ -160,6 +179,7 @@ public final class MetadataStore {
 
   private void publishState(MetadataState nextState) {
     recentManifests.addManifest(nextState.manifest());
+    replacedNames.recordChange(state.catalog(), nextState.catalog(), state.getLoadVersion());
     state = nextState;
   }
 

@@ -238,6 +238,67 @@ class AtomicCommitTest {
     assertSqlState("25001", () -> execute(connection, sql));
   }
 
+  @Test
+  void updatesManyHashedKeysBesideAnInsertionOfOthers() throws SQLException {
+    execute(
+        other,
+        "CREATE TABLE tags (tag text PRIMARY KEY, rank integer); INSERT INTO tags SELECT 'old' || n FROM generate_series(1, 50000) n");
+    execute(connection, "BEGIN; UPDATE tags SET rank = 1");
+    execute(other, "INSERT INTO tags SELECT 'new' || n FROM generate_series(1, 100) n");
+    execute(connection, "COMMIT; BEGIN; UPDATE tags SET rank = rank + 1");
+    execute(other, "UPDATE tags SET rank = 0 WHERE tag = 'old7'");
+
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
+    assertThat(queryColumn(other, "SELECT sum(rank) FROM tags")).containsExactly("49999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE stage; CREATE TABLE stage (id integer)",
+        "ALTER TABLE stage RENAME TO previous; CREATE TABLE stage AS SELECT 2 AS id"
+      })
+  void refusesAReplacedTableAtAnEarlierVersion(String replacement) throws SQLException {
+    execute(
+        connection,
+        "SET cohash.load_version = "
+            + queryColumn(other, "SELECT max(load_version) FROM cohash.batches").getFirst());
+    execute(other, replacement);
+
+    assertThat(readRows(connection, "customers")).hasSize(2);
+    assertSqlState(
+        "22023", () -> readRows(connection, "customers WHERE id IN (SELECT id FROM stage)"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "true | INSERT INTO parcels VALUES ('new', 1)",
+        "true | UPDATE parcels SET id = 1",
+        "true | INSERT INTO scans VALUES ('first')",
+        "false | INSERT INTO parcels VALUES ('new', 2); INSERT INTO scans VALUES ('new'), ('second')"
+      })
+  void neverCascadesToARowThatWasWrittenAfterTheDelete(boolean expectsConflict, String write)
+      throws SQLException {
+    execute(
+        other,
+        """
+        CREATE TABLE parcels (code text PRIMARY KEY, id bigint) COLOCATE WITH customers (id) ON DELETE CASCADE;
+        CREATE TABLE scans (code varchar(9)) COLOCATE WITH parcels (code) ON DELETE CASCADE;
+        INSERT INTO parcels VALUES ('first', 1), ('second', 2)""");
+    execute(connection, "BEGIN; DELETE FROM customers WHERE id = 1");
+    execute(other, write);
+
+    if (expectsConflict) {
+      assertSqlState("40001", () -> execute(connection, "COMMIT"));
+    } else {
+      execute(connection, "COMMIT");
+    }
+    assertThat(readRows(other, "customers")).hasSize(expectsConflict ? 2 : 1);
+  }
+
   private List<String> listTables() throws SQLException {
     return queryColumn(other, "SELECT tablename FROM pg_tables ORDER BY 1");
   }
