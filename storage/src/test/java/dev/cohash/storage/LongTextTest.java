@@ -9,6 +9,8 @@ import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.partition.BucketPolicy;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,39 @@ class LongTextTest {
 
     assertThat(loader.getSnapshot(store, 0).isBucketed()).isTrue();
     assertThat(store.measureDeviation(0, loader.getContentId(0))).contains(0.0);
+  }
+
+  /** Each delta would keep a table of 30,000 dictionary codes for each column. */
+  @Test
+  void appliesManyDeltasThatRepeatTheSameValues() {
+    Catalog catalog =
+        TestSchema.createSingleTable(
+            DataType.BIGINT, DataType.TEXT, DataType.TEXT, DataType.TEXT, DataType.TEXT);
+    int rowCount = 30_000;
+    int deltaCount = 220;
+    Vector texts =
+        Batch.fromRows(
+                List.of(DataType.TEXT),
+                IntStream.range(0, rowCount).mapToObj(index -> List.of("" + index)).toList())
+            .columns()
+            .getFirst();
+    DeltaEncoder factEncoder = new DeltaEncoder(catalog);
+    List<Delta> deltas =
+        Lists.transform(
+            LongStream.range(0, deltaCount).boxed().toList(),
+            index -> {
+              long[] keys = LongStream.range(index * rowCount, (index + 1) * rowCount).toArray();
+              List<Vector> columns =
+                  List.of(new LongVector(keys, null), texts, texts, texts, texts);
+              return factEncoder.encodeDelta(
+                  Map.of(
+                      CUSTOMERS,
+                      new Batch(catalog.getTable(CUSTOMERS).getColumnTypes(), columns, rowCount)));
+            });
+
+    loader.loadBatch(store, Map.of(0, deltas));
+
+    assertThat(loader.getSnapshot(store, 0).getRowCount()).isEqualTo((long) deltaCount * rowCount);
   }
 
   private static String getText(int index) {

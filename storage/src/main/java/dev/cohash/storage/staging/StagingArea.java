@@ -7,6 +7,7 @@ import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.partition.SnapshotContext;
+import dev.cohash.storage.segment.SharedDictionaries;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -26,6 +27,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class StagingArea {
   private static final Logger LOGGER = LoggerFactory.getLogger(StagingArea.class);
+
+  /** Each delta that uses the shared dictionaries keeps a code per entry in the heap. */
+  private static final int MAX_DICTIONARY_DELTA_COUNT = 8;
+
   private static final String SUFFIX = ".deltas";
 
   /** {@code partitionIndexes} has the partition of each usable delta of a file. */
@@ -129,7 +134,11 @@ public final class StagingArea {
     /** Returns the verified deltas of a partition, unless they are absent or corrupt. */
     public Optional<DeltaSet> readDeltas(int partitionIndex, SnapshotContext context) {
       List<MemorySegment> deltas = getDeltas(partitionIndex);
-      DeltaSet deltaSet = new DeltaSet(context.dictionaries());
+      DeltaSet deltaSet =
+          new DeltaSet(
+              deltas.size() > MAX_DICTIONARY_DELTA_COUNT
+                  ? new SharedDictionaries(0)
+                  : context.dictionaries());
       try {
         deltas.forEach(delta -> deltaSet.addDelta(delta, "a staged delta"));
       } catch (CorruptDataException exception) {
