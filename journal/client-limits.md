@@ -54,5 +54,5 @@ selects the ids, and the session then signals them.
 ## Wrong passwords
 
 A delay after each failure does not slow parallel guesses, and a lockout lets anyone lock a role out. `LoginThrottle`
-gives each role and address one failure a second, and a right password waits as long as a wrong one. Guesses spread over
-many role names are logged but not slowed.
+gives each role and address one failure a second, and a right password waits as long as a wrong one. Each address also has
+[a limit over all role names](bugs/password-guesses-over-roles.md).

@@ -40,12 +40,8 @@ returns the finished cells beside the raw values.
 The label is read from the NOTICE, not from the columns, because an empty result and the `exact` mode
 have only the notice. If the notice is suppressed, nothing is folded, so the label is never lost.
 
-**Which columns are bounds** is inferred from names, since the protocol has no field for it. That is
-ambiguous for a table of price bands: `SELECT price, price_low, price_high`. Folding by name alone would
-hide two real columns. Pairs are therefore read from the end, in the order of their values, and must fit
-the data: equal to the value in an exact answer, around it otherwise. One case remains: in an approximate
-answer, stored columns with those names, last in the select list and ordered like bounds, are shown as
-an interval. The export and `--format full` are not affected.
+**Which columns are bounds** cannot be inferred from names, because of tables of price bands: `SELECT price, price_low, price_high`.
+The label's notice [carries the layout](bugs/console-folds-stored-columns.md).
 
 **Skewed intervals** were the wrong guess. The first rule printed `value ± error` only if one side was at
 most twice the other, and `value (low to high)` otherwise, on the assumption that skew is rare. It is

@@ -34,6 +34,15 @@ class AsyncpgTest(unittest.IsolatedAsyncioTestCase):
             )
         self.assertEqual(await connection.fetchval("SELECT count(*) FROM typed"), 2)
 
+    async def test_copies_records_in_a_transaction_and_keeps_later_labels(self):
+        connection = self.connection
+        await connection.execute("CREATE TABLE offers (product_id integer, price numeric(10,2))")
+        async with connection.transaction():
+            await connection.execute("SET LOCAL cohash.answer_mode = exact")
+            await connection.copy_records_to_table("offers", columns=["product_id", "price"], records=[(1, 10)])
+        row = await connection.fetchrow("SELECT * FROM offers")
+        self.assertEqual((row["product_id"], row["price"], row["_answer"]), (1, 10, "exact"))
+
     async def test_sends_and_receives_arrays_in_a_transaction(self):
         async with self.connection.transaction():
             amounts = await self.connection.fetchval(

@@ -19,12 +19,16 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a role's password (Basic), or a token that this process issued for it (Bearer). */
 final class Authenticator {
   private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
+
+  /** For each role, so that no role evicts the tokens of another. */
   private static final int MAX_TOKEN_COUNT = 10_000;
+
   private static final int TOKEN_BYTES = 32;
   private static final String DEADLINE_SETTING = "cohash.deadline";
 
@@ -40,11 +44,10 @@ final class Authenticator {
 
   private final SessionFactory sessions;
   private final SecureRandom random = new SecureRandom();
-  private final Cache<String, Login> loginsByToken =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_TOKEN_COUNT)
-          .expireAfterWrite(TOKEN_LIFETIME)
-          .build();
+  private final Map<String, Login> loginsByToken = new ConcurrentHashMap<>();
+
+  /** A token that expires here, or is the least recently used of too many, leaves the map above. */
+  private final Map<String, Cache<String, Login>> tokenCachesByUser = new ConcurrentHashMap<>();
 
   /** Checked for an unknown user, so that the response time does not reveal which users exist. */
   private final ScramVerifier unknownUserVerifier = ScramVerifier.fromPassword(generateToken());
@@ -59,8 +62,9 @@ final class Authenticator {
     if (token.isEmpty()) {
       return checkPassword(request).user();
     }
-    Login login = loginsByToken.getIfPresent(token.get());
+    Login login = loginsByToken.get(token.get());
     if (login == null
+        || getTokenCache(login.user()).getIfPresent(token.get()) == null
         || sessions
             .findVerifier(login.user(), readDeadlineSetting(request))
             .filter(verifier -> Arrays.equals(verifier.storedKey(), login.storedKey()))
@@ -76,14 +80,32 @@ final class Authenticator {
   Response issueToken(Request request) {
     Login login = checkPassword(request);
     String token = generateToken();
+    tokenCachesByUser.values().forEach(Cache::cleanUp);
     loginsByToken.put(token, login);
+    getTokenCache(login.user()).put(token, login);
     return Response.createJson(
         200, Map.of("token", token, "expires_in_seconds", TOKEN_LIFETIME.toSeconds()));
   }
 
   Response revokeToken(Request request) {
-    findCredentials(request, "Bearer").ifPresent(loginsByToken::invalidate);
+    String token = findCredentials(request, "Bearer").orElse("");
+    Login login = loginsByToken.get(token);
+    if (login != null) {
+      getTokenCache(login.user()).invalidate(token);
+    }
     return Response.createJson(200, Map.of());
+  }
+
+  private Cache<String, Login> getTokenCache(String user) {
+    return tokenCachesByUser.computeIfAbsent(
+        user,
+        _ ->
+            CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(MAX_TOKEN_COUNT)
+                .expireAfterWrite(TOKEN_LIFETIME)
+                .<String, Login>removalListener(removal -> loginsByToken.remove(removal.getKey()))
+                .build());
   }
 
   private Login checkPassword(Request request) {

@@ -175,6 +175,10 @@ public final class ConsoleServer implements AutoCloseable {
         });
     addPost("/api/v1/login", authenticator::issueToken);
     addPost("/api/v1/logout", authenticator::revokeToken);
+    addGet(
+        "/api/v1/user",
+        request ->
+            Response.createJson(200, Map.of("user", authenticator.authenticateUser(request))));
     addPost("/api/v1/sql", request -> sql.runSql(authenticator.authenticateUser(request), request));
     addPost(
         "/api/v1/cancel",

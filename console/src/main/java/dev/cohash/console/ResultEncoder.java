@@ -3,22 +3,36 @@ package dev.cohash.console;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.console.render.CompactTable;
 import dev.cohash.console.render.Label;
 import dev.cohash.console.render.TextResult;
 import dev.cohash.pgwire.ClientMemory;
+import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the results of one request to the API's form, within the size limit of a response. */
 final class ResultEncoder {
   private static final long MAX_RESPONSE_CHARS = 8 << 20;
 
+  /** Kept for each later statement, so that a large result does not displace the small ones. */
+  private static final long MAX_RESERVED_CHARS = 256 << 10;
+
+  /** The limit on the column descriptions and notices of a response, which are never truncated. */
+  private static final long MAX_METADATA_CHARS = 8 << 20;
+
   /** What a value costs besides its text, so that empty values count toward the limit. */
   private static final int VALUE_OVERHEAD_CHARS = 4;
+
+  /** The same for the field names of a column or a notice, and for those of a result. */
+  private static final int METADATA_OVERHEAD_CHARS = 32;
+
+  private static final int RESULT_OVERHEAD_CHARS = 64;
 
   /** The heap of a counted character, in short strings and in the copies of the JSON. */
   private static final long BYTES_PER_CHAR = 10;
@@ -30,6 +44,7 @@ final class ResultEncoder {
   /**
    * @param rowCount the rows of the whole result, which exceeds those in {@code rows} if {@code
    *     truncated}
+   * @param writeStatus null if the statement did not write
    */
   record Result(
       String command,
@@ -39,12 +54,21 @@ final class ResultEncoder {
       List<List<@Nullable String>> rows,
       int rowCount,
       boolean truncated,
-      @Nullable CompactTable compact) {}
+      @Nullable CompactTable compact,
+      WriteTracker.@Nullable Status writeStatus) {
+    Result withWriteStatus(WriteTracker.@Nullable Status status) {
+      return new Result(
+          command, label, notices, columns, rows, rowCount, truncated, compact, status);
+    }
+  }
 
   private final int rowLimit;
   private final boolean includesCompactTable;
   private final ClientMemory.Account memory;
   private long remainingChars = MAX_RESPONSE_CHARS;
+  private long metadataChars;
+  private long reservedCharsPerStatement;
+  private int remainingStatementCount;
 
   ResultEncoder(int rowLimit, boolean includesCompactTable, ClientMemory.Account memory) {
     this.memory = memory;
@@ -52,7 +76,17 @@ final class ResultEncoder {
     this.includesCompactTable = includesCompactTable;
   }
 
-  Result encodeResult(StatementResult result, List<String> notices, ZoneId timeZone) {
+  void setStatementCount(int statementCount) {
+    remainingStatementCount = statementCount;
+    reservedCharsPerStatement =
+        Math.min(MAX_RESERVED_CHARS, MAX_RESPONSE_CHARS / 2 / Math.max(1, statementCount));
+  }
+
+  Result encodeResult(StatementResult result, List<Notice> statementNotices, ZoneId timeZone) {
+    List<String> notices = statementNotices.stream().map(Notice::message).toList();
+    remainingStatementCount--;
+    memory.reserveBytes(BYTES_PER_CHAR * RESULT_OVERHEAD_CHARS);
+    notices.forEach(this::reserveMetadata);
     return switch (result) {
       case StatementResult.Command command -> encodeCommand(command.tag(), notices);
       case StatementResult.Deallocate deallocate -> encodeCommand(deallocate.tag(), notices);
@@ -61,7 +95,7 @@ final class ResultEncoder {
       case StatementResult.Rows rows -> {
         long byteCount = memory.reserveRows(rows.rows());
         try {
-          yield encodeRows(rows, notices, timeZone);
+          yield encodeRows(rows, notices, findLayout(statementNotices), timeZone);
         } finally {
           memory.releaseBytes(byteCount);
         }
@@ -82,18 +116,35 @@ final class ResultEncoder {
   }
 
   private static Result encodeCommand(String tag, List<String> notices) {
-    return new Result(tag, null, notices, List.of(), List.of(), 0, false, null);
+    return new Result(tag, null, notices, List.of(), List.of(), 0, false, null, null);
   }
 
-  private Result encodeRows(StatementResult.Rows result, List<String> notices, ZoneId timeZone) {
-    int rowCount = result.rows().rowCount();
-    List<List<@Nullable String>> rows = new ArrayList<>();
-    while (rows.size() < Math.min(rowLimit, rowCount) && remainingChars > 0) {
-      long earlierChars = remainingChars;
-      rows.add(formatRow(result, rows.size(), timeZone));
-      memory.reserveBytes(BYTES_PER_CHAR * (earlierChars - remainingChars));
+  private void reserveMetadata(String text) {
+    int charCount = METADATA_OVERHEAD_CHARS + text.length();
+    metadataChars += charCount;
+    if (metadataChars > MAX_METADATA_CHARS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the column names and notices of the response exceed %d characters"
+              .formatted(MAX_METADATA_CHARS),
+          "Send fewer statements in one request.");
     }
-    Label label = Label.findLabel(notices);
+    memory.reserveBytes(BYTES_PER_CHAR * charCount);
+  }
+
+  private static AnswerLayout findLayout(List<Notice> notices) {
+    return notices.stream()
+        .map(Notice::layout)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(AnswerLayout.EMPTY);
+  }
+
+  private Result encodeRows(StatementResult.Rows result, List<String> notices, AnswerLayout layout, ZoneId timeZone) {
+    int rowCount = result.rows().rowCount();
+    result.columns().forEach(column -> reserveMetadata(column.name()));
+    List<List<@Nullable String>> rows = formatRows(result, timeZone);
+    Label label = Label.findLabel(notices, layout);
     TextResult head =
         new TextResult(
             result.columns().stream()
@@ -112,7 +163,31 @@ final class ResultEncoder {
         rows,
         rowCount,
         rows.size() < rowCount,
-        includesCompactTable ? CompactTable.fromResult(head) : null);
+        includesCompactTable ? CompactTable.fromResult(head) : null,
+        null);
+  }
+
+  /**
+   * Returns the rows that fit. Only the first row of a result may use the characters that are
+   * reserved for later statements, or pass the limit.
+   */
+  private List<List<@Nullable String>> formatRows(StatementResult.Rows result, ZoneId timeZone) {
+    long reservedChars = remainingStatementCount * reservedCharsPerStatement;
+    List<List<@Nullable String>> rows = new ArrayList<>();
+    while (rows.size() < Math.min(rowLimit, result.rows().rowCount()) && remainingChars > 0) {
+      List<@Nullable String> row = formatRow(result, rows.size(), timeZone);
+      long charCount = (long) VALUE_OVERHEAD_CHARS * row.size();
+      for (String text : row) {
+        charCount += text == null ? 0 : text.length();
+      }
+      if (!rows.isEmpty() && charCount > remainingChars - reservedChars) {
+        break;
+      }
+      memory.reserveBytes(BYTES_PER_CHAR * charCount);
+      remainingChars -= charCount;
+      rows.add(row);
+    }
+    return rows;
   }
 
   private List<@Nullable String> formatRow(
@@ -124,7 +199,6 @@ final class ResultEncoder {
           value == null
               ? null
               : TextFormat.formatValue(result.columns().get(columnIndex).type(), value, timeZone);
-      remainingChars -= VALUE_OVERHEAD_CHARS + (text == null ? 0 : text.length());
       row.add(text);
     }
     return row;

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +28,10 @@ import org.jspecify.annotations.Nullable;
  * protocol, they share one implicit transaction, and the first failure ends them.
  */
 final class ScriptRunner implements AutoCloseable {
-  /**
-   * @param results those of the statements before the failure, if there is one
-   * @param notices those that belong to no result, such as a notice of the final commit
-   */
-  private record ScriptResult(
-      List<ResultEncoder.Result> results,
-      List<String> notices,
-      Response.@Nullable ErrorDetail error,
-      long elapsedMs) {}
-
   private final long startNanos;
   private final List<Notice> notices = new ArrayList<>();
   private final List<ResultEncoder.Result> results = new ArrayList<>();
+  private final WriteTracker writes = new WriteTracker();
   private final ClientSession session;
   private final ResultEncoder encoder;
   private volatile boolean cancelled;
@@ -54,21 +46,25 @@ final class ScriptRunner implements AutoCloseable {
     this.startNanos = startNanos;
     this.session =
         sessions.openSession(
-            startupParameters, new Client(address, notices::add, _ -> cancelled = true, memory));
+            startupParameters, new Client(address, notices::add, _ -> cancelled = true, memory, writes));
     this.encoder = encoder;
   }
 
   /**
    * The settings in {@code fixedSettingNames} keep their startup values whatever {@code sql} sets.
    */
-  Response runScript(String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
+  ScriptResult runScript(String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
     try {
       runStatements(sql, parameters, fixedSettingNames);
-      return createResponse(200, null);
+      return createResult(200, null);
     } catch (RuntimeException | StackOverflowError e) {
-      session.abortTransaction();
       SqlException error = StatementFailures.toSqlException(e);
-      return createResponse(Response.getStatus(error), Response.ErrorDetail.fromException(error));
+      if (error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        writes.recordUnknownOutcome();
+      }
+      session.abortTransaction();
+      writes.recordTransactionEnd(); // Closing the session discards what a savepoint has kept.
+      return createResult(Response.getStatus(error), Response.ErrorDetail.fromException(error));
     }
   }
 
@@ -88,7 +84,10 @@ final class ScriptRunner implements AutoCloseable {
     checkEncoding(sql);
     parameters.forEach(ScriptRunner::checkEncoding);
     long receiptNanos = startNanos;
-    for (ClientStatement statement : session.parseStatements(sql, List.of())) {
+    List<ClientStatement> statements = session.parseStatements(sql, List.of());
+    encoder.setStatementCount(statements.size());
+    for (ClientStatement statement : statements) {
+      writes.beginStatement(results.size());
       List<@Nullable Object> values =
           parseParameters(statement.getParameterTypes(receiptNanos), parameters);
       checkCancellation();
@@ -147,15 +146,22 @@ final class ScriptRunner implements AutoCloseable {
     return values;
   }
 
-  private List<String> takeNotices() {
-    List<String> messages = notices.stream().map(Notice::message).toList();
+  private List<Notice> takeNotices() {
+    List<Notice> takenNotices = List.copyOf(notices);
     notices.clear();
-    return messages;
+    return takenNotices;
   }
 
-  private Response createResponse(int status, Response.@Nullable ErrorDetail error) {
-    long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-    return Response.createJson(
-        status, new ScriptResult(results, takeNotices(), error, elapsedMillis));
+  private ScriptResult createResult(int status, Response.@Nullable ErrorDetail error) {
+    return new ScriptResult(
+        status,
+        IntStream.range(0, results.size())
+            .mapToObj(index -> results.get(index).withWriteStatus(writes.getStatus(index)))
+            .toList(),
+        notices.stream().map(Notice::message).toList(),
+        error,
+        writes.countWrites(),
+        false,
+        (System.nanoTime() - startNanos) / 1_000_000);
   }
 }

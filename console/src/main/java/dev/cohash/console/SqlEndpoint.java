@@ -11,8 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Admits and cancels the requests of {@code /api/v1/sql}. */
@@ -32,12 +31,9 @@ final class SqlEndpoint {
 
   private record CancelBody(@Nullable String requestId) {}
 
-  /** Includes the user, so that nobody can cancel another user's request. */
-  private record RequestKey(String user, @Nullable String requestId) {}
-
   private final SessionFactory sessions;
   private final Multiset<String> runningUsers = ConcurrentHashMultiset.create();
-  private final Map<RequestKey, ScriptRunner> runningRequests = new ConcurrentHashMap<>();
+  private final RequestRegistry registry = new RequestRegistry();
 
   SqlEndpoint(SessionFactory sessions) {
     this.sessions = sessions;
@@ -63,12 +59,9 @@ final class SqlEndpoint {
   }
 
   Response cancelRequest(String user, Request request) {
-    ScriptRunner runner =
-        runningRequests.get(new RequestKey(user, request.readJson(CancelBody.class).requestId()));
-    if (runner != null) {
-      runner.cancelScript();
-    }
-    return Response.createJson(200, Map.of("cancelled", runner != null));
+    String requestId = request.readJson(CancelBody.class).requestId();
+    return Response.createJson(
+        200, Map.of("cancelled", requestId != null && registry.cancelRequest(user, requestId)));
   }
 
   private Response runScript(String user, Request request) {
@@ -81,9 +74,6 @@ final class SqlEndpoint {
       throw new HttpException(
           400, "row_limit is %d, not 1 to %d".formatted(rowLimit, MAX_ROW_LIMIT));
     }
-    RequestKey key =
-        new RequestKey(
-            user, Objects.requireNonNullElse(body.requestId(), UUID.randomUUID().toString()));
     ClientMemory.Account memory =
         sessions.getClientMemory().openAccount(user, _ -> request.connectionCloser().run());
     var _ = request.completion().thenRun(memory::close);
@@ -99,19 +89,19 @@ final class SqlEndpoint {
             encoder,
             request.receiptNanos())) {
       var _ = request.disconnection().thenRun(runner::cancelScript);
-      if (runningRequests.putIfAbsent(key, runner) != null) {
-        throw new HttpException(409, "request_id \"%s\" is in use".formatted(key.requestId()));
-      }
-      try {
-        return runner.runScript(
-            body.sql(),
-            body.parameters() == null ? List.of() : body.parameters(),
-            Boolean.TRUE.equals(body.fixedSettings()) && body.settings() != null
-                ? body.settings().keySet()
-                : Set.of());
-      } finally {
-        runningRequests.remove(key);
-      }
+      String sql = body.sql();
+      Supplier<ScriptResult> script =
+          () ->
+              runner.runScript(
+                  sql,
+                  body.parameters() == null ? List.of() : body.parameters(),
+                  Boolean.TRUE.equals(body.fixedSettings()) && body.settings() != null
+                      ? body.settings().keySet()
+                      : Set.of());
+      return body.requestId() == null
+          ? script.get().toResponse()
+          : registry.runRequest(
+              user, body.requestId(), request.body(), runner::cancelScript, script);
     }
   }
 

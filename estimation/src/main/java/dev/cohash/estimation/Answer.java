@@ -1,5 +1,6 @@
 package dev.cohash.estimation;
 
+import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
@@ -18,6 +19,7 @@ public record Answer(
     List<ResultColumn> columns,
     Batch rows,
     @Nullable AnswerLabel label,
+    AnswerLayout layout,
     List<RoundStatistics> rounds,
     double relativeError,
     double medianError) {}

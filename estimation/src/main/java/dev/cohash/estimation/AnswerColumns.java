@@ -7,6 +7,7 @@ import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,7 +20,7 @@ final class AnswerColumns {
   private final List<VectorBuilder> values;
   private final List<VectorBuilder> lows;
   private final List<VectorBuilder> highs;
-  private final VectorBuilder statuses = new VectorBuilder(DataType.TEXT);
+  private final List<String> statuses = new ArrayList<>();
 
   AnswerColumns(List<Variable> outputs, BitSet outputsWithInterval) {
     this.outputs = outputs;
@@ -32,7 +33,11 @@ final class AnswerColumns {
   }
 
   int getRowCount() {
-    return statuses.getRowCount();
+    return statuses.size();
+  }
+
+  List<String> getStatuses() {
+    return statuses;
   }
 
   /** Appends a row of {@code source}, or NULL if there is no source. */
@@ -65,7 +70,7 @@ final class AnswerColumns {
   }
 
   void finishRow(RowStatus status) {
-    statuses.appendValue(status.getSqlName());
+    statuses.add(status.getSqlName());
   }
 
   /** Appends the row that carries the label of an answer without other rows. */
@@ -81,7 +86,11 @@ final class AnswerColumns {
     return switch (column.role()) {
       case LOW -> lows.get(column.outputIndex()).build();
       case HIGH -> highs.get(column.outputIndex()).build();
-      case STATUS -> statuses.build();
+      case STATUS -> {
+        VectorBuilder builder = new VectorBuilder(DataType.TEXT);
+        statuses.forEach(builder::appendValue);
+        yield builder.build();
+      }
       default -> values.get(column.outputIndex()).build();
     };
   }

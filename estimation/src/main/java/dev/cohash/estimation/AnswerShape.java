@@ -3,6 +3,7 @@ package dev.cohash.estimation;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.query.AnswerLayout.ColumnKind;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The columns of an answer. They depend only on the query text and the answer mode.
@@ -38,7 +40,7 @@ record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation
     for (int index = 0; index < outputs.size(); index++) {
       QueryPlan.OutputColumn column = plan.columns().get(index);
       DataType type = outputs.get(index).type();
-      if (column.role() == ColumnRole.VALUE && column.dependsOnAggregate() && hasInterval(type)) {
+      if (classifyColumn(column, type) == ColumnKind.MEASURE) {
         appendColumn(columns, column.name(), type, ColumnRole.LOW, index);
         appendColumn(columns, column.name(), type, ColumnRole.HIGH, index);
       }
@@ -49,6 +51,23 @@ record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation
       }
     }
     return new AnswerShape(columns, true);
+  }
+
+  /** Returns the kind of each of the query's own columns. */
+  static List<ColumnKind> classifyColumns(QueryPlan plan) {
+    List<Variable> outputs = plan.root().getOutputs();
+    return IntStream.range(0, outputs.size())
+        .mapToObj(index -> classifyColumn(plan.columns().get(index), outputs.get(index).type()))
+        .toList();
+  }
+
+  private static ColumnKind classifyColumn(QueryPlan.OutputColumn column, DataType type) {
+    return switch (column.role()) {
+      case VALUE ->
+          column.dependsOnAggregate() && hasInterval(type) ? ColumnKind.MEASURE : ColumnKind.KEY;
+      case LOW, HIGH -> ColumnKind.BOUND;
+      default -> ColumnKind.LABEL;
+    };
   }
 
   /** Returns whether an uncertain value of {@code type} is reported with an interval. */

@@ -10,6 +10,7 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
@@ -121,6 +122,7 @@ public final class QueryExecutor {
     BoundedPlan result = stage.computeEstimates();
     AnswerLabel label = createLabel(rounds, false);
     Batch rows;
+    List<String> rowStatuses = List.of();
     double relativeError = 0;
     double medianError = 0;
     if (label.isExact() || !plan.readsUserTable()) {
@@ -147,11 +149,15 @@ public final class QueryExecutor {
         columns.appendNullRow();
       }
       rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
+      if (environment.answerMode() == AnswerMode.EXPLICIT) {
+        rowStatuses = columns.getStatuses();
+      }
     }
     return new Answer(
         shape.getDescriptions(),
         rows,
         plan.readsUserTable() ? label : null,
+        new AnswerLayout(AnswerShape.classifyColumns(plan), rowStatuses),
         rounds.stream().map(QueryExecutor::summarizeRound).toList(),
         relativeError,
         medianError);

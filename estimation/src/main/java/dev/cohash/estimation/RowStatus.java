@@ -8,7 +8,9 @@ enum RowStatus {
   UNCERTAIN,
   POSSIBLY_MISSING;
 
+  private final String sqlName = name().toLowerCase(Locale.ROOT);
+
   String getSqlName() {
-    return name().toLowerCase(Locale.ROOT);
+    return sqlName;
   }
 }

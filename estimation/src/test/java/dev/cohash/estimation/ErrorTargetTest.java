@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ final class ErrorTargetTest {
                   List.of(),
                   Batch.fromRows(List.of(), List.of()),
                   null,
+ AnswerLayout.EMPTY,
                   List.of(),
                   computeError(percent),
                   computeError(percent));

@@ -14,4 +14,5 @@ public record Client(
     InetAddress address,
     Consumer<Notice> noticeListener,
     Consumer<SqlException> disconnector,
-    ClientMemory.Account memory) {}
+    ClientMemory.Account memory,
+    WriteListener writeListener) {}

@@ -150,6 +150,10 @@ final class MessageWriter {
 
   void writeNotice(Notice notice) throws IOException {
     writeFields(notice.severity().name(), notice.sqlState(), notice.message(), null);
+    if (notice.layout() != null) {
+      // The field for a column's name, which drivers expose and psql hides.
+      writeString("c" + notice.layout().formatText());
+    }
     body.writeByte(0);
     finishMessage('N');
   }

@@ -172,7 +172,8 @@ public final class PgServer implements AutoCloseable {
                     socket.getInetAddress(),
                     notice -> sendNotice(writer, notice),
                     connection::terminateConnection,
-                    memory))) {
+                    memory,
+                    WriteListener.NONE))) {
       writer.writeBackendKey(session.getCancelKey());
       new QueryProtocol(session, connection, memory, reader, writer).serveMessages();
     } catch (EOFException | FatalProtocolException e) {

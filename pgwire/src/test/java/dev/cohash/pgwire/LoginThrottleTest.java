@@ -55,6 +55,21 @@ class LoginThrottleTest {
     assertThat(delays).containsExactly(Duration.ofSeconds(3));
   }
 
+  @Test
+  void limitsGuessesThatAreSpreadOverRoleNames() {
+    LoginThrottle throttle = new LoginThrottle(clock, delay -> nowNanos += delay.toNanos());
+
+    for (int attempt = 0; attempt < 100; attempt++) {
+      String user = "role" + attempt;
+      SqlException failure =
+          catchThrowableOfType(SqlException.class, () -> throttle.finishLogin(user, ADDRESS, false));
+      assertThat(failure.getSqlState()).isEqualTo(SqlState.INVALID_PASSWORD);
+    }
+    throttle.finishLogin("role0", InetAddresses.forString("192.0.2.1"), true);
+
+    assertThat(Duration.ofNanos(nowNanos)).hasSeconds(20);
+  }
+
   private static SqlState getFailure(LoginThrottle throttle, boolean isPasswordValid) {
     return catchThrowableOfType(
             SqlException.class, () -> throttle.finishLogin("maria", ADDRESS, isPasswordValid))

@@ -211,9 +211,9 @@ final class ShellSession implements AutoCloseable {
       }
       Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
       List<String> notices = ServerNotices.listMessages(statement.getWarnings());
-      Label label = Label.findLabel(notices);
+      Label label = Label.findLabel(notices, ServerNotices.findLayout(statement.getWarnings()));
       notices.stream()
-          .filter(notice -> Label.findLabel(List.of(notice)) == null)
+          .filter(notice -> !Label.isLabelNotice(notice))
           .forEach(printer::printMessage);
       if (hasRows) {
         printer.printResult(readResult(statement.getResultSet(), label), elapsedTime);

@@ -1,6 +1,9 @@
 package dev.cohash.console.render;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.cohash.common.query.AnswerLayout;
+import dev.cohash.common.query.AnswerLayout.ColumnKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -22,15 +25,20 @@ public record Label(
     long loadVersion,
     int percentIncluded,
     @Nullable String reasons,
-    boolean groupsPossiblyMissing) {
+    boolean groupsPossiblyMissing,
+    @JsonIgnore AnswerLayout layout) {
   private static final Pattern NOTICE =
       Pattern.compile(
           "(?<answer>exact|approximate) answer: (?<included>\\d+) of (?<total>\\d+) partitions"
               + " at load version (?<version>\\d+)(?: \\((?<reasons>[^)]*)\\))?"
               + "(?:; (?<percent>\\d+)% of the data is included)?(?<rest>.*)");
 
+  public static boolean isLabelNotice(String notice) {
+    return NOTICE.matcher(notice).matches();
+  }
+
   /** Returns the label among the notices of one statement, or null if it has none. */
-  public static @Nullable Label findLabel(List<String> notices) {
+  public static @Nullable Label findLabel(List<String> notices, AnswerLayout layout) {
     return notices.stream()
         .map(NOTICE::matcher)
         .filter(Matcher::matches)
@@ -43,7 +51,8 @@ public record Label(
                     Long.parseLong(match.group("version")),
                     Integer.parseInt(Objects.requireNonNullElse(match.group("percent"), "100")),
                     match.group("reasons"),
-                    match.group("rest").contains("possibly missing")))
+                    match.group("rest").contains("possibly missing"),
+ layout))
         .findFirst()
         .orElse(null);
   }
@@ -70,8 +79,19 @@ public record Label(
   public String formatExplanation() {
     return isExact()
         ? ""
-        : "Values are estimates, with 95% confidence intervals."
+        : describeValues()
             + (groupsPossiblyMissing ? " The true result may have further rows." : "");
+  }
+
+  private String describeValues() {
+    boolean selectsBounds = layout.columnKinds().contains(ColumnKind.BOUND);
+    if (!selectsBounds && !layout.columnKinds().contains(ColumnKind.MEASURE)) {
+      return "The result may differ from the exact one.";
+    }
+    // Only an answer without the label columns, and so without their bounds, lists its statuses.
+    return selectsBounds || layout.rowStatuses().isEmpty()
+        ? "Values are estimates, with 95% confidence intervals."
+        : "Values are estimates. For their intervals, select cohash_low() and cohash_high().";
   }
 
   public boolean isExact() {

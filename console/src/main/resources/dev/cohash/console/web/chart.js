@@ -11,13 +11,8 @@ const MAX_BAR_COUNT = 60;
 let chosenMeasureName = null;
 
 /** Returns the indexes of the numeric columns that depend on an aggregate. */
-export function listMeasureIndexes({ columns, has_label_columns: hasLabelColumns }) {
-  // Without bound columns, the first column is taken to be a key and later numbers to be measures.
-  return [...columns.keys()].filter(
-    (index) =>
-      columns[index].numeric && (hasLabelColumns ? columns[index].low_index !== null : index > 0),
-  );
-}
+export const listMeasureIndexes = ({ columns }) =>
+  [...columns.keys()].filter((index) => columns[index].numeric && columns[index].measure);
 
 /** Returns null unless the points have several times, and at most one value for each in a series. */
 function drawTimeSeries(result, measureIndex, keyIndexes) {
@@ -42,7 +37,7 @@ function drawTimeSeries(result, measureIndex, keyIndexes) {
   }
   const untimedCount = points.length - allSeries.flat().length;
   return [
-    ...drawLines(series),
+    ...drawLines(series, result.seriesColors),
     allSeries.length > series.length &&
       createNote(
         `The chart has the first ${series.length} of ${formatCount(allSeries.length)} series.`,
@@ -69,10 +64,11 @@ function drawPlot(result, measureIndex, keyIndexes) {
 }
 
 /** Returns null for a result that a chart would not clarify. */
-export function createChart(result, measureIndexes) {
+export function createChart(result) {
+  const measureIndexes = listMeasureIndexes(result.compact);
   const { columns, rows, has_label_columns: hasLabelColumns } = result.compact;
   const keyIndexes = [...columns.keys()].filter(
-    (index) => !measureIndexes.includes(index) && columns[index].low_index === null,
+    (index) => !columns[index].measure && !columns[index].label,
   );
   const lacksErrorBars = result.label?.answer !== "exact" && !hasLabelColumns;
   if (lacksErrorBars || !measureIndexes.length || rows.length < 2) {

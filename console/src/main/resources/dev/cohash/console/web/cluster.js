@@ -70,7 +70,10 @@ const QUERY_COLUMNS = [
   countColumn("Partitions", "partitions_included"),
   STARTED_COLUMN,
   USER_COLUMN,
-  { name: "Reason", render: (query) => query.sqlstate ?? query.detail },
+  {
+    name: "Reason",
+    render: (query) => query.sqlstate ?? query.detail?.replace("sampled", "not sampled"),
+  },
   { name: "Query", className: "code", render: (query) => query.query ?? "(another user's query)" },
 ];
 
@@ -96,7 +99,7 @@ function createTableCard(id, title, note, columns, rows) {
 }
 
 /** Returns the tone, title and cause of what a query gets now. */
-function predictAnswers(cluster, incompleteCount) {
+function predictAnswers(cluster, incompleteCount, nodes) {
   const total = Number(cluster.partition_count);
   const unavailable = Number(cluster.unavailable_partition_count);
   const loss = `${formatCount(unavailable)} of ${formatCount(total)} partitions have no reachable replica.`;
@@ -119,7 +122,8 @@ function predictAnswers(cluster, incompleteCount) {
   const margin = weakCount
     ? `, but ${formatCount(weakCount)} have fewer than their full count`
     : "";
-  return ["good", "Answers are exact", `Every partition has a reachable replica${margin}.`];
+  const tone = weakCount || nodes.some((node) => node.reachable !== "t") ? "warning" : "good";
+  return [tone, "Answers are exact", `Every partition has a reachable replica${margin}.`];
 }
 
 function createSummary(tone, title, cause, details) {
@@ -130,14 +134,14 @@ function createSummary(tone, title, cause, details) {
 function describeUnreachableNodes(nodes) {
   const names = nodes
     .filter((node) => node.reachable !== "t")
-    .map((node) => `${node.node_id} (${node.host})`);
+    .map((node) => `node ${node.node_id} (${node.host})`);
   const rest =
     names.length > MAX_NAMED_NODE_COUNT
       ? `, and ${formatCount(names.length - MAX_NAMED_NODE_COUNT)} more`
       : "";
   return (
     names.length > 0 &&
-    `Unreachable nodes: ${names.slice(0, MAX_NAMED_NODE_COUNT).join(", ")}${rest}.`
+    `Unreachable: ${names.slice(0, MAX_NAMED_NODE_COUNT).join(", ")}${rest}.`
   );
 }
 
@@ -212,7 +216,7 @@ export async function refreshCluster() {
       : "the least healthy first";
   const scrollOffsets = [...page.children].map((card) => card.lastChild.scrollTop);
   page.replaceChildren(
-    createSummary(...predictAnswers(cluster, Number(incomplete.count)), [
+    createSummary(...predictAnswers(cluster, Number(incomplete.count), nodes), [
       describeUnreachableNodes(nodes),
       `As of ${new Date().toLocaleTimeString()}. A query that reaches its deadline can still be approximate.`,
     ]),

@@ -3,13 +3,14 @@
 import { createElement } from "./dom.js";
 
 const NUMBER = /^-?\d+(\.\d+)?(e[+-]?\d+)?$/;
+const NUMERIC_TYPE = /^(smallint|integer|bigint|numeric|real|double precision)/;
 const FORMULA_START = /^[\t\r\n]|^\s*[=+\-@＝＋－＠]/;
 
 /** Spreadsheets need it to read the file as UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
 
-function formatField(text) {
-  if (text === null || NUMBER.test(text)) {
+function formatField(text, isNumeric) {
+  if (text === null || (isNumeric && NUMBER.test(text))) {
     return text ?? "";
   }
   // After an apostrophe, a spreadsheet shows the text and does not evaluate it.
@@ -29,11 +30,18 @@ function formatCsv({ columns, rows, label, compact }) {
         ]
       : [];
   const addedValues = addedColumns.map((name) => String(label[name]));
+  const names = [...columns.map(({ name }) => name), ...addedColumns.map((name) => `_${name}`)];
+  const numericFlags = [
+    ...columns.map(({ type }) => NUMERIC_TYPE.test(type)),
+    ...addedColumns.map((name) => typeof label[name] === "number"),
+  ];
   return [
-    [...columns.map(({ name }) => name), ...addedColumns.map((name) => `_${name}`)],
-    ...rows.map((row) => [...row, ...addedValues]),
+    names.map((name) => formatField(name, false)),
+    ...rows.map((row) =>
+      [...row, ...addedValues].map((text, index) => formatField(text, numericFlags[index])),
+    ),
   ]
-    .map((fields) => `${fields.map(formatField).join(",")}\r\n`)
+    .map((fields) => `${fields.join(",")}\r\n`)
     .join("");
 }
 

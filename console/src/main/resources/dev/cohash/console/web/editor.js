@@ -19,6 +19,9 @@ const TOKEN = new RegExp(
 );
 const MAX_HIGHLIGHTED_CHARS = 50000;
 
+/** A longer draft could exceed the quota of the session storage. */
+const MAX_STORED_DRAFT_CHARS = 1 << 20;
+
 const textArea = getElement("sql");
 const highlight = getElement("highlight");
 
@@ -38,7 +41,8 @@ function highlightText() {
   // The line breaks let the copy scroll as far as the text area, which may have a scroll bar.
   highlight.replaceChildren(...nodes, text.slice(MAX_HIGHLIGHTED_CHARS), "\n\n\n");
   alignHighlight();
-  sessionStorage.setItem("draft", mayContainPassword(text) ? "" : text);
+  const isStorable = text.length <= MAX_STORED_DRAFT_CHARS && !mayContainPassword(text);
+  sessionStorage.setItem("draft", isStorable ? text : "");
 }
 
 export const getText = () => textArea.value;
@@ -54,10 +58,17 @@ export function insertText(text) {
   highlightText();
 }
 
-/** Returns the selection, or without one the whole text. */
-export const getTextToRun = () =>
-  textArea.value.slice(textArea.selectionStart, textArea.selectionEnd).trim() ||
-  textArea.value.trim();
+/**
+ * Returns the selection, or without one the whole text. White space replaces the text before a
+ * selection, so that the line and character in an error are those of the editor.
+ */
+export function getTextToRun() {
+  const { value, selectionStart, selectionEnd } = textArea;
+  const selection = value.slice(selectionStart, selectionEnd);
+  const lines = value.slice(0, selectionStart).split("\n");
+  const padding = "\n".repeat(lines.length - 1) + " ".repeat([...lines.at(-1)].length);
+  return selection.trim() ? padding + selection : value;
+}
 
 textArea.addEventListener("input", highlightText);
 textArea.addEventListener("scroll", alignHighlight);

@@ -7,6 +7,13 @@ const [WIDTH, HEIGHT, PLOT_LEFT, PLOT_RIGHT, PLOT_TOP, PLOT_BOTTOM] = [620, 320,
 const MIN_TIME_LABEL_DISTANCE = 96;
 const TIME = /^(\d{4}-\d\d)(-\d\d)?(?: (\d\d:\d\d:\d\d)[.\d]*(?:[+-][\d:]+)?)?$/;
 
+/** The periods by which times are grouped, the longest first. */
+const MONTH_STEPS = [12, 3, 1];
+const SECOND_STEPS = [7 * 86400, 86400, 3600, 900, 300, 60];
+
+/** Fewer times could be whole years, quarters or weeks apart by chance. */
+const MIN_COARSE_TIME_COUNT = 4;
+
 /** The style sheet has this many colors. */
 export const MAX_SERIES_COUNT = 10;
 
@@ -16,13 +23,15 @@ export function parseTime(text) {
   return Date.parse(`${month}${day}T${time}Z`);
 }
 
+const getSeriesName = ({ keys }) => JSON.stringify(keys.slice(1));
+
 /** Groups points by their keys after the first, which is the time, and sorts each group. */
 export function groupSeries(points) {
   const timedPoints = points
     .map((point) => ({ ...point, time: parseTime(point.keys[0]) }))
     .filter(({ time }) => Number.isFinite(time))
     .sort((left, right) => left.time - right.time);
-  const series = Map.groupBy(timedPoints, ({ keys }) => JSON.stringify(keys.slice(1)));
+  const series = Map.groupBy(timedPoints, getSeriesName);
   return [...series.keys()].sort().map((name) => series.get(name));
 }
 
@@ -46,23 +55,56 @@ function createTimeLabels(times, scaleTime) {
   });
 }
 
-/** A line has a gap at each time for which its group has no value. */
-function createLine(points, times, scaleTime, scale) {
-  const values = new Map(points.map(({ time, value }) => [time, value]));
-  const hasValue = (index) => Number.isFinite(values.get(times[index]));
-  const steps = times.map((time, index) =>
-    hasValue(index)
-      ? `${hasValue(index - 1) ? "L" : "M"}${scaleTime(time)} ${scale(values.get(time))}`
-      : "",
-  );
+/** Returns a function that tells whether no period lies between two of the sorted `times`. */
+function createAdjacencyTest(times) {
+  const isMonthly = times.every((time) => new Date(time).toISOString().includes("-01T00:00:00"));
+  const toNumber = (time) =>
+    isMonthly ? new Date(time).getUTCFullYear() * 12 + new Date(time).getUTCMonth() : time / 1000;
+  const isMidnight = times.every((time) => time % 86400000 === 0);
+  const finestStep = !isMonthly && isMidnight ? 86400 : 1;
+  // Years and quarters start in January, and weeks on any day.
+  const origin = isMonthly ? 0 : toNumber(times[0]);
+  const coarseStep =
+    times.length >= MIN_COARSE_TIME_COUNT &&
+    (isMonthly ? MONTH_STEPS : SECOND_STEPS).find((step) =>
+      times.every((time) => (toNumber(time) - origin) % step === 0),
+    );
+  return (earlier, later) => toNumber(later) - toNumber(earlier) === (coarseStep || finestStep);
+}
+
+/** A line has a gap at each period for which its group has no value, or no row. */
+function createLine(points, areAdjacent, scaleTime, scale) {
+  const steps = points
+    .filter(({ value }) => Number.isFinite(value))
+    .map(({ time, value }, index, valuedPoints) => {
+      const isJoined = index > 0 && areAdjacent(valuedPoints[index - 1].time, time);
+      return `${isJoined ? "L" : "M"}${scaleTime(time)} ${scale(value)}`;
+    });
   return createSvgElement("path", { class: "line", d: steps.join("") });
 }
 
+/** Returns the color of each series: its entry in `colorsByName`, or else an unused one. */
+function assignColors(series, colorsByName) {
+  const names = series.map(([point]) => getSeriesName(point));
+  [...colorsByName.keys()]
+    .filter((name) => !names.includes(name))
+    .forEach((name) => colorsByName.delete(name));
+  const freeColors = [...Array(MAX_SERIES_COUNT).keys()].filter(
+    (color) => ![...colorsByName.values()].includes(color),
+  );
+  names
+    .filter((name) => !colorsByName.has(name))
+    .forEach((name, index) => colorsByName.set(name, freeColors[index]));
+  return names.map((name) => colorsByName.get(name));
+}
+
 /** Takes the result of `groupSeries`, and returns the plot and its legend. */
-export function drawLines(series) {
+export function drawLines(series, colorsByName) {
+  const colors = assignColors(series, colorsByName);
   const times = [...new Set(series.flat().map(({ time }) => time))].sort(
     (left, right) => left - right,
   );
+  const areAdjacent = createAdjacencyTest(times);
   const ticks = chooseTicks(series.flat());
   const scale = createScale(ticks, PLOT_BOTTOM, PLOT_TOP);
   const scaleTime = createScale(times, PLOT_LEFT + 12, PLOT_RIGHT);
@@ -95,8 +137,8 @@ export function drawLines(series) {
     ...series.map((points, index) =>
       createSvgElement(
         "g",
-        { class: `series color-${index}` },
-        createLine(points, times, scaleTime, scale),
+        { class: `series color-${colors[index]}` },
+        createLine(points, areAdjacent, scaleTime, scale),
         ...points.map(createMark),
       ),
     ),
@@ -104,7 +146,7 @@ export function drawLines(series) {
   const entries = series.map(
     ([{ keys }], index) =>
       keys.length > 1 &&
-      createElement("span", { className: `color-${index}` }, keys.slice(1).join(", ")),
+      createElement("span", { className: `color-${colors[index]}` }, keys.slice(1).join(", ")),
   );
   return [plot, createElement("div", { className: "toolbar legend" }, ...entries)];
 }

@@ -4,7 +4,7 @@ import { getUser, logIn, loginEvents, logOut } from "./api.js";
 import { refreshCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
 import { restoreQueryPage } from "./query.js";
-import { refreshSchema } from "./schema.js";
+import { clearSchema, refreshSchema } from "./schema.js";
 
 const CLUSTER_REFRESH_MILLIS = 10000;
 
@@ -27,31 +27,47 @@ function refreshVisibleCluster() {
   }
 }
 
+/** Removes everything from the page but what the session storage has. */
+function resetPages() {
+  restoreQueryPage();
+  clearSchema();
+  getElement("cluster-page").replaceChildren();
+}
+
 function showApplication() {
   const user = getUser();
   getElement("login").hidden = Boolean(user);
   getElement("application").hidden = !user;
   getElement("current-user").textContent = user;
-  restoreQueryPage();
   showPage();
   getElement(user ? "sql" : "user").focus();
 }
 
 getElement("login").addEventListener("submit", async (event) => {
   event.preventDefault();
+  const previousUser = sessionStorage.getItem("user");
   const error = await logIn(getElement("user").value, getElement("password").value);
   getElement("password").value = "";
   getElement("login-error").textContent = error?.message ?? "";
   if (!error) {
+    if (getUser() !== previousUser) {
+      resetPages();
+    }
     showApplication();
   }
 });
-getElement("logout").addEventListener("click", async () => {
-  await logOut();
-  location.reload();
+// A reload would wait for the coordinator, and lose a draft that is not in the session storage.
+getElement("logout").addEventListener("click", () => {
+  logOut();
+  resetPages();
+  showApplication();
 });
-loginEvents.addEventListener("expired", () => location.reload());
+loginEvents.addEventListener("expired", () => {
+  getElement("login-error").textContent = "Your login has expired.";
+  showApplication();
+});
 addEventListener("hashchange", showPage);
 setInterval(refreshVisibleCluster, CLUSTER_REFRESH_MILLIS);
 document.addEventListener("visibilitychange", refreshVisibleCluster);
+resetPages();
 showApplication();

@@ -1,7 +1,7 @@
 // Runs the editor's statements, and keeps their history.
 
-import { cancelRequest, runSql } from "./api.js";
-import { createElement, createErrorCard, formatCount, getElement } from "./dom.js";
+import { getUser, runSql } from "./api.js";
+import { createBanner, createElement, createErrorCard, formatCount, getElement } from "./dom.js";
 import { getText, getTextToRun, mayContainPassword, setText } from "./editor.js";
 import { createResultCard } from "./result.js";
 import { refreshSchema } from "./schema.js";
@@ -18,30 +18,33 @@ const EXACT_SETTINGS = {
 /** A script with any other command would repeat its writes if it ran again. */
 const REPEATABLE_COMMAND = /^(SELECT|SHOW|EXPLAIN|SET|RESET|BEGIN|COMMIT)$/;
 
-let runningRequestId = null;
+/** Cancels the running request, if there is one. */
+let cancelController = null;
 
-const readHistory = () => JSON.parse(sessionStorage.getItem("history") ?? "[]");
+/** The latest first. Only the entries that satisfy `isStorable` survive a reload. */
+let history = [];
+
+const isStorable = (sql) => sql.length <= MAX_HISTORY_ENTRY_CHARS && !mayContainPassword(sql);
 
 function showHistory() {
-  const options = readHistory().map(
-    (sql) => new Option(sql.replace(/\s+/g, " ").slice(0, 100), sql),
-  );
+  const options = history.map((sql, index) => {
+    const text = sql.replace(/\s+/g, " ").slice(0, 100);
+    return new Option(mayContainPassword(sql) ? `${text.split(/'|password/i)[0]}…` : text, index);
+  });
   getElement("history").replaceChildren(new Option("History", ""), ...options);
 }
 
 function addToHistory(sql) {
-  if (sql && sql.length <= MAX_HISTORY_ENTRY_CHARS && !mayContainPassword(sql)) {
-    const history = [...new Set([sql, ...readHistory()])].slice(0, MAX_HISTORY_LENGTH);
-    sessionStorage.setItem("history", JSON.stringify(history));
-    showHistory();
-  }
+  history = [...new Set([sql, ...history])].slice(0, MAX_HISTORY_LENGTH);
+  sessionStorage.setItem("history", JSON.stringify(history.filter(isStorable)));
+  showHistory();
 }
 
-function setRunningRequest(requestId) {
-  runningRequestId = requestId;
-  getElement("run").disabled = Boolean(requestId);
-  getElement("cancel").hidden = !requestId;
-  getElement("results").ariaBusy = String(Boolean(requestId));
+function setRunningRequest(controller) {
+  cancelController = controller;
+  getElement("run").disabled = Boolean(controller);
+  getElement("cancel").hidden = !controller;
+  getElement("results").ariaBusy = String(Boolean(controller));
 }
 
 function readSettings() {
@@ -52,44 +55,78 @@ function readSettings() {
   return Object.fromEntries(Object.entries(settings).filter(([, value]) => value));
 }
 
+/** Says what became of a request's writes. Returns null if there were none, or all succeeded. */
+function describeOutcome({ writes, mayHaveRun, error }) {
+  if (!writes) {
+    return mayHaveRun
+      ? {
+          title: "Outcome unknown",
+          text: "The statements may have run, or may still run. Check before you repeat a write.",
+        }
+      : { title: "Not run", text: "The statements did not run." };
+  }
+  const { committed, rolled_back: rolledBack, unknown } = writes;
+  if (!rolledBack && !unknown && !(error && committed)) {
+    return null;
+  }
+  const sentences = [
+    [committed, "were committed"],
+    [rolledBack, "were rolled back"],
+    [unknown, "may have committed. Check before you repeat them"],
+  ]
+    .filter(([count]) => count > 0)
+    .map(
+      ([count, outcome]) =>
+        `The changes of ${formatCount(count)} ${count === 1 ? "statement" : "statements"} ${outcome}.`,
+    );
+  const title = unknown ? "Outcome unknown" : committed ? "Partly committed" : "Rolled back";
+  return { title, text: sentences.join(" ") };
+}
+
+function createOutcomeCard({ title, text }) {
+  const banner = createBanner("warning", title, text, []);
+  return createElement("section", { className: "card outcome" }, banner);
+}
+
 /** With `estimatedResults`, the run replaces those, and a SET in `sql` cannot change `settings`. */
 async function runScript(sql, settings, estimatedResults) {
-  if (runningRequestId || !sql) {
+  if (cancelController || !sql.trim()) {
     return;
   }
-  addToHistory(sql);
-  setRunningRequest(crypto.getRandomValues(new Uint32Array(2)).join("-"));
+  if (isStorable(sql.trim())) {
+    addToHistory(sql.trim());
+  }
+  setRunningRequest(new AbortController());
   const request = {
     sql,
     settings,
     fixed_settings: Boolean(estimatedResults),
     row_limit: ROW_LIMIT,
     compact: true,
-    request_id: runningRequestId,
+    request_id: crypto.getRandomValues(new Uint32Array(4)).join("-"),
   };
-  const { results = [], notices = [], error, elapsed_ms: elapsedMillis } = await runSql(request);
+  const response = await runSql(request, cancelController.signal);
+  const { results = [], notices = [], error, writes, elapsed_ms: elapsedMillis } = response;
   setRunningRequest(null);
 
+  const outcome = describeOutcome(response);
+  if (!getUser()) {
+    getElement("login-error").append(` ${outcome?.text ?? ""}`);
+  }
+  if (!sessionStorage.getItem("user")) {
+    return; // After a logout, the next user must not see the results.
+  }
   const isRepeatable = !error && results.every(({ command }) => REPEATABLE_COMMAND.test(command));
   const runExactly = isRepeatable ? () => runScript(sql, EXACT_SETTINGS, results) : null;
-  const notes = [...notices];
-  if (error && results.some(({ command }) => /^(INSERT|DELETE)/.test(command))) {
-    notes.push("Rows that were not committed before the error were discarded.");
-  }
-  if (error && !error.sqlstate) {
-    notes.push("The statements may have run. Check before you repeat a write.");
-  }
-  if (!error) {
-    notes.push(`Finished in ${formatCount(elapsedMillis)} ms`);
-  }
+  const notes = error ? notices : [...notices, `Finished in ${formatCount(elapsedMillis)} ms`];
   getElement("results").replaceChildren(
     ...results.map((result, index) =>
       createResultCard(result, runExactly, estimatedResults?.[index]),
     ),
-    ...(error ? [createErrorCard(error)] : []),
+    ...[error && createErrorCard(error), outcome && createOutcomeCard(outcome)].filter(Boolean),
     ...notes.map((note) => createElement("div", { className: "muted" }, note)),
   );
-  if (results.some(({ command }) => /^(CREATE|ALTER|DROP)/.test(command))) {
+  if (writes?.committed || writes?.unknown) {
     refreshSchema();
   }
 }
@@ -98,6 +135,8 @@ const runEditorText = () => runScript(getTextToRun(), readSettings());
 
 export function restoreQueryPage() {
   setText(sessionStorage.getItem("draft") ?? "");
+  history = JSON.parse(sessionStorage.getItem("history") ?? "[]");
+  getElement("results").replaceChildren();
   showHistory();
 }
 
@@ -106,7 +145,7 @@ getElement("run").addEventListener(
   "click",
   ({ detail: clickCount }) => clickCount < 2 && runEditorText(),
 );
-getElement("cancel").addEventListener("click", () => cancelRequest(runningRequestId));
+getElement("cancel").addEventListener("click", () => cancelController?.abort());
 getElement("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     event.preventDefault();
@@ -116,10 +155,10 @@ getElement("sql").addEventListener("keydown", (event) => {
   }
 });
 getElement("history").addEventListener("change", ({ target }) => {
-  const sql = target.value;
+  const sql = history[target.value];
   target.value = "";
   const draft = getText().trim();
-  if (!readHistory().includes(draft)) {
+  if (draft && !history.includes(draft)) {
     addToHistory(draft);
   }
   setText(sql);

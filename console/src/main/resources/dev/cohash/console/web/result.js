@@ -25,6 +25,11 @@ const STATUSES = {
   },
 };
 
+const WRITE_BADGES = {
+  rolled_back: ["rolled back", "bad"],
+  unknown: ["may have committed", "warning"],
+};
+
 function createLabelBanner(result, runExactly) {
   const { label } = result;
   const exportButton = createElement(
@@ -108,29 +113,29 @@ function groupDigits({ rows }, columnIndexes) {
 }
 
 /**
- * `runExactly` is null if the script must not run again. An exact result has no bounds that identify
- * its measures, so they are those of the `estimatedResult` that it replaces, if there is one.
+ * `runExactly` is null if the script must not run again. A result keeps the notation and the colors
+ * of the `estimatedResult` that it replaces, if there is one.
  */
 export function createResultCard(result, runExactly, estimatedResult) {
   const card = createElement("section", { className: "card result" });
   if (!result.compact) {
-    card.append(createBanner("", result.command, "", result.notices));
+    const badge = WRITE_BADGES[result.write_status];
+    card.append(
+      createBanner("", result.command, "", result.notices, badge && createBadge(...badge)),
+    );
     return card;
   }
-  const hasEstimate = estimatedResult?.compact?.has_label_columns;
-  const measureIndexes = listMeasureIndexes(
-    (hasEstimate ? estimatedResult : result).compact,
-  ).filter((index) => index < result.compact.columns.length);
-  if (hasEstimate) {
-    groupDigits(result.compact, measureIndexes);
+  if (estimatedResult?.compact?.has_label_columns) {
+    groupDigits(result.compact, listMeasureIndexes(result.compact));
   }
+  result.seriesColors = estimatedResult?.seriesColors ?? new Map();
   card.append(
     createLabelBanner(result, runExactly),
     createElement(
       "div",
       { className: "result-body" },
       createRowsTable(result),
-      createChart(result, measureIndexes),
+      createChart(result),
     ),
     ...Object.entries(STATUSES)
       .filter(([name]) => result.compact.rows.some(({ status }) => status === name))

@@ -54,6 +54,11 @@ function showSchema() {
   getElement("schema").replaceChildren(...sections);
 }
 
+export function clearSchema() {
+  columns = [];
+  showSchema();
+}
+
 export async function refreshSchema() {
   const { tables, error } = await queryTables([COLUMNS_QUERY]);
   if (error) {

@@ -19,6 +19,7 @@ import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
+import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.SqlParser;
@@ -52,6 +53,7 @@ public final class Session implements ClientSession {
   private final Transaction transaction;
   private final StatementExecutor executor;
   private final SessionActivity activity;
+  private final WriteListener writeListener;
   private final long cancelKey;
 
   /** The state read for the statement that is being described and executed, and when. */
@@ -61,6 +63,7 @@ public final class Session implements ClientSession {
 
   public Session(SessionServices services, Map<String, String> startupParameters, Client client) {
     this.services = services;
+    writeListener = client.writeListener();
     user = startupParameters.getOrDefault("user", "");
     String database = startupParameters.getOrDefault("database", BindContext.DATABASE_NAME);
     if (!database.equals(BindContext.DATABASE_NAME)) {
@@ -97,7 +100,8 @@ public final class Session implements ClientSession {
             settings,
             temporaryTables,
             queryRunner::isCancelled,
-            filteredListener);
+            filteredListener,
+ writeListener);
     executor =
         new StatementExecutor(
             services,
@@ -337,7 +341,11 @@ public final class Session implements ClientSession {
         return executeQuery(parameters, receiptNanos, committedRead);
       }
       if (!ResendGuard.isTransactionalWrite(parsed)) {
-        return executeStatement(parameters, receiptNanos, committedRead);
+        StatementResult result = executeStatement(parameters, receiptNanos, committedRead);
+        if (parsed.category() == ParsedStatement.Category.WRITE) {
+          writeListener.recordNontransactionalWrite();
+        }
+        return result;
       }
       return new ResendGuard(
               transaction,

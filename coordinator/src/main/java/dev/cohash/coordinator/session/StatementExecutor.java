@@ -258,7 +258,7 @@ final class StatementExecutor {
 
   private Answer announceLabel(Answer answer) {
     if (answer.label() != null) {
-      noticeListener.accept(Notice.createNotice(answer.label().formatNotice()));
+      noticeListener.accept(Notice.createLabel(answer.label().formatNotice(), answer.layout()));
     }
     return answer;
   }

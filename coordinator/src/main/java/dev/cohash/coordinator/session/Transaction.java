@@ -16,6 +16,7 @@ import dev.cohash.load.digest.FirstAttempt;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
+import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -42,6 +43,7 @@ final class Transaction {
   private final Role loginRole;
   private final BooleanSupplier isCancelled;
   private final Consumer<Notice> noticeListener;
+  private final WriteListener writeListener;
   private TransactionStatus status = TransactionStatus.IDLE;
   private @Nullable Instant startTime;
   private @Nullable LoadBatch batch;
@@ -73,13 +75,15 @@ final class Transaction {
       SessionSettings settings,
       TemporaryTables temporaryTables,
       BooleanSupplier isCancelled,
-      Consumer<Notice> noticeListener) {
+      Consumer<Notice> noticeListener,
+      WriteListener writeListener) {
     this.services = services;
     this.loginRole = loginRole;
     this.settings = settings;
     this.temporaryTables = temporaryTables;
     this.isCancelled = isCancelled;
     this.noticeListener = noticeListener;
+    this.writeListener = writeListener;
     schemaChanges = new SchemaChanges(services.metadata());
     attempt = new BatchAttempt(services.metadata(), settings, temporaryTables);
   }
@@ -135,6 +139,7 @@ final class Transaction {
 
   /** Records that the session's role must still have {@code level} at the commit. */
   void requireAccess(AccessLevel level) {
+    writeListener.recordWrite();
     if (requiredLevel == null || level.includesLevel(requiredLevel)) {
       requiredLevel = level;
     }
@@ -253,7 +258,7 @@ final class Transaction {
     Instant savedStartTime = getStartTime();
     AccessLevel savedLevel = requiredLevel;
     List<Runnable> restorations =
-        List.of(settings.saveTransactionValues(), schemaChanges.saveChanges(), attempt.saveState());
+        List.of(settings.saveTransactionValues(), schemaChanges.saveChanges(), attempt.saveState(), writeListener.recordSavepoint());
     savepoints.add(
         new Savepoint(
             name,
@@ -354,12 +359,15 @@ final class Transaction {
       sendWarning(
           SqlState.WARNING,
           "the batch is valid, and was discarded because cohash.check_only is on");
-    } else if (hasBatch) {
+      return;
+    }
+    if (hasBatch) {
       commitBatch(request);
     } else if (!changes.catalogChanges().isEmpty()) {
       services.metadata().commitSchemaChanges(changes);
       schemaChanges.recordCommit(changes);
     }
+    writeListener.recordCommit();
   }
 
   private void commitBatch(CommitRequest request) {
@@ -391,6 +399,7 @@ final class Transaction {
   }
 
   void releaseResources(boolean committed) {
+    writeListener.recordTransactionEnd();
     settings.endTransaction(committed);
     temporaryTables.endTransaction(committed);
     schemaChanges.endTransaction();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.estimation.Answer;
@@ -101,6 +102,6 @@ class PilotRunTest {
             new VersionStatus(true, 0),
             false);
     return new Answer(
-        List.of(), Batch.fromRows(List.of(), List.of()), label, List.of(), error, error);
+        List.of(), Batch.fromRows(List.of(), List.of()), label, AnswerLayout.EMPTY, List.of(), error, error);
   }
 }

@@ -61,6 +61,15 @@ class SqlShellTest {
   }
 
   @Test
+  void keepsColumnsThatAreOnlyNamedLikeBounds() {
+    String sql = "SELECT id AS x, id - 1 AS x_low, id + 1 AS x_high FROM sales LIMIT 3";
+
+    assertThat(runSql("-c", "SET cohash.sample_percent = 50", "-c", sql).output())
+        .containsPattern("x +x_low +x_high")
+        .doesNotContain("±");
+  }
+
+  @Test
   void exportsBoundsAndLabelAsCsv() {
     CommandResult result =
         runSql("--format=csv", "-c", "SELECT '' AS a, NULL AS b, count(*) FROM sales");

@@ -1,0 +1,105 @@
+package dev.cohash.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * The requests that have a {@code request_id}. Browsers and proxies resend a POST whose connection
+ * closes, so a resend of a request that may have committed gets the first response. A cancellation
+ * has its own connection, and may arrive before its request. Thread-safe.
+ */
+final class RequestRegistry {
+  private static final Duration RETENTION_PERIOD = Duration.ofHours(1);
+
+  /** For each role, so that no role evicts the entries of another. */
+  private static final int MAX_RETAINED_COUNT = 10_000;
+
+  /** Includes the user, so that nobody can cancel or read another user's request. */
+  private record RequestKey(String user, HashCode idHash) {
+    RequestKey(String user, String requestId) {
+      this(user, Hashing.sha256().hashString(requestId, UTF_8));
+    }
+  }
+
+  /** {@code responsesByBodyHash} is keyed by the whole body, which contains the id. */
+  private record RoleHistory(
+      Cache<HashCode, Response> responsesByBodyHash, Cache<HashCode, Boolean> cancelledIdHashes) {}
+
+  private final Map<RequestKey, Runnable> cancellersByKey = new HashMap<>();
+  private final LoadingCache<String, RoleHistory> historiesByUser =
+      CacheBuilder.newBuilder()
+          .expireAfterAccess(RETENTION_PERIOD)
+          .build(CacheLoader.from(() -> new RoleHistory(createCache(), createCache())));
+
+  /**
+   * Returns the result of {@code script}, or of an earlier request with the same {@code body} that
+   * may have committed. {@code canceller} runs first if the id has been cancelled.
+   */
+  Response runRequest(
+      String user,
+      String requestId,
+      byte[] body,
+      Runnable canceller,
+      Supplier<ScriptResult> script) {
+    RequestKey key = new RequestKey(user, requestId);
+    HashCode bodyHash = Hashing.sha256().hashBytes(body);
+    synchronized (this) {
+      RoleHistory history = historiesByUser.getUnchecked(user);
+      Response earlierResponse = history.responsesByBodyHash().getIfPresent(bodyHash);
+      if (earlierResponse != null) {
+        return earlierResponse;
+      }
+      if (cancellersByKey.putIfAbsent(key, canceller) != null) {
+        throw new HttpException(409, "request_id \"%s\" is in use".formatted(requestId));
+      }
+      if (history.cancelledIdHashes().getIfPresent(key.idHash()) != null) {
+        canceller.run();
+      }
+    }
+    try {
+      ScriptResult result = script.get();
+      if (result.writes().mayHaveCommitted()) {
+        Response response = result.toRepeatedResponse();
+        historiesByUser.getUnchecked(user).responsesByBodyHash().put(bodyHash, response);
+      }
+      return result.toResponse();
+    } finally {
+      synchronized (this) {
+        cancellersByKey.remove(key);
+      }
+    }
+  }
+
+  /** Cancels the running and later requests with the id, and returns whether one was running. */
+  boolean cancelRequest(String user, String requestId) {
+    RequestKey key = new RequestKey(user, requestId);
+    Runnable canceller;
+    synchronized (this) {
+      historiesByUser.getUnchecked(user).cancelledIdHashes().put(key.idHash(), true);
+      canceller = cancellersByKey.get(key);
+    }
+    if (canceller != null) {
+      canceller.run();
+    }
+    return canceller != null;
+  }
+
+  /** With one segment, the cache evicts only at its full size. */
+  private static <V> Cache<HashCode, V> createCache() {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumSize(MAX_RETAINED_COUNT)
+        .expireAfterWrite(RETENTION_PERIOD)
+        .build();
+  }
+}

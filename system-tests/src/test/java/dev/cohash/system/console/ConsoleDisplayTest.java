@@ -1,0 +1,157 @@
+package dev.cohash.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.cohash.system.SalesFixture;
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** That the console's tables, charts and editor state nothing false. */
+class ConsoleDisplayTest {
+  @TempDir static Path directory;
+  private static ConsolePage page;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startProcesses() throws IOException, SQLException {
+    page = new ConsolePage(directory);
+    cluster = SalesFixture.startCluster(directory.resolve("cluster"));
+  }
+
+  @AfterAll
+  static void stopProcesses() throws IOException {
+    if (page != null) {
+      page.close();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void logIn() {
+    page.logIn(cluster.getHttpUrl(), "admin", TestCluster.PASSWORD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 month, '0, 1, 2, 5, 7, 8', MLLMML",
+    "1 month, '0, 3', MM",
+    "3 months, '0, 1, 3, 4', MLML",
+    "1 year, '0, 1, 2, 4', MLLM",
+    "7 days, '0, 1, 2, 4', MLLM",
+    "1 day, '0, 2, 4, 5', MMML",
+    "1 hour, '0, 1, 3, 4', MLML"
+  })
+  void leavesAGapAtEachPeriodWithoutARow(String period, String periodIndexes, String commands) {
+    page.runSql(
+        "SELECT timestamp '2024-01-01' + interval '%s' * (id %% 10), count(*) FROM sales WHERE id %% 10 IN (%s) GROUP BY 1"
+            .formatted(period, periodIndexes));
+
+    page.awaitText(".banner", "Exact");
+    assertThat(String.valueOf(page.findElement(".line").getDomAttribute("d")).replaceAll("[^ML]", ""))
+        .isEqualTo(commands);
+  }
+
+  @Test
+  void keepsColumnsThatAreOnlyNamedLikeBounds() {
+    page.runSql(
+        "SET cohash.sample_percent = 50; SELECT id AS x, id - 1 AS x_low, id + 1 AS x_high FROM sales LIMIT 3");
+
+    page.awaitText(".banner.warning", "may differ from the exact one");
+    assertThat(page.listTexts("#results th")).startsWith("x", "x_low", "x_high");
+    assertThat(page.findElement("#results").getText()).doesNotContain("±", "intervals");
+  }
+
+  @Test
+  void marksRowsAndClaimsNoIntervalsInExplicitMode() {
+    page.runSql(
+        "SET cohash.answer_mode = explicit; SET cohash.sample_percent = 25; SELECT id % 80, count(*), cohash_answer() FROM sales GROUP BY 1 HAVING count(*) >= 50");
+
+    page.awaitText(".banner.warning", "For their intervals, select cohash_low()");
+    assertThat(page.listTexts("#results .badge")).contains("uncertain", "possibly missing");
+    assertThat(page.listTexts(".possibly_missing td:nth-child(2)")).containsOnly("?");
+  }
+
+  @Test
+  void chartsNoNumericKeyInExactMode() {
+    page.runSql(
+        "SET cohash.answer_mode = exact; SELECT region, 2024 + id / 3000 AS year, count(*) FROM sales GROUP BY 1, 2");
+
+    page.awaitText(".banner.good", "Exact");
+    assertThat(page.listTexts(".chart option")).containsExactly("count");
+  }
+
+  @Test
+  void keepsTheColorOfASeriesWhenTheExactResultHasFurtherOnes() {
+    String sql =
+        "SELECT date '2024-01-01' + (id % 3)::int, region, count(*) FROM sales WHERE region = 'south' OR current_setting('cohash.answer_mode') = 'exact' GROUP BY 1, 2";
+    page.runSql("SET cohash.sample_percent = 50; " + sql);
+    page.awaitText(".legend .color-0", "south");
+
+    page.findElement(".run-exactly").click();
+
+    page.awaitText(".legend .color-1", "north");
+    assertThat(page.findElement(".legend .color-0").getText()).isEqualTo("south");
+  }
+
+  @Test
+  void keepsADraftThatItCannotStore() {
+    page.runSql("SELECT 'earlier'");
+    page.awaitText("#results td", "earlier");
+    for (String draft : List.of("ALTER ROLE maria PASSWORD 'secret'", "x".repeat(50_001))) {
+      page.getBrowser().executeScript("arguments[0].value = arguments[1]", page.findElement("#sql"), draft);
+
+      page.findElement("#history option:last-child").click();
+      assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo("SELECT 'earlier'");
+      assertThat((String) page.getBrowser().executeScript("return JSON.stringify(sessionStorage)"))
+          .doesNotContain("secret");
+      page.findElement("#history option:nth-child(2)").click();
+
+      assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo(draft);
+    }
+  }
+
+  @Test
+  void reportsTheEditorsLineForAnErrorInASelection() {
+    page.findElement("#sql").sendKeys("\n\nSELECT 1;\n\nSELECT 2; SELECT )");
+    page.getBrowser().executeScript("arguments[0].setSelectionRange(23, 31)", page.findElement("#sql"));
+    page.findElement("#run").click();
+
+    page.awaitText(".error", "line 5, at character 18");
+  }
+
+  @Test
+  void exportsTextThatLooksLikeANumberAsText() throws IOException {
+    page.runSql("SELECT '007' AS code, '1e5' AS name, 7 AS n");
+
+    page.awaitText("#results td", "007");
+    assertThat(page.exportCsv("query-result.csv").get(1)).isEqualTo("\"007\",\"1e5\",7");
+  }
+
+  @Test
+  void listsATableThatAQueryCreated() {
+    page.awaitText("#schema", "sales");
+    page.runSql("CREATE TABLE derived AS SELECT 1 AS n");
+
+    page.awaitText("#schema", "derived");
+  }
+
+  @Test
+  void saysHowManyPartitionsWereNotSampled() {
+    page.runSql("SET cohash.sample_percent = 5; SELECT sum(id % 7) FROM sales");
+    page.awaitText(".banner.warning", "Approximate");
+    page.findElement("#cluster-tab").click();
+
+    page.awaitText("#slow-queries", " not sampled");
+  }
+}

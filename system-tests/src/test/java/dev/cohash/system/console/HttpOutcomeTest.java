@@ -1,0 +1,133 @@
+package dev.cohash.system.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.cohash.system.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What the HTTP API reports of a request's writes, and how it treats a resend. */
+class HttpOutcomeTest {
+  private static final JsonMapper MAPPER = new JsonMapper();
+  private static final HttpClient CLIENT = HttpClient.newHttpClient();
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = TestCluster.start(directory, 2, 4);
+    runSql("CREATE TABLE events (n integer)", "setup");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'%1$s; SELECT 1', committed -",
+    "'%1$s; SELECT 1 / 0', rolled_back",
+    "'%1$s; COMMIT; CREATE VIEW v AS SELECT 1; SELECT 1 / 0', committed - rolled_back",
+    "'BEGIN; %1$s; ROLLBACK; %1$s', - rolled_back - committed",
+    "'BEGIN; %1$s', - rolled_back",
+    "'BEGIN; SAVEPOINT s; %1$s; ROLLBACK TO s; %1$s; COMMIT', - - rolled_back - committed -",
+    "'SET LOCAL cohash.check_only = on; %1$s', - rolled_back",
+    "'CREATE TEMP TABLE t (n integer); INSERT INTO t VALUES (1)', - -",
+    "'PURGE DELETED ROWS', committed"
+  })
+  void reportsTheOutcomeOfEachStatement(String script, String statuses) {
+    JsonNode response = runSql(script.formatted("INSERT INTO events VALUES (0)"), "outcome");
+
+    assertThat(response.get("results").values())
+        .map(result -> result.get("write_status").stringValueOpt().orElse("-"))
+        .containsExactly(statuses.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, SELECT 1", "2, SELECT 1 / 0", "3, 'SELECT * FROM generate_series(1, 1000)'"})
+  void answersAResendWithoutWritingAgain(int key, String query) {
+    String sql = "INSERT INTO events VALUES (%d); COMMIT; %s".formatted(key, query);
+    JsonNode first = runSql(sql, "resend-" + key);
+
+    JsonNode second = runSql(sql, "resend-" + key);
+
+    assertThat(first.get("repeated").asBoolean()).isFalse();
+    assertThat(second.get("repeated").asBoolean()).isTrue();
+    assertThat(second.get("error")).isEqualTo(first.get("error"));
+    assertThat(second.at("/writes/committed").asInt()).isEqualTo(1);
+    assertThat(countEvents(key)).isEqualTo("1");
+    runSql(sql, "other-" + key);
+    assertThat(countEvents(key)).isEqualTo("2");
+  }
+
+  @Test
+  void runsAResendOfARequestThatStoredNothing() {
+    String sql = "INSERT INTO events VALUES (4); SELECT * FROM later";
+    runSql(sql, "retry");
+    runSql("CREATE TABLE later (n integer)", "create");
+
+    runSql(sql, "retry");
+
+    assertThat(countEvents(4)).isEqualTo("1");
+  }
+
+  @Test
+  void cancelsARequestThatArrivesAfterItsCancellation() {
+    postJson("cancel", Map.of("request_id", "late"));
+
+    assertThat(runSql("INSERT INTO events VALUES (5)", "late").at("/error/sqlstate").asString())
+        .isEqualTo("57014");
+    assertThat(countEvents(5)).isEqualTo("0");
+  }
+
+  @Test
+  void returnsASmallResultAfterOneThatFillsTheResponse() {
+    JsonNode response =
+        runSql(
+            "SELECT repeat('x', 1000) FROM generate_series(1, 9000); SELECT * FROM generate_series(1, 7)",
+            "large");
+
+    assertThat(response.at("/results/0/truncated").asBoolean()).isTrue();
+    assertThat(response.at("/results/1/rows").size()).isEqualTo(7);
+  }
+
+  private static String countEvents(int key) {
+    return runSql("SELECT count(*) FROM events WHERE n = " + key, "count")
+        .at("/results/0/rows/0/0")
+        .asString();
+  }
+
+  private static JsonNode runSql(String sql, String requestId) {
+    return postJson(
+        "sql",
+        Map.of("sql", sql, "request_id", requestId, "settings", Map.of("cohash.deadline", "2min")));
+  }
+
+  private static JsonNode postJson(String endpoint, Map<String, ?> body) {
+    String credentials =
+        Base64.getEncoder().encodeToString(("admin:" + TestCluster.PASSWORD).getBytes(UTF_8));
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(cluster.getHttpUrl() + "/api/v1/" + endpoint))
+            .headers("Authorization", "Basic " + credentials, "Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(MAPPER.writeValueAsString(body)))
+            .build();
+    return MAPPER.readTree(
+        CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body());
+  }
+}
