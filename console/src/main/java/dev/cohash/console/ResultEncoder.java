@@ -140,7 +140,8 @@ final class ResultEncoder {
         .orElse(AnswerLayout.EMPTY);
   }
 
-  private Result encodeRows(StatementResult.Rows result, List<String> notices, AnswerLayout layout, ZoneId timeZone) {
+  private Result encodeRows(
+      StatementResult.Rows result, List<String> notices, AnswerLayout layout, ZoneId timeZone) {
     int rowCount = result.rows().rowCount();
     result.columns().forEach(column -> reserveMetadata(column.name()));
     List<List<@Nullable String>> rows = formatRows(result, timeZone);

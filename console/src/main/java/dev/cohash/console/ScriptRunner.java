@@ -46,14 +46,16 @@ final class ScriptRunner implements AutoCloseable {
     this.startNanos = startNanos;
     this.session =
         sessions.openSession(
-            startupParameters, new Client(address, notices::add, _ -> cancelled = true, memory, writes));
+            startupParameters,
+            new Client(address, notices::add, _ -> cancelled = true, memory, writes));
     this.encoder = encoder;
   }
 
   /**
    * The settings in {@code fixedSettingNames} keep their startup values whatever {@code sql} sets.
    */
-  ScriptResult runScript(String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
+  ScriptResult runScript(
+      String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
     try {
       runStatements(sql, parameters, fixedSettingNames);
       return createResult(200, null);

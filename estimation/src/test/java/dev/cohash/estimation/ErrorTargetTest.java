@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.QueryPlan;
-import dev.cohash.common.type.DataType;
 import dev.cohash.common.query.AnswerLayout;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,7 @@ final class ErrorTargetTest {
                   List.of(),
                   Batch.fromRows(List.of(), List.of()),
                   null,
- AnswerLayout.EMPTY,
+                  AnswerLayout.EMPTY,
                   List.of(),
                   computeError(percent),
                   computeError(percent));

@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Logs wrong passwords, and limits their rate for each client address, and further for each role at it. A right password
- * waits as long as a wrong one, so a client learns nothing by leaving early or by guessing in
- * parallel. Thread-safe.
+ * Logs wrong passwords, and limits their rate for each client address, and further for each role at
+ * it. A right password waits as long as a wrong one, so a client learns nothing by leaving early or
+ * by guessing in parallel. Thread-safe.
  */
 public final class LoginThrottle {
   private static final Logger LOG = LoggerFactory.getLogger(LoginThrottle.class);
@@ -95,7 +95,8 @@ public final class LoginThrottle {
     long nowNanos = clock.read();
     Duration delay =
         Comparators.max(
-            roleLimit.getDelay(client, nowNanos), addressLimit.getDelay(client.address(), nowNanos));
+            roleLimit.getDelay(client, nowNanos),
+            addressLimit.getDelay(client.address(), nowNanos));
     if (delay.compareTo(MAX_DELAY) > 0) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS,

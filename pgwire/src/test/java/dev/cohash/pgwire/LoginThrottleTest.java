@@ -62,7 +62,8 @@ class LoginThrottleTest {
     for (int attempt = 0; attempt < 100; attempt++) {
       String user = "role" + attempt;
       SqlException failure =
-          catchThrowableOfType(SqlException.class, () -> throttle.finishLogin(user, ADDRESS, false));
+          catchThrowableOfType(
+              SqlException.class, () -> throttle.finishLogin(user, ADDRESS, false));
       assertThat(failure.getSqlState()).isEqualTo(SqlState.INVALID_PASSWORD);
     }
     throttle.finishLogin("role0", InetAddresses.forString("192.0.2.1"), true);

@@ -29,7 +29,8 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
    * @param label whether it is a call of a label function, such as {@code cohash_low}
    * @param lowIndex the result column of the lower bound, which the upper bound follows
    */
-  public record Column(String name, boolean numeric, boolean measure, boolean label, @Nullable Integer lowIndex) {}
+  public record Column(
+      String name, boolean numeric, boolean measure, boolean label, @Nullable Integer lowIndex) {}
 
   /** A null cell is a NULL. */
   public record Row(String status, List<@Nullable String> cells) {}
@@ -64,7 +65,9 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
     List<Row> rows = new ArrayList<>();
     for (List<@Nullable String> values : result.rows()) {
       String status =
- labeled ? String.valueOf(values.get(statusIndex)) : layout.rowStatuses().isEmpty() ? PRESENT : layout.rowStatuses().get(rows.size());
+          labeled
+              ? String.valueOf(values.get(statusIndex))
+              : layout.rowStatuses().isEmpty() ? PRESENT : layout.rowStatuses().get(rows.size());
       rows.add(formatRow(columns, skewedColumns, values, status));
     }
     return new CompactTable(columns, rows, labeled);
@@ -94,7 +97,8 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
               : IntervalFormat.formatInterval(
                   value, values.get(lowIndex), values.get(lowIndex + 1), skewedColumns.get(index));
       // In a possibly missing row, a NULL estimate means unknown.
-      boolean unknown = cell == null && columns.get(index).measure() && status.equals("possibly_missing");
+      boolean unknown =
+          cell == null && columns.get(index).measure() && status.equals("possibly_missing");
       cells.add(unknown ? "?" : cell);
     }
     return new Row(status, cells);

@@ -52,7 +52,7 @@ public record Label(
                     Integer.parseInt(Objects.requireNonNullElse(match.group("percent"), "100")),
                     match.group("reasons"),
                     match.group("rest").contains("possibly missing"),
- layout))
+                    layout))
         .findFirst()
         .orElse(null);
   }

@@ -103,6 +103,7 @@ class CompactTableTest {
         Stream.of((names + LABEL_NAMES).split(" ", -1))
             .map(name -> new TextResult.Column(name, true))
             .toList();
-    return CompactTable.fromResult(new TextResult(columns, List.of(row), layout == null ? null : createLabel(layout)));
+    return CompactTable.fromResult(
+        new TextResult(columns, List.of(row), layout == null ? null : createLabel(layout)));
   }
 }

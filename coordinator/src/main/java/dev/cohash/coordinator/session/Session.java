@@ -101,7 +101,7 @@ public final class Session implements ClientSession {
             temporaryTables,
             queryRunner::isCancelled,
             filteredListener,
- writeListener);
+            writeListener);
     executor =
         new StatementExecutor(
             services,

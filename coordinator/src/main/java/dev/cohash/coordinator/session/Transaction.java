@@ -258,7 +258,11 @@ final class Transaction {
     Instant savedStartTime = getStartTime();
     AccessLevel savedLevel = requiredLevel;
     List<Runnable> restorations =
-        List.of(settings.saveTransactionValues(), schemaChanges.saveChanges(), attempt.saveState(), writeListener.recordSavepoint());
+        List.of(
+            settings.saveTransactionValues(),
+            schemaChanges.saveChanges(),
+            attempt.saveState(),
+            writeListener.recordSavepoint());
     savepoints.add(
         new Savepoint(
             name,

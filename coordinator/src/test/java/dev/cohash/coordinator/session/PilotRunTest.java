@@ -102,6 +102,12 @@ class PilotRunTest {
             new VersionStatus(true, 0),
             false);
     return new Answer(
-        List.of(), Batch.fromRows(List.of(), List.of()), label, AnswerLayout.EMPTY, List.of(), error, error);
+        List.of(),
+        Batch.fromRows(List.of(), List.of()),
+        label,
+        AnswerLayout.EMPTY,
+        List.of(),
+        error,
+        error);
   }
 }

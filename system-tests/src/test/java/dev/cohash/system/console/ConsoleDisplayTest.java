@@ -1,6 +1,7 @@
 package dev.cohash.system.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.system.SalesFixture;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
@@ -58,7 +59,8 @@ class ConsoleDisplayTest {
             .formatted(period, periodIndexes));
 
     page.awaitText(".banner", "Exact");
-    assertThat(String.valueOf(page.findElement(".line").getDomAttribute("d")).replaceAll("[^ML]", ""))
+    assertThat(
+            String.valueOf(page.findElement(".line").getDomAttribute("d")).replaceAll("[^ML]", ""))
         .isEqualTo(commands);
   }
 
@@ -109,7 +111,8 @@ class ConsoleDisplayTest {
     page.runSql("SELECT 'earlier'");
     page.awaitText("#results td", "earlier");
     for (String draft : List.of("ALTER ROLE maria PASSWORD 'secret'", "x".repeat(50_001))) {
-      page.getBrowser().executeScript("arguments[0].value = arguments[1]", page.findElement("#sql"), draft);
+      page.getBrowser()
+          .executeScript("arguments[0].value = arguments[1]", page.findElement("#sql"), draft);
 
       page.findElement("#history option:last-child").click();
       assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo("SELECT 'earlier'");
@@ -124,7 +127,8 @@ class ConsoleDisplayTest {
   @Test
   void reportsTheEditorsLineForAnErrorInASelection() {
     page.findElement("#sql").sendKeys("\n\nSELECT 1;\n\nSELECT 2; SELECT )");
-    page.getBrowser().executeScript("arguments[0].setSelectionRange(23, 31)", page.findElement("#sql"));
+    page.getBrowser()
+        .executeScript("arguments[0].setSelectionRange(23, 31)", page.findElement("#sql"));
     page.findElement("#run").click();
 
     page.awaitText(".error", "line 5, at character 18");

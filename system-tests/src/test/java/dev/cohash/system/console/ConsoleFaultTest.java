@@ -2,6 +2,7 @@ package dev.cohash.system.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.system.ProcessCluster;
@@ -82,7 +83,8 @@ class ConsoleFaultTest {
     page.runSql(
         "UPDATE prices SET price = 1 WHERE id = 2; COMMIT; TRUNCATE prices; CREATE TABLE copied AS SELECT 1; SELECT * FROM absent");
 
-    page.awaitText(".outcome", "1 statement were committed. The changes of 2 statements were rolled back.");
+    page.awaitText(
+        ".outcome", "1 statement were committed. The changes of 2 statements were rolled back.");
     assertThat(page.listTexts(".result:has(.badge.bad) strong"))
         .containsExactly("TRUNCATE TABLE", "SELECT 1");
   }
@@ -125,7 +127,8 @@ class ConsoleFaultTest {
 
       page.findElement("#logout").click();
       assertThat(page.findElement("#login").isDisplayed()).isTrue();
-      assertThat(page.getBrowser().executeScript("return sessionStorage.getItem('token')")).isNull();
+      assertThat(page.getBrowser().executeScript("return sessionStorage.getItem('token')"))
+          .isNull();
       assertThat(page.findElement("#sql").getDomProperty("value")).isEmpty();
     } finally {
       cluster.resumeProcesses(List.of("coordinator-0"));

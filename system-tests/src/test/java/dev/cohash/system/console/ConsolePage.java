@@ -3,6 +3,7 @@ package dev.cohash.system.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.abort;
+
 import com.google.common.base.Splitter;
 import java.io.File;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class ConsolePage implements AutoCloseable {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync")
-.addArguments(extraArguments)
+            .addArguments(extraArguments)
             .setExperimentalOption(
                 "prefs", Map.of("download.default_directory", downloadDirectory.toString()));
     if (System.getProperty("user.name").equals("root")) {

@@ -2,6 +2,7 @@ package dev.cohash.system.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
 import java.net.URI;

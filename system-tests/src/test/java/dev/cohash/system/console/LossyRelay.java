@@ -1,6 +1,7 @@
 package dev.cohash.system.console;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -60,7 +61,9 @@ final class LossyRelay implements AutoCloseable {
       byte[] buffer = new byte[1 << 16];
       for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
         String marker = requestMarker.get();
-        if (isRequest && marker != null && new String(buffer, 0, length, ISO_8859_1).contains(marker)) {
+        if (isRequest
+            && marker != null
+            && new String(buffer, 0, length, ISO_8859_1).contains(marker)) {
           requestMarker.set(null);
           dropsResponse.set(true);
         } else if (!isRequest && dropsResponse.get()) {

@@ -99,7 +99,8 @@ class WebConsoleTest {
     page.findElement(".run-exactly").click();
 
     page.awaitText(".banner", "Exact");
-    assertThat(page.listTexts("#results td.numeric")).containsExactly("2,001,000.00", "2,000,000.00");
+    assertThat(page.listTexts("#results td.numeric"))
+        .containsExactly("2,001,000.00", "2,000,000.00");
     assertThat(page.listTexts(".chart .bar")).hasSize(2);
     assertThat(page.listTexts(".chart .error-bar")).isEmpty();
     assertThat(page.exportCsv("exact-result.csv").get(1))
@@ -124,7 +125,8 @@ class WebConsoleTest {
       page.awaitText("#results", "Finished");
       page.runSql("SET cohash.sample_percent = 75; SELECT sum(n) FROM numbers WHERE n % 3 = 0");
       page.awaitText(".banner.warning", "3 of 4 partitions");
-      assertThat(page.exportCsv("approximate-result.csv").get(1)).contains("\"approximate\"", ",3,4,");
+      assertThat(page.exportCsv("approximate-result.csv").get(1))
+          .contains("\"approximate\"", ",3,4,");
 
       page.findElement("#cluster-tab").click();
       page.awaitText("#summary", "Answers are exact");
