@@ -72,14 +72,14 @@ final class RandomTieTest {
 
   static Stream<Arguments> listSchemas() {
     return Stream.of(
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7),
-        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4), 5));
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7, "best_effort"),
+        Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED).splitKeys(4), 5, "exact"));
   }
 
   @ParameterizedTest
   @MethodSource("listSchemas")
   void readsTheSameRowsInEachReference(
-      SyntheticSchema schema, int partitionCount, @TempDir Path directory)
+      SyntheticSchema schema, int partitionCount, String answerMode, @TempDir Path directory)
       throws IOException, SQLException {
     SyntheticTable table =
         schema.tables().stream()
@@ -91,7 +91,7 @@ final class RandomTieTest {
         Connection cohash = cluster.openConnection();
         ReferenceConnection reference = new ReferenceConnection(schema, false)) {
       schema.loadTables(cohash, true);
-      Sql.execute(cohash, "SET cohash.answer_mode = exact; SET cohash.deadline = '2min'");
+      Sql.execute(cohash, "SET cohash.deadline = '2min'; SET cohash.answer_mode = " + answerMode);
       int comparedCount = 0;
       for (long seed = FIRST_SEED; comparedCount < QUERY_COUNT; seed++) {
         String query = QueryGenerator.generateQuery(schema, seed).sql();
@@ -152,9 +152,9 @@ final class RandomTieTest {
     try {
       for (List<String> row : ResultTable.executeQuery(cohash, sql).rows()) {
         if (row.getFirst().equals("0")) {
-          sourceRows.add(formatRow(table, row.subList(1, row.size())));
+          sourceRows.add(formatRow(table, row.subList(1, 1 + sourceColumnCount)));
         } else {
-          queryRows.add(row.subList(1 + sourceColumnCount, row.size()));
+          queryRows.add(row.subList(1 + sourceColumnCount, 1 + sourceColumnCount + columnCount));
         }
       }
     } catch (SQLException error) {
