@@ -11,3 +11,6 @@
 | `extract(julian ...)` was 22023 | The field was unknown | 0A000, also for `timezone_hour` and `timezone_minute` |
 | `to_char(..., 'TZ')` gave `CET` for the year 44 BC | Java has only a zone's current names | `LMT` before its first transition. Other discontinued names, such as `PMT`, remain a documented difference. |
 | `DEFAULT VALUES`, `ONLY`, `AND CHAIN`, `FORCE_QUOTE *`, `COPY ... WHERE`, a bare predicate in `DEFAULT`, an interval as a time zone and `unnest(a, b)` were 42601 or 42883 | They were not listed as PostgreSQL syntax | 0A000 |
+| `'10' / '2'` divided an interval, and `- '5'` was 42883 | Cohash has fewer overloads, so one seemed to be the only candidate | 42725 |
+
+Other invalid expressions can still fail with another SQLSTATE than in PostgreSQL, mostly because the operands are checked in another order.

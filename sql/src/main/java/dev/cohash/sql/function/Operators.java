@@ -77,6 +77,15 @@ public final class Operators {
     if (UNSUPPORTED_SYMBOLS.contains(symbol)) {
       throw createUnsupportedError("operator " + symbol, "docs/functions.md lists the operators.");
     }
+    if (ARITHMETIC.containsKey(symbol)
+        && operands.stream().allMatch(Coercer::isUnknown)
+        && (operands.size() == 2 || symbol.equals("-"))) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_FUNCTION,
+          "operator is not unique: %s%s unknown"
+              .formatted(operands.size() == 2 ? "unknown " : "", symbol),
+          "Cast an operand to a type.");
+    }
     return (operands.size() == 1 ? findPrefixCall(symbol, operands) : findCall(symbol, operands))
         .orElseThrow(() -> createUndefinedError(symbol, operands));
   }
