@@ -277,7 +277,7 @@ final class BatchCommitter {
     if (!hasSameRequest && !digest.matchesBatch(committed)) {
       String hint =
           BatchDigest.parseDigest(committed).isPresent()
-              ? "If this is another batch, give it its own cohash.batch_id."
+              ? "If this is another batch, give it its own cohash.batch_id. If it is the same one, it is already stored."
               : "An earlier release committed that id, and stored too little to recognize every resend. If this is the same batch, it is already stored; only another batch needs its own cohash.batch_id.";
       throw new SqlException(
           SqlState.UNIQUE_VIOLATION,

@@ -30,6 +30,7 @@ import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.commit.WrittenTable;
 import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.io.IOException;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ public final class LoadBatch implements AutoCloseable {
   private final StatementKeyCheck keyCheck;
   private final ContentDigest digest = new ContentDigest(this::listTableKeys);
   private final Map<Integer, Long> readVersions = new HashMap<>();
+  private final Map<Integer, WrittenTable> writtenTablesById = new TreeMap<>();
   private CatalogOverlay overlay = CatalogOverlay.EMPTY;
   private volatile @Nullable FirstAttempt firstAttempt;
   private long digestedStatementCount;
@@ -81,13 +84,19 @@ public final class LoadBatch implements AutoCloseable {
   /** Discards the writes to a table that the transaction drops. */
   public void dropTable(Table table) {
     rows.dropTable(table);
+    writtenTablesById.remove(table.id());
     readVersions.remove(table.id());
     keyCheck.resetIndexes();
   }
 
-  /** Extends the earlier rows of {@code table} with NULLs, after the transaction added a column. */
-  public void extendRows(Table table) {
-    rows.extendRows(table);
+  /** Adapts the earlier writes to the transaction's own ALTER TABLE. New columns are NULL. */
+  public void alterTable(Table before, Table after) {
+    writtenTablesById.computeIfPresent(
+        before.id(),
+        (_, written) -> written.matchesTable(before) ? WrittenTable.fromTable(after) : written);
+    if (after.columns().size() > before.columns().size()) {
+      rows.extendRows(after);
+    }
   }
 
   /** Adds the data of a COPY statement, and returns the count of the rows that it does not skip. */
@@ -102,6 +111,7 @@ public final class LoadBatch implements AutoCloseable {
       ZoneId timeZone,
       DateOrder dateOrder)
       throws IOException {
+    recordTable(table);
     List<SpooledPage> pages = new ArrayList<>();
     try (TaskWindow<Optional<SpooledPage>> tasks =
         new TaskWindow<>(
@@ -218,6 +228,7 @@ public final class LoadBatch implements AutoCloseable {
     }
     readVersions.merge(table.id(), readVersion, Math::min);
     supersedeRows(table, keys, false);
+    recordTable(table);
     rows.addDeletedKeys(table, keys);
   }
 
@@ -225,6 +236,7 @@ public final class LoadBatch implements AutoCloseable {
   public void truncateTable(Table table) {
     digest.addTerm(table, ContentDigest.describeTruncation());
     digestedStatementCount++;
+    recordTable(table);
     rows.truncateTable(table);
     keyCheck.resetIndexes();
   }
@@ -240,7 +252,15 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Returns once the batch is committed and on two nodes. */
   public LoadResult commitTransaction(CommitRequest request) {
-    return new BatchCommitter(context, getContents(), overlay, request, digest).commitBatch();
+    CommitRequest completeRequest =
+        new CommitRequest(
+            request.batchId(),
+            request.requestDigest(),
+            request.startTime(),
+            request.isResend(),
+            request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())));
+    return new BatchCommitter(context, getContents(), overlay, completeRequest, digest)
+        .commitBatch();
   }
 
   /** Commits the rows alone, for the bootstrap role. {@code batchId} may be null. */
@@ -316,7 +336,12 @@ public final class LoadBatch implements AutoCloseable {
         readVersions);
   }
 
+  private void recordTable(Table table) {
+    writtenTablesById.computeIfAbsent(table.id(), _ -> WrittenTable.fromTable(table));
+  }
+
   private long appendRows(RowPage page) {
+    recordTable(page.table());
     page.checkNotNullConstraints();
     int rowCount = page.rows().rowCount();
     if (skipsConflicts(page.table(), page.onConflict())) {

@@ -12,6 +12,7 @@ import dev.cohash.sql.syntax.ParsedStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,15 +86,31 @@ final class BatchAttempt {
     return resentBatchId != null;
   }
 
+  /** Runs a step of a query. In a resend, a missing table or column is reported with its cause. */
+  <T> T runQuery(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (SqlException e) {
+      if (resentBatchId == null
+          || (e.getSqlState() != SqlState.UNDEFINED_TABLE
+              && e.getSqlState() != SqlState.UNDEFINED_COLUMN)) {
+        throw e;
+      }
+      throw new SqlException(
+          e.getSqlState(),
+          "%s (batch \"%s\" has already committed)".formatted(e.getMessage(), resentBatchId),
+          "The query reads the tables as that batch left them. Do not load it under another id.",
+          e);
+    }
+  }
+
   /** Returns an action that forgets all later statements. */
   Runnable saveState() {
     long savedHash = requestHash;
     Set<String> savedNames = temporaryNames;
-    String savedBatchId = resentBatchId;
     return () -> {
       requestHash = savedHash;
       temporaryNames = savedNames;
-      resentBatchId = savedBatchId;
     };
   }
 

@@ -1,12 +1,9 @@
 package dev.cohash.coordinator.session;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import java.util.Set;
 
 /**
@@ -14,17 +11,8 @@ import java.util.Set;
  * has no versions.
  */
 record PinnedTableCheck(Catalog catalog, long loadVersion, Set<String> replacedNames) {
-  @CanIgnoreReturnValue
-  PlanNode checkPlan(PlanNode plan) {
-    return Plans.transformBottomUp(
-        plan,
-        node -> {
-          if (node instanceof PlanNode.Scan scan) {
-            checkName(catalog.getTable(scan.tableId()).name());
-          }
-          return Plans.mapExpressions(
-              node, expression -> Expressions.mapSubqueryPlans(expression, this::checkPlan));
-        });
+  void checkPlan(PlanNode plan) {
+    ScannedTables.listTableIds(plan).forEach(id -> checkName(catalog.getTable(id).name()));
   }
 
   private void checkName(String tableName) {

@@ -34,6 +34,8 @@ record ResendGuard(
     ParsedStatement parsed,
     List<@Nullable Object> parameters,
     Supplier<Catalog> catalogSupplier) {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   /** Errors that concern the session, and not the stored rows or tables. */
   private static final Set<SqlState> SESSION_ERRORS =
       Set.of(
@@ -56,17 +58,25 @@ record ResendGuard(
         && transaction.getAttempt().findFirstAttempt().isPresent();
   }
 
+  /** The first attempt also had an error in the statement's own values, and rolled it back. */
+  private boolean repeatsFirstFailure(SqlException failure) {
+    return transaction.getSavepointCount() > 0
+        && !transaction.hasWriteReadTables()
+        && (failure.getSqlState() == SqlState.NOT_NULL_VIOLATION
+            || failure.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS));
+  }
+
   /** Returns the text by which the row digest covers a statement that reads tables. */
   static StatementText formatStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
     return new StatementText(parsed.sql(), parameters);
   }
 
-  StatementResult executeWrite(Supplier<StatementResult> execution) {
+  StatementResult executeWrite(long loadVersion, Supplier<StatementResult> execution) {
     transaction.getAttempt().addStatement(parsed, parameters);
     long digestedCount = transaction.getDigestedStatementCount();
     StatementResult result;
     try {
-      result = execution.get();
+      result = transaction.runWrite(loadVersion, execution);
     } catch (SqlException e) {
       skipOrFail(e, digestedCount);
       result = createSkippedResult();
@@ -96,7 +106,7 @@ record ResendGuard(
   }
 
   private void skipOrFail(SqlException failure, long digestedCount) {
-    if (!skipsFailure(transaction, failure)) {
+    if (!skipsFailure(transaction, failure) || repeatsFirstFailure(failure)) {
       throw failure;
     }
     transaction.recordWrite();

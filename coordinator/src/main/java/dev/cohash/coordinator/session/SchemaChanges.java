@@ -14,8 +14,10 @@ import dev.cohash.metadata.state.CatalogEditor;
 import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,15 @@ final class SchemaChanges {
 
   /** As in {@link TransactionChanges}. Immutable, like {@code overlay}, so savepoints share it. */
   private Map<Integer, Long> removalVersions = Map.of();
+
+  /** Like {@code removalVersions}, for the tables that only lose a column. Immutable. */
+  private Map<Integer, Long> columnRemovalVersions = Map.of();
+
+  /**
+   * By table id, the version at which the transaction first altered a table or copied from it. A
+   * later removal must not destroy what others have written since, which the copy lacks.
+   */
+  private final Map<Integer, Long> firstAccessVersions = new HashMap<>();
 
   SchemaChanges(MetadataService metadata) {
     this.metadata = metadata;
@@ -54,20 +65,28 @@ final class SchemaChanges {
     if (change instanceof CatalogChange.DropTables drop) {
       dropTables(drop.names(), state, preview.catalog(), batch);
     }
+    recordAlteration(change, state.getLoadVersion());
     overlay = overlay.appendChanges(resolveChange(change, before));
     if (batch != null) {
       batch.setCatalogOverlay(overlay);
-      if (change instanceof CatalogChange.AddColumn add) {
-        batch.extendRows(preview.catalog().getTable(add.tableId()));
-      }
+      findAlteredTableId(change)
+          .ifPresent(id -> batch.alterTable(before.getTable(id), preview.catalog().getTable(id)));
     }
     return preview.notices();
+  }
+
+  /** Records that a write statement reads or alters a table at {@code loadVersion}. */
+  void recordAccess(int tableId, long loadVersion) {
+    firstAccessVersions.putIfAbsent(tableId, loadVersion);
   }
 
   /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
   void recordRemovals(List<Table> tables, long loadVersion) {
     Map<Integer, Long> versions = new TreeMap<>(removalVersions);
-    tables.forEach(table -> versions.putIfAbsent(table.id(), loadVersion));
+    tables.forEach(
+        table ->
+            versions.putIfAbsent(
+                table.id(), firstAccessVersions.getOrDefault(table.id(), loadVersion)));
     removalVersions = ImmutableMap.copyOf(versions);
   }
 
@@ -88,7 +107,10 @@ final class SchemaChanges {
         requiredLevel,
         List.copyOf(changes),
         hasObservedState
-            ? removalVersions
+            ? ImmutableMap.<Integer, Long>builder()
+                .putAll(columnRemovalVersions)
+                .putAll(removalVersions)
+                .buildKeepingLast()
             : Maps.toMap(removalVersions.keySet(), _ -> TableWrite.NO_READ_VERSION));
   }
 
@@ -96,7 +118,9 @@ final class SchemaChanges {
   Runnable saveChanges() {
     CatalogOverlay savedOverlay = overlay;
     Map<Integer, Long> savedVersions = removalVersions;
+    Map<Integer, Long> savedColumnVersions = columnRemovalVersions;
     return () -> {
+      columnRemovalVersions = savedColumnVersions;
       overlay = savedOverlay;
       removalVersions = savedVersions;
     };
@@ -110,10 +134,37 @@ final class SchemaChanges {
   void endTransaction() {
     overlay = CatalogOverlay.EMPTY;
     removalVersions = Map.of();
+    columnRemovalVersions = Map.of();
+    firstAccessVersions.clear();
     if (!reservedTableIds.isEmpty()) {
       metadata.releaseTableIds(List.copyOf(reservedTableIds));
       reservedTableIds.clear();
     }
+  }
+
+  private static OptionalInt findAlteredTableId(CatalogChange change) {
+    return switch (change) {
+      case CatalogChange.AddColumn add -> OptionalInt.of(add.tableId());
+      case CatalogChange.DropColumn drop -> OptionalInt.of(drop.tableId());
+      case CatalogChange.RenameTable rename -> OptionalInt.of(rename.tableId());
+      case CatalogChange.RenameColumn rename -> OptionalInt.of(rename.tableId());
+      case CatalogChange.SetDefault set -> OptionalInt.of(set.tableId());
+      default -> OptionalInt.empty();
+    };
+  }
+
+  private void recordAlteration(CatalogChange change, long loadVersion) {
+    if (change instanceof CatalogChange.DropColumn drop) {
+      Long accessVersion = firstAccessVersions.get(drop.tableId());
+      if (accessVersion != null) {
+        columnRemovalVersions =
+            ImmutableMap.<Integer, Long>builder()
+                .putAll(columnRemovalVersions)
+                .put(drop.tableId(), accessVersion)
+                .buildKeepingLast();
+      }
+    }
+    findAlteredTableId(change).ifPresent(tableId -> recordAccess(tableId, loadVersion));
   }
 
   private void dropTables(
@@ -161,12 +212,23 @@ final class SchemaChanges {
         names.add(create.view().name());
         yield List.of(findRelations(names, catalog), change);
       }
-      case CatalogChange.AddColumn add ->
-          List.of(
-              new CatalogChange.CheckRelations(List.of(catalog.getTable(add.tableId())), List.of()),
-              change);
-      default -> List.of(change);
+      default ->
+          findAlteredTableId(change).stream()
+              .mapToObj(tableId -> List.of(createCheck(catalog.getTable(tableId)), change))
+              .findFirst()
+              .orElse(List.of(change));
     };
+  }
+
+  /** The changes apply at once, so a table's first check covers the later ones. */
+  private CatalogChange createCheck(Table table) {
+    boolean isChecked =
+        overlay.getChanges().stream()
+            .anyMatch(
+                change ->
+                    change instanceof CatalogChange.CheckRelations check
+                        && check.tables().stream().anyMatch(other -> other.id() == table.id()));
+    return new CatalogChange.CheckRelations(isChecked ? List.of() : List.of(table), List.of());
   }
 
   private static CatalogChange.CheckRelations findRelations(List<String> names, Catalog catalog) {

@@ -278,7 +278,7 @@ public final class Session implements ClientSession {
         parameterTypes =
             parsed.parameterCount() == 0 && declaredTypes.isEmpty()
                 ? List.of()
-                : inferParameterTypes(receiptNanos);
+                : transaction.getAttempt().runQuery(() -> inferParameterTypes(receiptNanos));
       }
       return parameterTypes;
     }
@@ -306,9 +306,13 @@ public final class Session implements ClientSession {
     @Override
     public Optional<List<ResultColumn>> describeResult(
         @Nullable List<@Nullable Object> parameters, long receiptNanos) {
-      if (!parsed.returnsRows()) {
-        return Optional.empty();
-      }
+      return parsed.returnsRows()
+          ? transaction.getAttempt().runQuery(() -> describeQuery(parameters, receiptNanos))
+          : Optional.empty();
+    }
+
+    private Optional<List<ResultColumn>> describeQuery(
+        @Nullable List<@Nullable Object> parameters, long receiptNanos) {
       Statement statement;
       if (parameters == null) {
         statement =
@@ -338,7 +342,9 @@ public final class Session implements ClientSession {
           parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
       StateRead committedRead = readState(parsed, receiptNanos);
       if (parsed.category() == ParsedStatement.Category.QUERY) {
-        return executeQuery(parameters, receiptNanos, committedRead);
+        return transaction
+            .getAttempt()
+            .runQuery(() -> executeQuery(parameters, receiptNanos, committedRead));
       }
       if (!ResendGuard.isTransactionalWrite(parsed)) {
         StatementResult result = executeStatement(parameters, receiptNanos, committedRead);
@@ -352,7 +358,9 @@ public final class Session implements ClientSession {
               parsed,
               parameters,
               () -> transaction.applySchemaChanges(committedRead.state()).catalog())
-          .executeWrite(() -> executeStatement(parameters, receiptNanos, committedRead));
+          .executeWrite(
+              committedRead.state().getLoadVersion(),
+              () -> executeStatement(parameters, receiptNanos, committedRead));
     }
 
     /**

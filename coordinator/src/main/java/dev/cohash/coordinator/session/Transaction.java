@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.QueryPlan;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transaction {
   private static final int MAX_SAVEPOINT_COUNT = 1_000;
+
+  /** Larger schema changes commit as a batch, which is uploaded in chunks. */
+  private static final int MAX_SCHEMA_ENTRY_BYTES = 1 << 20;
 
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final SessionSettings settings;
@@ -53,6 +58,12 @@ final class Transaction {
 
   /** The highest level that a write of anything but temporary tables needed, if there was one. */
   private @Nullable AccessLevel requiredLevel;
+
+  /** The load version that the running write statement reads, if there is one. */
+  private @Nullable Long activeWriteVersion;
+
+  /** Whether the last write statement has read a table. */
+  private boolean hasWriteReadTables;
 
   /** See {@link SchemaChanges#createCommit}. */
   private boolean hasObservedState;
@@ -110,6 +121,21 @@ final class Transaction {
         .flatMap(BatchDigest::parseDigest)
         .map(BatchDigest::startTime)
         .orElse(getStartTime());
+  }
+
+  /** Runs a write statement that reads {@code loadVersion}. */
+  <T> T runWrite(long loadVersion, Supplier<T> statement) {
+    activeWriteVersion = loadVersion;
+    hasWriteReadTables = false;
+    try {
+      return statement.get();
+    } finally {
+      activeWriteVersion = null;
+    }
+  }
+
+  boolean hasWriteReadTables() {
+    return hasWriteReadTables;
   }
 
   BatchAttempt getAttempt() {
@@ -201,6 +227,12 @@ final class Transaction {
   /** Returns {@code query} as it reads the tables after the transaction's writes. */
   QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
     hasObservedState |= query.readsUserTable();
+    if (activeWriteVersion != null && query.readsUserTable()) {
+      hasWriteReadTables = true;
+      for (int tableId : ScannedTables.listTableIds(query.root())) {
+        schemaChanges.recordAccess(tableId, activeWriteVersion);
+      }
+    }
     return batch == null ? query : batch.applyWrites(query, catalog);
   }
 
@@ -257,11 +289,11 @@ final class Transaction {
     fixAccessMode();
     Instant savedStartTime = getStartTime();
     AccessLevel savedLevel = requiredLevel;
+    Runnable restoreAttempt = attempt.saveState();
     List<Runnable> restorations =
         List.of(
             settings.saveTransactionValues(),
             schemaChanges.saveChanges(),
-            attempt.saveState(),
             writeListener.recordSavepoint());
     savepoints.add(
         new Savepoint(
@@ -270,6 +302,10 @@ final class Transaction {
               startTime = savedStartTime;
               requiredLevel = savedLevel;
               restorations.forEach(Runnable::run);
+              // A resend may skip a statement that failed here, and then does not roll it back.
+              if (status != TransactionStatus.FAILED) {
+                restoreAttempt.run();
+              }
             },
             batch != null || temporaryTables.isChanged() ? writeRevision : null));
   }
@@ -292,14 +328,17 @@ final class Transaction {
     Savepoint _ = removeSavepoints(name);
   }
 
-  /** Discards all written rows or none, since a batch cannot be undone in part. */
+  /**
+   * Discards all written rows or none, since a batch cannot be undone in part. A resend stores
+   * none.
+   */
   void rollBackToSavepoint(String name) {
     checkInBlock("ROLLBACK TO SAVEPOINT");
     Savepoint savepoint = removeSavepoints(name);
     savepoints.add(savepoint);
     if (savepoint.writeRevision() == null) {
       discardRows();
-    } else if (!hasCurrentWrites(savepoint)) {
+    } else if (!hasCurrentWrites(savepoint) && !attempt.checkResend()) {
       savepointFailure =
           new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,
@@ -307,9 +346,9 @@ final class Transaction {
               "A transaction is one load batch, which commits or fails as a whole. Use ROLLBACK.");
       throw savepointFailure;
     }
+    savepoint.restoreState().run();
     status = TransactionStatus.IN_TRANSACTION;
     savepointFailure = null;
-    savepoint.restoreState().run();
   }
 
   /** Executes COMMIT or ROLLBACK, and returns its command tag. */
@@ -341,6 +380,9 @@ final class Transaction {
       return;
     }
     if (requiredLevel != null) {
+      if (settings.getBatchId() != null) {
+        requireAccess(AccessLevel.LOADER); // The commit takes the id and a load version.
+      }
       commitWrites(requiredLevel);
     }
     releaseResources(true);
@@ -365,7 +407,7 @@ final class Transaction {
           "the batch is valid, and was discarded because cohash.check_only is on");
       return;
     }
-    if (hasBatch) {
+    if (hasBatch || Cbor.encodeValue(changes).length > MAX_SCHEMA_ENTRY_BYTES) {
       commitBatch(request);
     } else if (!changes.catalogChanges().isEmpty()) {
       services.metadata().commitSchemaChanges(changes);

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.commit;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -15,18 +16,35 @@ import java.util.stream.Stream;
  *
  * @param roleId the session's role, which must still have {@code requiredLevel}
  * @param catalogChanges applied in order, before the rows
- * @param removalVersions by the id of each table that a DROP TABLE or TRUNCATE named, the load
- *     version after which no other batch may have written it, or {@link
+ * @param removalVersions by the id of each table that a DROP TABLE, DROP COLUMN or TRUNCATE named,
+ *     the load version after which no other batch may have written it, or {@link
  *     TableWrite#NO_READ_VERSION}. Any other table that {@code catalogChanges} drop must be empty.
+ * @param writtenTables what the catalog must have after {@code catalogChanges}
  */
 public record TransactionChanges(
     long roleId,
     AccessLevel requiredLevel,
     List<CatalogChange> catalogChanges,
-    Map<Integer, Long> removalVersions) {
+    Map<Integer, Long> removalVersions,
+    List<WrittenTable> writtenTables) {
   /** Those of a transaction of {@link Role#BOOTSTRAP} that only writes rows. */
   public static final TransactionChanges NONE =
       new TransactionChanges(Role.BOOTSTRAP.id(), AccessLevel.LOADER, List.of(), Map.of());
+
+  @JsonCreator
+  public TransactionChanges {}
+
+  public TransactionChanges(
+      long roleId,
+      AccessLevel requiredLevel,
+      List<CatalogChange> catalogChanges,
+      Map<Integer, Long> removalVersions) {
+    this(roleId, requiredLevel, catalogChanges, removalVersions, List.of());
+  }
+
+  public TransactionChanges withWrittenTables(List<WrittenTable> tables) {
+    return new TransactionChanges(roleId, requiredLevel, catalogChanges, removalVersions, tables);
+  }
 
   /** Fails with 42501 if the role has lost the access that the transaction's statements used. */
   public void checkAccess(Catalog catalog) {

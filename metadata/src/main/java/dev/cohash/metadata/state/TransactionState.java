@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.commit.WrittenTable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -109,13 +110,23 @@ public record TransactionState(
           && lastWriteVersions.getOrDefault(table.id(), 0L) > removalVersion) {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access: a concurrent batch wrote table \"%s\" after this transaction had truncated or dropped it"
+            "could not serialize access: a concurrent batch wrote table \"%s\" after this transaction had begun to remove its rows or a column"
                 .formatted(table.name()),
             "Nothing was stored. Repeat the transaction.");
       }
     }
+    changes.writtenTables().forEach(written -> checkWrittenTable(written, result));
     CatalogOverlay.checkCascadedTablesEmpty(
         catalog, result, id -> !changes.removalVersions().containsKey(id) && tableHasRows.test(id));
     return result;
+  }
+
+  private static void checkWrittenTable(WrittenTable written, Catalog catalog) {
+    if (catalog.tables().stream().noneMatch(written::matchesTable)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "table \"%s\" was altered or dropped during the load".formatted(written.name()),
+          "Nothing was stored. Repeat the transaction.");
+    }
   }
 }

@@ -18,6 +18,7 @@ import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.commit.WrittenTable;
 import dev.cohash.rpc.cluster.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,6 +102,16 @@ class TransactionCommitTest {
 
     assertThat(store.getState().manifest().getEntry(0).statistics().tables())
         .containsOnlyKeys(newTableId);
+  }
+
+  @Test
+  void rejectsRowsThatWereStagedBeforeAColumnWasRenamed() {
+    WrittenTable written = WrittenTable.fromTable(store.getState().catalog().getTable(TABLE_ID));
+    applyCommand(
+        new Command.ChangeCatalog(2, new CatalogChange.RenameColumn(TABLE_ID, 0, "other")));
+    TransactionChanges changes = TransactionChanges.NONE.withWrittenTables(List.of(written));
+
+    assertSqlState(SqlState.SERIALIZATION_FAILURE, () -> commitRow(TABLE_ID, changes, false));
   }
 
   private TransactionChanges createReplacement() {

@@ -4,6 +4,7 @@ import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.system.TestCluster;
@@ -14,6 +15,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,6 +82,11 @@ class AtomicCommitTest {
         "40001 | CREATE VIEW notes AS SELECT note FROM stage | ALTER TABLE stage DROP note",
         "40001 | ALTER TABLE stage ADD a integer; UPDATE stage SET a = 1 | ALTER TABLE stage ADD b text",
         "40001 | CREATE TABLE IF NOT EXISTS t (a integer); INSERT INTO t VALUES (1) | CREATE TABLE t (b text)",
+        "40001 | TRUNCATE stage | DROP TABLE stage; CREATE TABLE stage (id integer)",
+        "40001 | TRUNCATE stage | ALTER TABLE stage RENAME TO kept",
+        "40001 | INSERT INTO stage VALUES (2, 'new') | ALTER TABLE stage DROP note",
+        "40001 | ALTER TABLE stage DROP note | ALTER TABLE stage RENAME note TO kept",
+        "40001 | CREATE TABLE IF NOT EXISTS t (a integer); TRUNCATE t | CREATE TABLE t (a integer)",
         "42P07 | CREATE TABLE t (a integer) | CREATE TABLE t (b text)"
       })
   void storesNothingIfAConcurrentTransactionInvalidatesAChange(
@@ -297,6 +304,36 @@ class AtomicCommitTest {
       execute(connection, "COMMIT");
     }
     assertThat(readRows(other, "customers")).hasSize(expectsConflict ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE stage RENAME TO previous | DROP TABLE previous",
+        "CREATE TABLE archive AS TABLE stage | TRUNCATE stage",
+        "ALTER TABLE stage ADD copied text; UPDATE stage SET copied = note | ALTER TABLE stage DROP note"
+      })
+  void keepsARowThatWasWrittenBetweenACopyAndARemoval(String copy, String removal)
+      throws SQLException {
+    execute(connection, "BEGIN; " + copy);
+    execute(other, "INSERT INTO stage VALUES (2, 'new')");
+
+    assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
+    assertThat(readRows(other, "stage")).containsExactly("1 old", "2 new");
+  }
+
+  @Test
+  void commitsSchemaChangesThatExceedOneLogEntry() throws SQLException {
+    String columns =
+        IntStream.range(0, 1_000).mapToObj("c%060d integer"::formatted).collect(joining(", "));
+    execute(
+        connection,
+        IntStream.range(0, 30)
+            .mapToObj(index -> "CREATE TABLE wide_%d (%s)".formatted(index, columns))
+            .collect(joining("; ", "BEGIN; ", "; COMMIT")));
+
+    assertThat(listTables()).hasSize(33);
   }
 
   private List<String> listTables() throws SQLException {

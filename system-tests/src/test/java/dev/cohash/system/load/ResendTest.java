@@ -56,9 +56,9 @@ class ResendTest {
 
   @AfterEach
   void dropTables() throws SQLException {
+    execute(connection, "ROLLBACK");
     execute(
-        connection,
-        "ROLLBACK; DROP TABLE %s CASCADE".formatted(String.join(", ", readTables().keySet())));
+        connection, "DROP TABLE %s CASCADE".formatted(String.join(", ", readTables().keySet())));
     connection.close();
   }
 
@@ -142,6 +142,29 @@ class ResendTest {
         "25001",
         () -> sendBatch("DROP TABLE stage; TRUNCATE prices; SET LOCAL cohash.batch_id = 'new'"));
     assertThat(queryColumn(connection, "SELECT id FROM prices")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO stage VALUES ('n/a')", "INSERT INTO absent VALUES (1)"})
+  void recognizesAnAttemptThatRolledAFailedStatementBack(String sql) throws SQLException {
+    for (boolean expected : new boolean[] {false, true}) {
+      beginBatch(connection);
+      execute(connection, "UPDATE prices SET price = price * 100; SAVEPOINT s");
+      try {
+        execute(connection, sql);
+      } catch (SQLException _) {
+        execute(connection, "ROLLBACK TO s");
+      }
+      assertThat(commitBatch(connection)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void saysThatTheBatchHasCommittedIfAQueryOfItsResendFails() throws SQLException {
+    String sql = "TRUNCATE stage; TABLE stage; ALTER TABLE stage RENAME TO published";
+    assertThat(sendBatch(sql)).isFalse();
+
+    assertSqlState("42P01", () -> sendBatch(sql)).hasMessageContaining("has already committed");
   }
 
   private boolean publishRows(String data, int id) throws SQLException, IOException {

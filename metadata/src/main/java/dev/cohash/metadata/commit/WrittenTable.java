@@ -1,0 +1,24 @@
+package dev.cohash.metadata.commit;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Table;
+import java.util.List;
+
+/** The names by which a transaction wrote a table. Under others, its rows would be misplaced. */
+public record WrittenTable(int tableId, String name, List<String> columnNames) {
+  public static WrittenTable fromTable(Table table) {
+    return new WrittenTable(
+        table.id(), table.name(), table.columns().stream().map(Column::name).toList());
+  }
+
+  /** Returns whether {@code table} is this one, with at most further columns. */
+  public boolean matchesTable(Table table) {
+    return table.id() == tableId
+        && table.name().equals(name)
+        && table.columns().stream()
+            .limit(columnNames.size())
+            .map(Column::name)
+            .toList()
+            .equals(columnNames);
+  }
+}
