@@ -12,7 +12,7 @@
 the state keeps the last version of each epoch. A log includes a version only if it has that epoch, and the epoch got that far.
 A version of the released formats has no epoch, and must not exceed the counters at which the first epoch began.
 
-**Quorum.** A batch is acknowledged after half of the nodes have seen it, if as many are up, and a starting coordinator needs more than half of them.
+**Quorum.** A batch is acknowledged only after half of the nodes have seen it, and a starting coordinator needs more than half of them.
 A running majority of confirmed coordinators can confirm it instead, so a rolling restart needs no node.
 
 | Alternative, rejected unbuilt | Why |
@@ -20,11 +20,11 @@ A running majority of confirmed coordinators can confirm it instead, so a rollin
 | A hash chain over all commands | Testing that an old hash is an ancestor needs every hash. Epochs need one record for each election. |
 | An epoch in every version, changed or not | A disk that lacks only a restart would count as a rollback. |
 | Epochs for the entries of the released formats | A coordinator that has them only in a snapshot would compute another history. |
-| Wait for all nodes but one | Closes the case below, but 2,000 nodes are rarely all up. |
+| Wait for all nodes but one | Loads would not need half of the nodes, but 2,000 nodes are rarely all up. |
 
-- **Tests.** `DivergedLogTest`, `StateHistoryTest`, and the script `k4_restored_majority_is_exact.py`.
+- **Tests.** `DivergedLogTest`, `StateHistoryTest`, `LastCopyTest`, and the script `k4_restored_majority_is_exact.py`.
 - **Cost.** After a majority of the coordinators restarts, answers are approximate and writes fail while half of the nodes or more are down.
-  `DECOMMISSION NODE` works meanwhile, for nodes that are destroyed. Each Raft message carries up to 256 epochs of three numbers.
-- **What remains.** A batch can commit on any two nodes. If more than half were down then, and exactly those are up after the restore, no running process
-  knows of the batch. Only refusing such loads, or the rejected wait, would exclude that. Nodes hear of a schema change within half a second, not before its
-  acknowledgement. In both cases the first node that knows more stops the writes, and keeps its data.
+  `DECOMMISSION NODE` works meanwhile, for nodes that are destroyed. While more than half are down, a batch commits but its client gets 08007 after 60 s. Each Raft message carries up to 256 epochs of three numbers.
+- **What remains.** Nodes hear of a schema or role change without rows at the leader's next poll, normally within half a second, and not before its acknowledgement.
+  A restore to a disk without that change is noticed only if a node has heard of it.
+- **A wrong first version** waited for half of the nodes only if as many were up. A batch that was loaded during a larger outage could then still be missed.

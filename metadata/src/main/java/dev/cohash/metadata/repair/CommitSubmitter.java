@@ -1,7 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.PartitionDelta;
@@ -33,9 +31,6 @@ public record CommitSubmitter(
   /** Searching this many stored rows for parents and replaced rows costs as much as adding one. */
   private static final long STORED_ROWS_PER_ADDED_ROW = 100;
 
-  /** Bounds a coordinator's heap and snapshot while replicas are down and cannot be rebuilt. */
-  static final int MAX_PENDING_DELTA_COUNT = 1_000_000;
-
   public Consensus consensus() {
     return publisher.consensus();
   }
@@ -43,15 +38,8 @@ public record CommitSubmitter(
   /** {@code entryTimeout} applies to each of the commit's log entries. */
   public CompletableFuture<CommitResult> commitBatch(BatchCommit commit, Duration entryTimeout) {
     Staging staging = consensus().getLocalState().staging();
-    if (!commit.deltas().isEmpty()
-        && staging.openStagingIds().contains(commit.stagingId())
-        && staging.countPendingDeltas() >= MAX_PENDING_DELTA_COUNT) {
-      return CompletableFuture.failedFuture(
-          new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "%d changes of partitions are waiting for replicas that are down; the limit is %d"
-                  .formatted(staging.countPendingDeltas(), MAX_PENDING_DELTA_COUNT),
-              "Nothing was loaded. Start or decommission the nodes that are down."));
+    if (!commit.deltas().isEmpty() && staging.openStagingIds().contains(commit.stagingId())) {
+      staging.checkBacklog();
     }
     boolean isWithheld =
         estimateNodeWork(commit, consensus().getLocalState()) >= minWithheldRowCount;

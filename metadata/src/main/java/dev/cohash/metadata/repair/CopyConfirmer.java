@@ -24,8 +24,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The last step before a batch is acknowledged: two nodes confirm, after the commit, that they have
- * each of its deltas. A holder that has failed since it staged one is replaced first. See
- * journal/bugs/k11-acknowledged-with-one-copy.md.
+ * each of its deltas. A holder that has failed since it staged one is replaced first. Half of all
+ * nodes must also have seen its version. See journal/bugs/k11-acknowledged-with-one-copy.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The next attempt repeats whatever failed.
 record CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLoop eventLoop) {
@@ -43,15 +43,21 @@ record CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLo
     return findDeficientPartitions(consensus.getLocalState(), loadVersion)
         .thenCompose(
             partitionIndexes -> {
-              if (partitionIndexes.isEmpty()) {
+              if (partitionIndexes.isEmpty()
+                  && synchronizer.isSeenByHalfOfNodes(consensus.getLocalState(), loadVersion)) {
                 return CompletableFuture.completedFuture(null);
               }
               if (eventLoop.getTimeNanos() - startNanos > CONFIRMATION_TIMEOUT.toNanos()) {
                 throw new SqlException(
                     SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                    "the batch committed as load version %d, but %d of its partitions are not confirmed to be on two nodes"
-                        .formatted(loadVersion, partitionIndexes.size()),
-                    "Start the nodes that are down, and send the batch again with the same cohash.batch_id.");
+                    "the batch committed as load version %d, but %s"
+                        .formatted(
+                            loadVersion,
+                            partitionIndexes.isEmpty()
+                                ? "fewer than half of the nodes have confirmed that version"
+                                : partitionIndexes.size()
+                                    + " of its partitions are not confirmed to be on two nodes"),
+                    "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
               }
               return replaceHolders(loadVersion, partitionIndexes)
                   .handle((_, _) -> null)
@@ -108,7 +114,7 @@ record CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLo
     return result;
   }
 
-  /** The poll also has the holders that an earlier attempt added fetch their deltas. */
+  /** The poll also announces the version, and has the holders added earlier fetch their deltas. */
   private CompletableFuture<?> replaceHolders(long loadVersion, Set<Integer> partitionIndexes) {
     return synchronizer
         .requestInventory()

@@ -54,6 +54,7 @@ public final class NodeSynchronizer {
   private final RollbackDetector rollbackDetector;
   private final CoalescedTask<MetadataState> latestState;
   private final CoalescedTask<ReplicaInventory> inventory;
+  private final Map<Integer, Long> seenLoadVersions = new HashMap<>();
   private @Nullable AssignmentIndex assignmentIndex;
 
   public NodeSynchronizer(Consensus consensus, Transport transport) {
@@ -84,6 +85,19 @@ public final class NodeSynchronizer {
 
   <R> CompletableFuture<R> sendRequest(NodeInfo node, Request<R> request, Duration timeout) {
     return transport.sendRequest(node.getAddress(), request, timeout);
+  }
+
+  /**
+   * Returns whether half of the nodes have reported {@code loadVersion} to this coordinator. Any
+   * majority then has one that would reveal a log without it; see {@link RollbackDetector}.
+   */
+  boolean isSeenByHalfOfNodes(MetadataState state, long loadVersion) {
+    Set<Integer> nodeIds = state.getServingNodeIds();
+    return 2
+            * nodeIds.stream()
+                .filter(id -> seenLoadVersions.getOrDefault(id, 0L) >= loadVersion)
+                .count()
+        >= nodeIds.size();
   }
 
   /** Brings every node to {@code state}, and returns the reports that arrive. */
@@ -177,7 +191,14 @@ public final class NodeSynchronizer {
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(
             report ->
-                rollbackDetector.checkVersion(node.id(), report.version()).thenApply(_ -> report));
+                rollbackDetector
+                    .checkVersion(node.id(), report.version())
+                    .thenApply(
+                        _ -> {
+                          seenLoadVersions.merge(
+                              node.id(), report.version().loadVersion(), Math::max);
+                          return report;
+                        }));
   }
 
   private CompletableFuture<Map<Integer, NodeReport>> collectReports(

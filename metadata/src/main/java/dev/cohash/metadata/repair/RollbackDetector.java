@@ -88,8 +88,8 @@ final class RollbackDetector {
   }
 
   /**
-   * Half of the nodes, if as many are up, learn of a batch before it is acknowledged, and at least
-   * two always do. A node that was added to an untrusted log is in no cell, and so does not count.
+   * Half of the nodes learn of a batch before it is acknowledged, and at least two always do. A
+   * node that was added to an untrusted log is in no cell, and so does not count.
    */
   void countConfirmations(MetadataState state) {
     if (isConfirmed || !state.placement().isAssigned()) {

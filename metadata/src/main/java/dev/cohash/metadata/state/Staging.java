@@ -5,6 +5,8 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ public record Staging(
     long lastStagingId, Set<Long> openStagingIds, Map<Integer, List<PendingDelta>> pendingDeltas) {
   static final Staging EMPTY = new Staging(0, Set.of(), Map.of());
 
+  /** Bounds a coordinator's heap and snapshot while replicas are down and cannot be rebuilt. */
+  private static final int MAX_PENDING_DELTA_COUNT = 1_000_000;
+
   public Staging {
     openStagingIds = ImmutableSortedSet.copyOf(openStagingIds);
     pendingDeltas = ImmutableSortedMap.copyOf(pendingDeltas);
@@ -35,6 +40,17 @@ public record Staging(
 
   public int countPendingDeltas() {
     return pendingDeltas.values().stream().mapToInt(List::size).sum();
+  }
+
+  /** Fails with 54000 if no further batch may commit. The log does not check this on a replay. */
+  public void checkBacklog() {
+    if (countPendingDeltas() >= MAX_PENDING_DELTA_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "%d changes of partitions are waiting for replicas that are down; the limit is %d"
+              .formatted(countPendingDeltas(), MAX_PENDING_DELTA_COUNT),
+          "Nothing was loaded. Start or decommission the nodes that are down.");
+    }
   }
 
   Staging closeBatch(long stagingId) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,22 @@ class LastCopyTest {
     }
 
     assertThat(countStagedCopies(stagingId)).isEqualTo(2);
+  }
+
+  @Test
+  void batchIsAcknowledgedOnlyOnceHalfOfTheNodesHaveSeenIt() {
+    // The simulated loader tries only three substitutes, so its staging may fail.
+    List<Integer> downIds = IntStream.rangeClosed(0, 8).boxed().toList();
+    downIds.forEach(cluster::stopNode);
+    while (cluster.getState().getLoadVersion() == 0) {
+      loader.sendFullBatch();
+      cluster.simulation.runFor(Duration.ofSeconds(20));
+    }
+    assertThat(loader.getAcknowledgedCount()).isZero();
+
+    cluster.startNode(0);
+
+    cluster.runUntil(() -> loader.getAcknowledgedCount() == 1, Duration.ofSeconds(20));
   }
 
   @Test
