@@ -44,3 +44,24 @@ Two cases came from asking what else survives the reset:
 
 The statement refuses a partition unless each of its nodes is unreachable *and* decommissioned, or reports that it has no usable copy. A mistyped
 index or a network fault therefore discards nothing.
+
+## Partitions of different versions
+
+A partition that returns to earlier content contradicts the others: a moved row exists twice, a deleted split key has copies that no
+deletion reaches, and a row references a deleted one. The planner and the loader assume that none of this happens.
+
+| Option | Assessment |
+|---|---|
+| Revert every partition to that version | Destroys acknowledged batches that survived. |
+| Refuse `ACCEPT` until the operator has resolved it | `DELETE` names rows by primary key, so it cannot remove one of two. |
+| Delete the outdated copies with their descendants | A line that moved to another order of the same partition, before its first order left, has no other copy. |
+| **Keep every key, once** | `KeyRepair` deletes a row only if another has its key, and moves the remaining descendants to that one. |
+
+The repair is a second batch, since it also writes to healthy partitions and reads the reverted ones through their ordinary replicas. A priority claim holds other
+batches back from before the discard. If the coordinator fails in between, `ACCEPT` does the repair; an upsert before that may replace the outdated copy, and is then removed with it.
+
+Rows with a dangling foreign key are not deleted: the lost batch may have given them another reference, or the referenced row may be the lost one. Validating
+the keys would take a scan of every referencing table in all partitions. So a cluster with any recorded loss plans without them, at the cost of join elimination
+and of some bounds on groups.
+
+A first version moved the rows of a former split key into a home partition that was itself still lost, so that a later `DISCARD` gave them up. Such keys now wait for that discard.

@@ -79,10 +79,21 @@ public final class LoadService implements AutoCloseable {
     return new LoadBatch(createContext(this::submitTask, isCancelled));
   }
 
-  /** Empties partitions of which no copy is left. Fails with 55000 if a node may still have one. */
-  public void discardPartitions(List<Integer> partitionIndexes, BooleanSupplier isCancelled) {
-    new PartitionDiscarder(createContext(cpuExecutor, isCancelled), partitionIndexes)
+  /**
+   * Gives up the lost batches of partitions, and returns the notices. Fails with 55000 if a node
+   * may still have them.
+   */
+  public List<String> discardPartitions(
+      List<Integer> partitionIndexes, BooleanSupplier isCancelled) {
+    return new PartitionDiscarder(createContext(this::submitTask, isCancelled), partitionIndexes)
         .discardPartitions();
+  }
+
+  /** Declares discarded partitions complete, and returns the notices. */
+  public List<String> acceptPartitions(
+      List<Integer> partitionIndexes, BooleanSupplier isCancelled) {
+    return new PartitionDiscarder(createContext(this::submitTask, isCancelled), partitionIndexes)
+        .acceptPartitions();
   }
 
   /** Runs on a fraction of one core, and only until a client's batch does the same work. */

@@ -306,9 +306,9 @@ public final class MetadataService implements AutoCloseable {
         consensus.submitCommand(new Command.DecommissionNode(nodeId), WRITE_TIMEOUT));
   }
 
-  /** Returns the last known losses, by partition index. */
+  /** Returns the last known losses, by partition index, without that of the replicated tables. */
   public Map<Integer, PartitionLoss> getLosses() {
-    return store.getState().losses();
+    return store.getState().getPartitionLosses();
   }
 
   /**
@@ -341,10 +341,13 @@ public final class MetadataService implements AutoCloseable {
     return ((CommandResult.CommitDecided) submitCommand(command)).result();
   }
 
-  /** Declares discarded partitions complete, so that answers are exact again. */
-  public void acceptLosses(List<Integer> partitionIndexes) {
+  /**
+   * Declares complete the partitions that were discarded up to {@code checkedVersion}, and whose
+   * keys the caller has made unique since.
+   */
+  public void acceptLosses(List<Integer> partitionIndexes, long checkedVersion) {
     checkWritable();
-    submitCommand(new Command.AcceptLosses(partitionIndexes, store.getState().getLoadVersion()));
+    submitCommand(new Command.AcceptLosses(partitionIndexes, checkedVersion, true));
   }
 
   /** Polls every node, waiting a second at most for the quorum, and two for the nodes. */

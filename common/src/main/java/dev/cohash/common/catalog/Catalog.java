@@ -23,6 +23,25 @@ public record Catalog(int partitionCount, List<Table> tables, List<View> views, 
     this(partitionCount, tables, views, List.of());
   }
 
+  /** Returns this catalog with no foreign keys but the parent keys of colocated tables. */
+  public Catalog retainParentKeys() {
+    List<Table> reducedTables =
+        tables.stream()
+            .map(
+                table ->
+                    new Table(
+                        table.id(),
+                        table.name(),
+                        table.columns(),
+                        table.primaryKey(),
+                        table.findParentKey().stream().toList(),
+                        table.distribution(),
+                        table.splitThreshold(),
+                        table.onParentDelete()))
+            .toList();
+    return new Catalog(partitionCount, reducedTables, views, roles);
+  }
+
   /** Finds one of {@code roles}, or {@link Role#BOOTSTRAP}. */
   public Optional<Role> findRole(String name) {
     return Stream.concat(Stream.of(Role.BOOTSTRAP), roles.stream())

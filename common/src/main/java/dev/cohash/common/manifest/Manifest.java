@@ -5,6 +5,7 @@ import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,17 @@ public record Manifest(
   public boolean hasRows(int tableId) {
     return Stream.concat(Stream.of(replicated), partitions.stream())
         .anyMatch(entry -> entry.statistics().getTable(tableId).rowCount() > 0);
+  }
+
+  /** Returns this manifest with other entries, by partition index. */
+  public Manifest replaceEntries(Map<Integer, PartitionEntry> entries) {
+    return new Manifest(
+        loadVersion,
+        IntStream.range(0, partitions.size())
+            .mapToObj(index -> entries.getOrDefault(index, partitions.get(index)))
+            .toList(),
+        entries.getOrDefault(PartitionEntry.REPLICATED_PARTITION_INDEX, replicated),
+        splitRows);
   }
 
   public PartitionEntry getEntry(int partitionIndex) {

@@ -129,7 +129,7 @@ final class ClusterViews {
     }
     for (Map.Entry<Integer, PartitionLoss> entry : metadata.getLosses().entrySet()) {
       PartitionLoss loss = entry.getValue();
-      String state = loss.accepted() ? "accepted" : "incomplete";
+      String state = loss.isComplete() ? "accepted" : "incomplete";
       rows.add(List.of((long) entry.getKey(), state, loss.rowCount(), loss.loadVersion()));
     }
     return rows;

@@ -205,9 +205,16 @@ final class QueryRunner {
                     .checkPlan(query.root()));
     return Planner.planQuery(
         writeOverlay.apply(query, state.catalog()),
-        state.catalog(),
+        selectReliableCatalog(state),
         state.manifest(),
         () -> checkPlanning(deadlineNanos));
+  }
+
+  /** After a discard, a row may reference one that another partition has lost or deleted. */
+  private Catalog selectReliableCatalog(ClusterState state) {
+    return services.metadata().getLosses().isEmpty()
+        ? state.catalog()
+        : state.catalog().retainParentKeys();
   }
 
   private void checkPlanning(long deadlineNanos) {
@@ -286,7 +293,7 @@ final class QueryRunner {
       }
       QueryEnvironment environment =
           new QueryEnvironment(
-              state.catalog(),
+              selectReliableCatalog(state),
               state.manifest(),
               query,
               deadlineNanos,

@@ -214,7 +214,8 @@ final class StatementExecutor {
       case Statement.DiscardPartitions(List<Integer> partitionIndexes) -> {
         checkWritable(AccessLevel.ADMIN, "DISCARD LOST PARTITIONS", execution);
         transaction.checkNoBlock("DISCARD LOST PARTITIONS");
-        loader.discardPartitions(partitionIndexes, queryRunner::isCancelled);
+        sendNotices(
+            loader.discardPartitions(partitionIndexes, queryRunner::isCancelled), List.of());
         yield new Command("DISCARD LOST PARTITIONS");
       }
       case Statement.Backup(String directory) ->
@@ -228,7 +229,7 @@ final class StatementExecutor {
       case Statement.AcceptPartitions(List<Integer> partitionIndexes) -> {
         checkWritable(AccessLevel.ADMIN, "ACCEPT PARTITIONS", execution);
         transaction.checkNoBlock("ACCEPT PARTITIONS");
-        metadata.acceptLosses(partitionIndexes);
+        sendNotices(loader.acceptPartitions(partitionIndexes, queryRunner::isCancelled), List.of());
         yield new Command("ACCEPT PARTITIONS");
       }
       case Statement.Discard _ -> {

@@ -41,7 +41,10 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
           SqlState.UNDEFINED_OBJECT,
           "partition %d does not exist; there are %d".formatted(partitionIndex, partitions.size()));
     }
-    List<Integer> assignedIds = partitions.get(partitionIndex).getAssignedNodeIds();
+    List<Integer> assignedIds =
+        partitionIndex == PartitionEntry.REPLICATED_PARTITION_INDEX
+            ? inventory.state().placement().getNodeIds()
+            : partitions.get(partitionIndex).getAssignedNodeIds();
     // The assigned nodes come first, so that an error names one of them if it can.
     checkReachable(partitionIndex, assignedIds);
     checkReachable(partitionIndex, inventory.state().membership().nodes().keySet());

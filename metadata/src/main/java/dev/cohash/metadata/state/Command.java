@@ -117,8 +117,12 @@ public sealed interface Command {
 
   /**
    * Accepts the losses of partitions, unless they were discarded again after {@code loadVersion}.
+   *
+   * @param keysChecked as in {@code PartitionLoss}
    */
-  record AcceptLosses(List<Integer> partitionIndexes, long loadVersion) implements Command {}
+  record AcceptLosses(
+      List<Integer> partitionIndexes, long loadVersion, @Nullable Boolean keysChecked)
+      implements Command {}
 
   /**
    * Gives an empty cluster the catalog, the manifest and the batch ids of the snapshot whose

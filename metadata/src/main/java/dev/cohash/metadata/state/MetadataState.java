@@ -1,11 +1,13 @@
 package dev.cohash.metadata.state;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.Placement;
@@ -132,7 +134,12 @@ public record MetadataState(
 
   /** Returns how many partitions were discarded and have not been accepted since. */
   public int countIncompletePartitions() {
-    return (int) losses.values().stream().filter(loss -> !loss.accepted()).count();
+    return (int) getPartitionLosses().values().stream().filter(loss -> !loss.isComplete()).count();
+  }
+
+  /** Omits the replicated tables, which are discarded and accepted only with other partitions. */
+  public Map<Integer, PartitionLoss> getPartitionLosses() {
+    return Maps.filterKeys(losses, index -> index != PartitionEntry.REPLICATED_PARTITION_INDEX);
   }
 
   public ClusterState toClusterState() {

@@ -362,7 +362,7 @@ final class StateEditor {
    * Returns partitions to their surviving content, for the {@link #appendBatch} of {@code deltas}.
    */
   void revertPartitions(List<PartitionDelta> deltas, Map<Integer, PartitionEntry> survivors) {
-    List<PartitionEntry> entries = new ArrayList<>(manifest.partitions());
+    Map<Integer, PartitionEntry> entries = new HashMap<>();
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
     Map<Integer, Long> measuredSizes = new TreeMap<>(familyRefresh.measuredSizes());
@@ -373,19 +373,18 @@ final class StateEditor {
       PartitionEntry survivor =
           retainTables(survivors.getOrDefault(index, PartitionEntry.EMPTY), getTableIds());
       long rowCount =
-          entries.get(index).statistics().countRows()
+          manifest.getEntry(index).statistics().countRows()
               - survivor.statistics().countRows()
               - delta.statistics().countRows();
-      losses.put(index, new PartitionLoss(manifest.loadVersion() + 1, rowCount, false));
-      entries.set(index, survivor);
-      if (!survivors.containsKey(index)) {
+      losses.put(index, new PartitionLoss(manifest.loadVersion() + 1, rowCount, false, null));
+      entries.put(index, survivor);
+      if (!survivors.containsKey(index) && index != PartitionEntry.REPLICATED_PARTITION_INDEX) {
         partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
       }
       pendingDeltas.remove(index);
       measuredSizes.remove(index);
     }
-    manifest =
-        new Manifest(manifest.loadVersion(), entries, manifest.replicated(), manifest.splitRows());
+    manifest = manifest.replaceEntries(entries);
     placement =
         new Placement(
             placement.version() + 1, placement.replicationFactor(), placement.cells(), partitions);
@@ -430,7 +429,9 @@ final class StateEditor {
             "cohash.lost_partitions lists the incomplete partitions.");
       }
       if (loss.loadVersion() <= command.loadVersion()) {
-        losses.put(index, new PartitionLoss(loss.loadVersion(), loss.rowCount(), true));
+        losses.put(
+            index,
+            new PartitionLoss(loss.loadVersion(), loss.rowCount(), true, command.keysChecked()));
       }
     }
   }

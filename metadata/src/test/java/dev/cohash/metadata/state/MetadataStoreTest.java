@@ -92,16 +92,25 @@ class MetadataStoreTest {
     store = new MetadataStore();
     store.loadSnapshot(directory.resolve("snapshot"));
     MetadataState state = store.getState();
-    assertThat(state.losses()).containsExactly(Map.entry(0, new PartitionLoss(4, 2, false)));
+    assertThat(state.losses()).containsExactly(Map.entry(0, new PartitionLoss(4, 2, false, null)));
     assertThat(state.placement().getReplicaNodeIds(0)).containsExactly(2, 1);
     assertThat(state.staging().getPendingDeltas(0)).hasSize(1);
     assertThat(state.manifest().getEntry(0).statistics().countRows()).isEqualTo(1);
   }
 
   @Test
+  void acceptanceWithoutAKeyCheckMustBeRepeated() {
+    applyCommand(createDiscard(0));
+    applyCommand(new Command.AcceptLosses(List.of(0), 1, null));
+    assertThat(store.getState().countIncompletePartitions()).isEqualTo(1);
+    applyCommand(new Command.AcceptLosses(List.of(0), 1, true));
+    assertThat(store.getState().countIncompletePartitions()).isZero();
+  }
+
+  @Test
   void lateAcceptanceDoesNotCoverALaterLoss() {
     applyCommand(createDiscard(0));
-    Command acceptance = new Command.AcceptLosses(List.of(0), 1);
+    Command acceptance = new Command.AcceptLosses(List.of(0), 1, true);
     applyCommand(acceptance);
     assertThat(store.getState().countIncompletePartitions()).isZero();
     applyCommand(createDiscard(1));

@@ -5,16 +5,19 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.FindKeys;
 import dev.cohash.rpc.load.MeasureRemovals;
 import dev.cohash.rpc.load.PartitionContent;
+import dev.cohash.rpc.load.ScanRows;
 import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.key.KeyLookup;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.ParentReader;
 import dev.cohash.storage.table.TableSnapshot;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -22,6 +25,9 @@ import java.util.stream.Stream;
 
 /** Answers a loader's questions about stored rows, from replicas at the requested content ids. */
 public final class KeyLookupService {
+  private static final int MAX_PAGE_ROW_COUNT = 1 << 16;
+  private static final long MAX_PAGE_BYTES = 8 << 20;
+
   private KeyLookupService() {}
 
   /** {@code awaitVersion} completes when the node has applied a load version, or cannot soon. */
@@ -39,6 +45,53 @@ public final class KeyLookupService {
           awaitVersion.apply(request.loadVersion()).join();
           return store.readSnapshots(() -> measureRemovals(store, request));
         });
+    long processId = new SecureRandom().nextLong();
+    transport.registerBlockingHandler(
+        ScanRows.class,
+        request -> {
+          awaitVersion.apply(request.loadVersion()).join();
+          return store.readSnapshots(() -> scanRows(store, request, processId));
+        });
+  }
+
+  private static ScanRows.Response scanRows(ReplicaStore store, ScanRows request, long processId) {
+    PartitionContent partition = request.partition();
+    PartitionSnapshot snapshot =
+        store.findSnapshot(partition.partitionIndex(), partition.contentId()).orElse(null);
+    if (snapshot == null) {
+      return new ScanRows.Response(Map.of());
+    }
+    long layoutId = processId + snapshot.getVersion().runs().hashCode();
+    ScanRows.Cursor cursor =
+        Objects.requireNonNullElse(request.cursor(), new ScanRows.Cursor(layoutId, 0));
+    if (cursor.layoutId() != layoutId) {
+      return new ScanRows.Response(Map.of());
+    }
+    int tableId = request.output().tableId();
+    TableSnapshot table = snapshot.getTable(tableId);
+    int ordinalCount = Math.min(MAX_PAGE_ROW_COUNT, table.getOrdinalCount() - cursor.ordinal());
+    OutputRows rows = selectLiveRows(request.output(), table, cursor.ordinal(), ordinalCount);
+    while (ordinalCount > 1 && rows.measureBytes() > MAX_PAGE_BYTES) {
+      ordinalCount /= 2;
+      rows = selectLiveRows(request.output(), table, cursor.ordinal(), ordinalCount);
+    }
+    int endOrdinal = cursor.ordinal() + ordinalCount;
+    return new ScanRows.Response(
+        Map.of(
+            partition.partitionIndex(),
+            new ScanRows.Page(
+                rows.readRows(),
+                endOrdinal < table.getOrdinalCount()
+                    ? new ScanRows.Cursor(layoutId, endOrdinal)
+                    : null,
+                List.copyOf(snapshot.getVersion().rootKeys().getSplitHashes(tableId)))));
+  }
+
+  private static OutputRows selectLiveRows(
+      FindKeys.Output output, TableSnapshot table, int firstOrdinal, int ordinalCount) {
+    int[] ordinals = new int[ordinalCount];
+    return new OutputRows(
+        output, table, ordinals, table.selectLiveRows(firstOrdinal, ordinalCount, ordinals));
   }
 
   private static FindKeys.Response findKeys(ReplicaStore store, FindKeys request) {

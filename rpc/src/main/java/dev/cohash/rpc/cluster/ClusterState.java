@@ -2,6 +2,7 @@ package dev.cohash.rpc.cluster;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
 import java.util.Map;
 import java.util.NoSuchElementException;
 
@@ -16,6 +17,11 @@ public record ClusterState(
 
   public long getLoadVersion() {
     return manifest.loadVersion();
+  }
+
+  /** Returns this state with other manifest entries, by partition index. */
+  public ClusterState replaceEntries(Map<Integer, PartitionEntry> entries) {
+    return new ClusterState(catalog, manifest.replaceEntries(entries), placement, nodes);
   }
 
   public NodeInfo getNode(int nodeId) {

@@ -1,0 +1,65 @@
+package dev.cohash.load.request;
+
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.rpc.Request;
+import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.load.FindKeys;
+import dev.cohash.rpc.load.PartitionContent;
+import dev.cohash.rpc.load.ScanRows;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The request for one page of the rows of a table in one partition. */
+public final class RowScan extends ReplicaRequests<ScanRows.Response, ScanRows.Page> {
+  private final ScanRows request;
+  private ScanRows.@Nullable Page page;
+
+  private RowScan(LoadContext context, ScanRows request) {
+    super(context);
+    this.request = request;
+  }
+
+  /** Throws {@link ReplicaRefusalException} if the replica is compacted between two pages. */
+  public static void scanRows(
+      LoadContext context,
+      ClusterState state,
+      int partitionIndex,
+      FindKeys.Output output,
+      Consumer<ScanRows.Page> consumer) {
+    PartitionContent partition =
+        new PartitionContent(partitionIndex, state.manifest().getEntry(partitionIndex).contentId());
+    ScanRows.Cursor cursor = null;
+    do {
+      RowScan scan =
+          new RowScan(context, new ScanRows(output, state.getLoadVersion(), partition, cursor));
+      scan.askPartitions(List.of(partitionIndex), "the stored keys cannot be checked");
+      ScanRows.Page page = Objects.requireNonNull(scan.page);
+      consumer.accept(page);
+      cursor = page.nextCursor();
+    } while (cursor != null);
+  }
+
+  @Override
+  Request<ScanRows.Response> createRequest(List<Integer> partitionIndexes) {
+    return request;
+  }
+
+  @Override
+  int countKeys(List<Integer> partitionIndexes) {
+    return 0;
+  }
+
+  @Override
+  Map<Integer, ScanRows.Page> getAnswers(ScanRows.Response response) {
+    return response.pagesByPartition();
+  }
+
+  @Override
+  boolean acceptAnswer(int partitionIndex, ScanRows.Page answer) {
+    page = answer;
+    return true;
+  }
+}
