@@ -40,7 +40,6 @@ class ConsoleFaultTest {
         """
         CREATE ROLE maria PASSWORD '%s' ACCESS admin;
         ALTER ROLE maria SET cohash.deadline = '1min';
-        ALTER ROLE admin SET cohash.deadline = '1min';
         CREATE TABLE prices (id bigint PRIMARY KEY, price integer);
         INSERT INTO prices VALUES (1, 100), (2, 100)"""
             .formatted(PASSWORD));
@@ -72,7 +71,7 @@ class ConsoleFaultTest {
       page.awaitText("#results", "UPDATE 1");
       assertThat(relay.getDroppedResponseCount()).isEqualTo(1);
     }
-    try (Connection connection = cluster.openConnection(0)) {
+    try (Connection connection = openConnection()) {
       assertThat(Sql.queryColumn(connection, "SELECT price FROM prices WHERE id = 1"))
           .containsExactly("110");
     }
@@ -113,7 +112,7 @@ class ConsoleFaultTest {
   void releasesThePageBesideAPausedCoordinator() throws IOException, SQLException {
     executeSql("CREATE TABLE sales AS SELECT id FROM generate_series(1, 4000) id");
     page.runSql(SalesFixture.ENDLESS_QUERY);
-    try (Connection connection = cluster.openConnection(0)) {
+    try (Connection connection = openConnection()) {
       await().atMost(Duration.ofMinutes(1)).until(() -> SalesFixture.hasRunningQuery(connection));
     }
     cluster.processes().signalProcesses(LocalCluster.Signal.STOP, List.of("coordinator-0"));
@@ -134,7 +133,7 @@ class ConsoleFaultTest {
       cluster.resumeProcesses(List.of("coordinator-0"));
     }
     awaitQuorum();
-    try (Connection connection = cluster.openConnection(0)) {
+    try (Connection connection = openConnection()) {
       assertThat(Sql.queryColumn(connection, "SELECT count(*) FROM prices WHERE id = 4"))
           .containsExactly("0");
     }
@@ -175,8 +174,14 @@ class ConsoleFaultTest {
         .untilAsserted(() -> executeSql("UPDATE prices SET price = 1 WHERE id = 2"));
   }
 
+  private static Connection openConnection() throws IOException, SQLException {
+    Connection connection = cluster.openConnection(0);
+    Sql.execute(connection, "SET cohash.deadline = '1min'");
+    return connection;
+  }
+
   private static void executeSql(String sql) throws IOException, SQLException {
-    try (Connection connection = cluster.openConnection(0)) {
+    try (Connection connection = openConnection()) {
       Sql.execute(connection, sql);
     }
   }
