@@ -14,12 +14,13 @@ Chromium resends a POST when a reused connection closes. The server forgot a `re
 ## Fix
 
 `RequestRegistry` keeps the response of each request that may have committed, by role and a hash of the body, and returns it to a resend.
-A resend beside its running first copy gets 409, which the page retries. A batch id for every run was rejected: it would turn each
+A resend beside its running first copy gets 409, which the page retries. The first version also repeated an `08007` under a batch id, so the documented
+retry could never learn the outcome; that request now runs again. A batch id for every run was rejected: it would turn each
 schema change into a load version, and fill the replicated state with ids.
 
 ## Test
 
-`ConsoleFaultTest.writesOnceWhenTheBrowserResendsARequest`, `HttpOutcomeTest`.
+`ConsoleFaultTest.writesOnceWhenTheBrowserResendsARequest`, `HttpOutcomeTest`, `RequestRegistryTest`.
 
 ## Cost and limits
 

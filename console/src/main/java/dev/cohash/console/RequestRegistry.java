@@ -31,9 +31,12 @@ final class RequestRegistry {
     }
   }
 
+  private record RecordedResponse(Response response, boolean isIdempotent) {}
+
   /** {@code responsesByBodyHash} is keyed by the whole body, which contains the id. */
   private record RoleHistory(
-      Cache<HashCode, Response> responsesByBodyHash, Cache<HashCode, Boolean> cancelledIdHashes) {}
+      Cache<HashCode, RecordedResponse> responsesByBodyHash,
+      Cache<HashCode, Boolean> cancelledIdHashes) {}
 
   private final Map<RequestKey, Runnable> cancellersByKey = new HashMap<>();
   private final LoadingCache<String, RoleHistory> historiesByUser =
@@ -43,7 +46,8 @@ final class RequestRegistry {
 
   /**
    * Returns the result of {@code script}, or of an earlier request with the same {@code body} that
-   * may have committed. {@code canceller} runs first if the id has been cancelled.
+   * may have committed. An idempotent request runs again, to resolve its outcome. {@code canceller}
+   * runs first if the id has been cancelled.
    */
   Response runRequest(
       String user,
@@ -53,11 +57,12 @@ final class RequestRegistry {
       Supplier<ScriptResult> script) {
     RequestKey key = new RequestKey(user, requestId);
     HashCode bodyHash = Hashing.sha256().hashBytes(body);
+    RecordedResponse earlier;
     synchronized (this) {
       RoleHistory history = historiesByUser.getUnchecked(user);
-      Response earlierResponse = history.responsesByBodyHash().getIfPresent(bodyHash);
-      if (earlierResponse != null) {
-        return earlierResponse;
+      earlier = history.responsesByBodyHash().getIfPresent(bodyHash);
+      if (earlier != null && !earlier.isIdempotent()) {
+        return earlier.response();
       }
       if (cancellersByKey.putIfAbsent(key, canceller) != null) {
         throw new HttpException(409, "request_id \"%s\" is in use".formatted(requestId));
@@ -69,8 +74,11 @@ final class RequestRegistry {
     try {
       ScriptResult result = script.get();
       if (result.writes().mayHaveCommitted()) {
-        Response response = result.toRepeatedResponse();
+        RecordedResponse response =
+            new RecordedResponse(result.toRepeatedResponse(), result.isIdempotent());
         historiesByUser.getUnchecked(user).responsesByBodyHash().put(bodyHash, response);
+      } else if (earlier != null) {
+        return earlier.response();
       }
       return result.toResponse();
     } finally {

@@ -58,15 +58,18 @@ final class ScriptRunner implements AutoCloseable {
       String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
     try {
       runStatements(sql, parameters, fixedSettingNames);
-      return createResult(200, null);
+      return createResult(200, false, null);
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = StatementFailures.toSqlException(e);
+      boolean isIdempotent = false;
       if (error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         writes.recordUnknownOutcome();
+        isIdempotent = writes.countWrites().committed() == 0 && hasBatchId();
       }
       session.abortTransaction();
       writes.recordTransactionEnd(); // Closing the session discards what a savepoint has kept.
-      return createResult(Response.getStatus(error), Response.ErrorDetail.fromException(error));
+      return createResult(
+          Response.getStatus(error), isIdempotent, Response.ErrorDetail.fromException(error));
     }
   }
 
@@ -121,6 +124,16 @@ final class ScriptRunner implements AutoCloseable {
     }
   }
 
+  /** The transaction's settings last until its failure is followed by an abort. */
+  private boolean hasBatchId() {
+    StatementResult result =
+        session
+            .parseStatements("SHOW cohash.batch_id", List.of())
+            .getFirst()
+            .execute(List.of(), System.nanoTime());
+    return result instanceof StatementResult.Rows rows && !"".equals(rows.rows().getValue(0, 0));
+  }
+
   private void checkCancellation() {
     if (cancelled) {
       throw new SqlException(SqlState.QUERY_CANCELED, "the request was cancelled");
@@ -154,9 +167,11 @@ final class ScriptRunner implements AutoCloseable {
     return takenNotices;
   }
 
-  private ScriptResult createResult(int status, Response.@Nullable ErrorDetail error) {
+  private ScriptResult createResult(
+      int status, boolean isIdempotent, Response.@Nullable ErrorDetail error) {
     return new ScriptResult(
         status,
+        isIdempotent,
         IntStream.range(0, results.size())
             .mapToObj(index -> results.get(index).withWriteStatus(writes.getStatus(index)))
             .toList(),

@@ -6,6 +6,8 @@ import com.google.common.reflect.Reflection;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.ClientSession;
@@ -41,12 +43,15 @@ class ScriptRunnerTest {
       ScriptResult result = runner.runScript("INSERT", List.of(), Set.of());
 
       assertThat(result.results().getFirst().writeStatus()).isEqualTo(expectedStatus);
+      assertThat(result.isIdempotent()).isEqualTo(expectedStatus == WriteTracker.Status.UNKNOWN);
       assertThat(result.writes().mayHaveCommitted())
           .isEqualTo(expectedStatus == WriteTracker.Status.UNKNOWN);
     }
   }
 
-  /** Returns a session of one INSERT, whose commit fails with {@code commitError}. */
+  /**
+   * Returns a session of one INSERT under a batch id, whose commit fails with {@code commitError}.
+   */
   private static ClientSession createSession(Client client, SqlState commitError) {
     ClientStatement insert =
         Reflection.newProxy(
@@ -58,11 +63,16 @@ class ScriptRunnerTest {
               client.writeListener().recordWrite();
               return new StatementResult.Command("INSERT 0 1");
             });
+    Batch batchId = Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("orders-1")));
+    ClientStatement show =
+        Reflection.newProxy(
+            ClientStatement.class,
+            (_, _, _) -> new StatementResult.Rows("SHOW", List.of(), batchId));
     return Reflection.newProxy(
         ClientSession.class,
-        (_, method, _) ->
+        (_, method, arguments) ->
             switch (method.getName()) {
-              case "parseStatements" -> List.of(insert);
+              case "parseStatements" -> List.of(arguments[0].equals("INSERT") ? insert : show);
               case "getTimeZone" -> ZoneOffset.UTC;
               case "getTransactionStatus" -> ClientSession.TransactionStatus.IDLE;
               case "commitImplicitTransaction" -> throw new SqlException(commitError, "failed");
