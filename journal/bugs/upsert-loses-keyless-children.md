@@ -17,4 +17,5 @@ A row without a key is never replaced.
 
 ## Test
 
-The regression script `upsert_loses_keyless_children.py`.
+The regression script `upsert_loses_keyless_children.py`, and `AtomicCommitTest`. The script also passes if the load fails. That hid
+another bug for a time: `cohash load` failed on the null id of a batch without one (`BatchLoaderTest`).

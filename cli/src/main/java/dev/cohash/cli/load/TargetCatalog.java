@@ -33,7 +33,7 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
         JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
       WHERE nspname = 'public' AND relkind = 'r' AND attnum > 0 ORDER BY c.oid, attnum""";
   private static final String BATCHES_QUERY =
-      "SELECT batch_id, load_version FROM cohash.batches WHERE state = 'committed'";
+      "SELECT batch_id, load_version FROM cohash.batches WHERE state = 'committed' AND batch_id IS NOT NULL";
 
   static TargetCatalog readCatalog(Connection connection) throws SQLException {
     TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());

@@ -83,6 +83,17 @@ class BatchLoaderTest {
   }
 
   @Test
+  void loadsAfterABatchWithoutAnId() throws Exception {
+    execute(connection, "INSERT INTO customers VALUES (100, 'x')");
+    writeBatches(1);
+
+    CommandResult result = runLoad(directory);
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    assertThat(countOrders()).isEqualTo(ORDERS_PER_BATCH);
+  }
+
+  @Test
   void loadsEachDependentBatchOnceWhileACoordinatorIsKilled() throws Exception {
     writeBatches(30);
     CompletableFuture<CommandResult> load =

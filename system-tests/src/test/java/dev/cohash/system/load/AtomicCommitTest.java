@@ -1,6 +1,7 @@
 package dev.cohash.system.load;
 
 import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.copyIn;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
@@ -334,6 +335,20 @@ class AtomicCommitTest {
             .collect(joining("; ", "BEGIN; ", "; COMMIT")));
 
     assertThat(listTables()).hasSize(33);
+  }
+
+  @Test
+  void movesKeylessChildrenBesideAnUpsertOfTheirTable() throws SQLException, IOException {
+    execute(
+        connection,
+        """
+        CREATE TABLE payments (order_id integer, amount integer) COLOCATE WITH orders (order_id);
+        INSERT INTO orders VALUES (10, 1); INSERT INTO payments VALUES (10, 100); COMMIT;
+        BEGIN; UPDATE orders SET id = 2""");
+    copyIn(connection, "COPY payments FROM STDIN (FORMAT csv, ON_CONFLICT update)", "10,200\n");
+    execute(connection, "COMMIT");
+
+    assertThat(readRows(other, "payments")).containsExactly("10 100", "10 200");
   }
 
   private List<String> listTables() throws SQLException {
