@@ -1,5 +1,6 @@
 package dev.cohash.metadata;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.error.SqlException;
@@ -313,17 +314,25 @@ public final class MetadataService implements AutoCloseable {
 
   /**
    * Polls every node, and returns the newest intact content of those of the partitions that have
-   * any. Fails with 55000 if the latest version of one may still be recovered.
+   * any. A former replica that has it first becomes a serving one. Fails with 55000 if the latest
+   * version of one may still be recovered.
    */
   public Map<Integer, PartitionEntry> findSurvivingContent(Collection<Integer> partitionIndexes) {
-    checkWritable();
-    LossAssessor assessor = new LossAssessor(transport, pollInventory());
-    Map<Integer, PartitionEntry> survivors = new TreeMap<>();
-    for (int index : partitionIndexes) {
-      Futures.awaitResult(assessor.assessPartition(index))
-          .ifPresent(entry -> survivors.put(index, entry));
+    while (true) {
+      checkWritable();
+      LossAssessor assessor = new LossAssessor(transport, pollInventory());
+      Map<Integer, LossAssessor.Survivor> survivors = new TreeMap<>();
+      for (int index : partitionIndexes) {
+        Futures.awaitResult(assessor.assessPartition(index))
+            .ifPresent(survivor -> survivors.put(index, survivor));
+      }
+      Optional<Command> reinstatement = assessor.planReinstatement(survivors);
+      if (reinstatement.isEmpty()) {
+        return new TreeMap<>(
+            Maps.transformValues(survivors, survivor -> survivor.replica().entry()));
+      }
+      submitCommand(reinstatement.get());
     }
-    return survivors;
   }
 
   /**

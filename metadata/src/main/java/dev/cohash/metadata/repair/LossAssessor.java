@@ -6,20 +6,25 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.cluster.PartitionLoss;
+import dev.cohash.metadata.state.Command;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReadDeltas;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Establishes that the latest version of a partition cannot be recovered, and finds the newest
@@ -28,13 +33,16 @@ import java.util.concurrent.CompletableFuture;
 public record LossAssessor(Transport transport, ReplicaInventory inventory) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
+  /** The newest intact content of a partition, and a node that has it. */
+  public record Survivor(int nodeId, DescribeReplica.Description replica) {}
+
   /**
    * Returns the newest intact content, if any. Fails with 55000 if a node has the latest version or
    * the next delta, or is unreachable without having been given up by an operator. That includes
    * nodes that are not assigned the partition, since they keep a former replica while it may be the
    * last.
    */
-  public CompletableFuture<Optional<PartitionEntry>> assessPartition(int partitionIndex) {
+  public CompletableFuture<Optional<Survivor>> assessPartition(int partitionIndex) {
     List<PartitionPlacement> partitions = inventory.state().placement().partitions();
     if (partitionIndex >= partitions.size()) {
       throw new SqlException(
@@ -72,6 +80,30 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
         .thenCompose(_ -> findSurvivor(partitionIndex, replicas));
   }
 
+  /**
+   * Returns the change, if any, after which each of {@code survivors}, by partition index, is on a
+   * serving replica. A discard reads the surviving rows there.
+   */
+  public Optional<Command> planReinstatement(Map<Integer, Survivor> survivors) {
+    Placement placement = inventory.state().placement();
+    Map<Integer, PartitionPlacement> changes = new TreeMap<>();
+    survivors.forEach(
+        (index, survivor) -> {
+          List<Integer> servingIds = placement.getReplicaNodeIds(index);
+          if (!servingIds.contains(survivor.nodeId())) {
+            List<Integer> nodeIds =
+                new ReplicaReinstatement(inventory)
+                    .selectTargets(placement, servingIds, survivor.nodeId());
+            changes.put(index, new PartitionPlacement(nodeIds, List.of()));
+          }
+        });
+    return changes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Command.ChangePlacement(
+                placement.version(), placement.cells(), changes, List.of()));
+  }
+
   private CompletableFuture<Void> checkNextDeltaLost(
       int partitionIndex, long bestVersion, Set<Integer> replicaIds) {
     Optional<PendingDelta> nextDelta =
@@ -100,11 +132,14 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
   }
 
   /** Content from before an earlier discard counts only if that discard kept it. */
-  private CompletableFuture<Optional<PartitionEntry>> findSurvivor(
+  private CompletableFuture<Optional<Survivor>> findSurvivor(
       int partitionIndex, Map<Integer, NodeReport> replicas) {
     PartitionLoss loss = inventory.state().losses().get(partitionIndex);
-    CompletableFuture<DescribeReplica.Description> newest =
-        CompletableFuture.completedFuture(DescribeReplica.Description.ABSENT);
+    List<Integer> servingIds = inventory.state().placement().getReplicaNodeIds(partitionIndex);
+    Comparator<Survivor> order =
+        Comparator.<Survivor>comparingLong(survivor -> survivor.replica().loadVersion())
+            .thenComparing(survivor -> servingIds.contains(survivor.nodeId()));
+    CompletableFuture<List<Survivor>> survivors = CompletableFuture.completedFuture(List.of());
     for (Map.Entry<Integer, NodeReport> replica : replicas.entrySet()) {
       long minVersion =
           loss == null
@@ -112,16 +147,17 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
                       != NodeReport.UNKNOWN
               ? 0
               : loss.loadVersion();
-      newest =
-          newest.thenCombine(
+      survivors =
+          survivors.thenCombine(
               sendRequest(replica.getKey(), new DescribeReplica(partitionIndex)),
-              (best, other) ->
-                  other.loadVersion() >= minVersion && other.loadVersion() > best.loadVersion()
-                      ? other
-                      : best);
+              (found, content) ->
+                  content.loadVersion() >= minVersion && content.entry().contentId() != 0
+                      ? Stream.concat(
+                              found.stream(), Stream.of(new Survivor(replica.getKey(), content)))
+                          .toList()
+                      : found);
     }
-    return newest.thenApply(
-        best -> Optional.of(best.entry()).filter(entry -> entry.contentId() != 0));
+    return survivors.thenApply(found -> found.stream().max(order));
   }
 
   /** Fails unless each node is reachable or decommissioned. */

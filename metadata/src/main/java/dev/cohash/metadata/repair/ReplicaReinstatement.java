@@ -60,7 +60,7 @@ record ReplicaReinstatement(ReplicaInventory inventory) {
   }
 
   /** If too few of {@code servingIds} are in the node's cell, the rebalancer adds replicas. */
-  private List<Integer> selectTargets(Placement planned, List<Integer> servingIds, int nodeId) {
+  List<Integer> selectTargets(Placement planned, List<Integer> servingIds, int nodeId) {
     int cellIndex = planned.findCellIndex(nodeId);
     Stream<Integer> keptIds =
         servingIds.stream()

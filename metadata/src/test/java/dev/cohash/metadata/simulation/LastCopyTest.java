@@ -3,7 +3,6 @@ package dev.cohash.metadata.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
 import dev.cohash.metadata.repair.LossAssessor;
@@ -58,7 +57,8 @@ class LastCopyTest {
     cluster.simulation.runFor(Duration.ofHours(1));
 
     assertThat(cluster.disks.get(formerId).getReplica(0)).isEqualTo(expected);
-    assertThat(assessLoss().join().orElseThrow().contentId()).isEqualTo(expected.contentId());
+    assertThat(assessLoss().join().orElseThrow().replica().entry().contentId())
+        .isEqualTo(expected.contentId());
     cluster.stopNode(formerId);
     assertThatThrownBy(assessLoss()::join).hasMessageContaining("node %d is unreachable", formerId);
   }
@@ -141,7 +141,7 @@ class LastCopyTest {
         () -> !cluster.getState().membership().nodes().containsKey(leavingId), TIMEOUT);
   }
 
-  private CompletableFuture<Optional<PartitionEntry>> assessLoss() {
+  private CompletableFuture<Optional<LossAssessor.Survivor>> assessLoss() {
     SimulatedCluster.Coordinator coordinator = cluster.coordinators.get(0);
     var survivor =
         coordinator

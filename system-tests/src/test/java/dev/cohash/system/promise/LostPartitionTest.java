@@ -73,6 +73,40 @@ class LostPartitionTest {
   }
 
   @Test
+  void keepsTheRowsOfAnOutdatedReplicaThatIsNotAssigned() throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(directory, 4, 8);
+        Connection connection = cluster.openConnection()) {
+      createTables(connection, "200");
+      loadRows(connection, 1_000);
+      cluster.awaitReplication();
+      cluster.stopNode(0);
+      copyDirectory(directory.resolve("node-0/data"), directory.resolve("former"));
+      cluster.startNode(0);
+      cluster.awaitReplication();
+      loadRows(connection, 2_000);
+      await().atMost(TIMEOUT).until(() -> countStagedFiles(0) + countStagedFiles(1) == 0);
+      List.of(0, 1, 2).forEach(cluster::stopNode);
+      for (String name : List.of("node-0", "node-1", "node-2/data")) {
+        MoreFiles.deleteRecursively(directory.resolve(name));
+      }
+      // Node 2 now has the replicas of another pair, as if they had moved away during an outage.
+      Files.move(directory.resolve("former"), directory.resolve("node-2/data"));
+      List.of(0, 1, 2).forEach(cluster::startNode);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> !queryColumn(connection, "SELECT reachable FROM cohash.nodes").contains("f"));
+
+      execute(connection, "DISCARD LOST PARTITIONS " + listPartitions(connection, "unavailable"));
+
+      cluster.awaitReplication();
+
+      assertThat(queryColumn(connection, "SELECT count(*) FROM orders WHERE order_id <= 1000"))
+          .containsExactly("1000");
+    }
+  }
+
+  @Test
   void keepsTheRowsOfOutdatedBackupsOfBothReplicas() throws IOException, SQLException {
     try (TestCluster cluster = TestCluster.start(directory, 2, 2);
         Connection connection = cluster.openConnection()) {
