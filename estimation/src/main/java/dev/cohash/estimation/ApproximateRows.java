@@ -87,7 +87,11 @@ final class ApproximateRows {
   AnswerColumns collectRows(int maxMissingGroups) {
     List<Integer> unseenRows = new ArrayList<>();
     List<Integer> nearMisses = new ArrayList<>();
+    BitSet repeatedRows = RepeatedRows.findRepeatedRows(rows, plan.keyIndexes());
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      if (repeatedRows.get(rowIndex)) {
+        continue;
+      }
       if (!rows.isEstimated(rowIndex)) {
         nearMisses.add(rowIndex);
       } else if (isUnseenGroup(rowIndex)) {

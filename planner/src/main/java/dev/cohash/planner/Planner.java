@@ -1,5 +1,7 @@
 package dev.cohash.planner;
 
+import dev.cohash.common.analysis.PlanProperties;
+import java.util.stream.IntStream;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.Manifest;
@@ -84,8 +86,7 @@ public final class Planner {
       QueryPlan query, Catalog catalog, Manifest manifest, Runnable cancellationCheck) {
     Supplier<PlannerContext> contexts =
         () -> new PlannerContext(catalog, manifest, query.variables(), cancellationCheck);
-    PlanNode plan = createPlan(query, query.sharedDependences(), contexts);
-    return new QueryPlan(plan, query.columns(), query.readsUserTable(), query.variables());
+    return createPlan(query, query.sharedDependences(), contexts);
   }
 
   /**
@@ -94,7 +95,7 @@ public final class Planner {
    *
    * @param removed the dependences that no operator of the plan may have
    */
-  private static PlanNode createPlan(
+  private static QueryPlan createPlan(
       QueryPlan query, Set<OrderDependence> removed, Supplier<PlannerContext> contexts) {
     PlannerContext context = contexts.get();
     PlannerContext logicalContext = context.ignoreSplitKeys();
@@ -106,6 +107,7 @@ public final class Planner {
     }
     PlanNode plan = OrderInheritance.inheritOrders(query.root(), tieBreaker, logicalContext);
     plan = applyRules(LOGICAL_RULES, plan, logicalContext);
+    List<Integer> keyIndexes = findKeyIndexes(plan, logicalContext);
     if (removed.contains(OrderDependence.ROUNDING)) {
       plan = FloatingPointSums.replaceAllSums(plan);
     }
@@ -120,7 +122,28 @@ public final class Planner {
     if (tieBreaker == null && Ties.mayRepeatChoice(plan, context)) {
       required.add(OrderDependence.TIES);
     }
-    return required.equals(removed) ? plan : createPlan(query, required, contexts);
+    return required.equals(removed)
+        ? new QueryPlan(
+            plan, query.columns(), query.readsUserTable(), query.variables(), Set.of(), keyIndexes)
+        : createPlan(query, required, contexts);
+  }
+
+  /** Returns a single output or a prefix of the outputs that is a key of {@code plan}. */
+  private static List<Integer> findKeyIndexes(PlanNode plan, PlannerContext context) {
+    PlanProperties properties = context.getProperties(plan);
+    List<Variable> outputs = plan.getOutputs();
+    if (!properties.isUnique(outputs)) {
+      return List.of();
+    }
+    for (int index = 0; index < outputs.size(); index++) {
+      if (properties.isUnique(List.of(outputs.get(index)))) {
+        return List.of(index);
+      }
+      if (properties.isUnique(outputs.subList(0, index + 1))) {
+        return IntStream.rangeClosed(0, index).boxed().toList();
+      }
+    }
+    return List.of();
   }
 
   private static PlanNode applyRules(List<Rule> rules, PlanNode input, PlannerContext context) {

@@ -10,13 +10,24 @@ import java.util.Set;
  * @param columns describes each output of {@code root}
  * @param readsUserTable whether the query text names a user table, so that its answer has a label
  * @param sharedDependences those of subplans that other queries of the statement evaluate too
+ * @param keyIndexes after planning, outputs on which no two rows agree; empty if none are known
  */
 public record QueryPlan(
     PlanNode root,
     List<OutputColumn> columns,
     boolean readsUserTable,
     VariableAllocator variables,
-    Set<OrderDependence> sharedDependences) {
+    Set<OrderDependence> sharedDependences,
+    List<Integer> keyIndexes) {
+  public QueryPlan(
+      PlanNode root,
+      List<OutputColumn> columns,
+      boolean readsUserTable,
+      VariableAllocator variables,
+      Set<OrderDependence> sharedDependences) {
+    this(root, columns, readsUserTable, variables, sharedDependences, List.of());
+  }
+
   public QueryPlan(
       PlanNode root,
       List<OutputColumn> columns,

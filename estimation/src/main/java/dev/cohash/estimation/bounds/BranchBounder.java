@@ -96,7 +96,7 @@ final class BranchBounder {
     List<List<Expression>> parts = new ArrayList<>();
     for (Branch branch : branches) {
       BoundedValue value =
-          new ExpressionBounder(branch.input().values(), branch.columns()::bindExpression)
+          new ExpressionBounder(branch.input(), branch.columns()::bindExpression)
               .boundExpression(branch.row().get(index));
       parts.add(value.replaceEstimate(createCast(value.estimate(), output.type())).getParts());
     }

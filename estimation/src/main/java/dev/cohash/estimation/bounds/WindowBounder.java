@@ -58,7 +58,7 @@ final class WindowBounder {
     this.context = context;
     before = new ProjectionBuilder(context);
     after = new ProjectionBuilder(context);
-    bounder = new ExpressionBounder(input.values(), before::bindExpression);
+    bounder = new ExpressionBounder(input, before::bindExpression);
     hasUncertainOrder =
         window.orderBy().stream().anyMatch(key -> input.isUncertain(key.variable()));
     precedingRows = new PrecedingRows(input, window.partitionBy(), window.orderBy(), true, context);

@@ -36,6 +36,10 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
         && (call.function() == ScalarFunction.ADD || call.function() == ScalarFunction.SUBTRACT)
         && call.arguments().getFirst().type().kind().isNumber()) {
       Range second = getSumRange(node, call.arguments().getLast(), summary, extent);
+      if (call.type().kind().isFloatingPoint() && second.high() == Double.POSITIVE_INFINITY) {
+        // It may be NaN, which stays above every number when it is subtracted.
+        return range;
+      }
       return getSumRange(node, call.arguments().getFirst(), summary, extent)
           .addRange(second.scaleRange(call.function() == ScalarFunction.ADD ? 1 : -1))
           .intersectRange(range);
