@@ -17,7 +17,7 @@ final class RepeatedRows {
 
   /**
    * Returns the indexes of the rows to omit. Of the rows with one key, a certain one is kept, or
-   * else the one with the fewest unseen values.
+   * else the one with the fewest unseen values, preferably not a near miss.
    *
    * @param keyIndexes outputs on which no two true rows agree; empty if none are known
    */
@@ -51,11 +51,11 @@ final class RepeatedRows {
   }
 
   private static long rankRow(EstimatedRows rows, int rowIndex) {
-    return rows.isCertain(rowIndex)
-        ? -1
-        : IntStream.range(0, rows.getEstimates().columns().size())
+    long unseenCount =
+        IntStream.range(0, rows.getEstimates().columns().size())
             .mapToObj(rows::getUncertainColumn)
             .filter(column -> column != null && column.isUnseen()[rowIndex] == 1)
             .count();
+    return rows.isCertain(rowIndex) ? -1 : 2 * unseenCount + (rows.isEstimated(rowIndex) ? 0 : 1);
   }
 }

@@ -1,7 +1,6 @@
 package dev.cohash.planner;
 
 import dev.cohash.common.analysis.PlanProperties;
-import java.util.stream.IntStream;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.Manifest;
@@ -33,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Optimizes a logical plan and decides what runs in the partitions. */
 public final class Planner {

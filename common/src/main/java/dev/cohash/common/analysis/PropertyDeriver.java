@@ -19,6 +19,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
@@ -121,9 +122,25 @@ public final class PropertyDeriver {
         if (node instanceof PlanNode.Broadcast) {
           properties.partitionKeys.clear();
         }
+        if (isEstimatedBroadcast(node)) {
+          properties.dependencies.removeIf(dependency -> dependency.determinant().isEmpty());
+        }
         yield properties;
       }
     };
+  }
+
+  /**
+   * Such a broadcast may hold only an interval for a value. A column that equals it is then not
+   * constant among the rows that may belong in the result, nor are those in one partition.
+   */
+  private boolean isEstimatedBroadcast(PlanNode node) {
+    return node instanceof PlanNode.Broadcast
+        && Plans.containsMatch(
+            node,
+            input ->
+                input instanceof PlanNode.Scan scan
+                    && !catalog.getTable(scan.tableId()).isReplicated());
   }
 
   private PlanProperties deriveScan(PlanNode.Scan scan) {
@@ -370,7 +387,8 @@ public final class PropertyDeriver {
     }
     if (right.hasOneMatch(join)) {
       properties.rowKey = left.rowKey;
-      if (join.condition().equals(Literal.TRUE)) {
+      if (join.condition().equals(Literal.TRUE)
+          && !(leftKeys.isEmpty() && isEstimatedBroadcast(join.right()))) {
         properties.addDependency(leftKeys, join.right().getOutputs());
       }
     } else if (join.type() == JoinType.INNER && left.isUnique(leftKeys)) {

@@ -53,7 +53,8 @@ final class CertainClaimTest {
         }
         supportedCount++;
         findFailure(warehouse, prepared, new ClaimChecker(query, truth), seed)
-            .ifPresent(text -> failures.add("\nseed %d: %s\n%s".formatted(seed, query.sql(), text)));
+            .ifPresent(
+                text -> failures.add("\nseed %d: %s\n%s".formatted(seed, query.sql(), text)));
       }
     }
     failures.sort(Comparator.comparingInt(String::length));

@@ -169,7 +169,8 @@ final class ClaimQueryGenerator {
         switch (random.nextInt(8)) {
           case 0 -> "CASE WHEN %s THEN 0 ELSE %s END".formatted(createCondition(), choose(numbers));
           case 1 -> "coalesce(%s, %s)".formatted(choose(numbers), choose("0", "7", "-3"));
-          case 2 -> "(%s) %s (%s)".formatted(choose(numbers), choose("+", "-", "*"), choose(numbers));
+          case 2 ->
+              "(%s) %s (%s)".formatted(choose(numbers), choose("+", "-", "*"), choose(numbers));
           default -> choose(numbers);
         };
     return switch (random.nextInt(17)) {
@@ -296,7 +297,10 @@ final class ClaimQueryGenerator {
 
   private void addProducts() {
     addRelation(
-        "products p", "p.product_id; p.category", "p.list_price", "p.category = 1; p.list_price > 40");
+        "products p",
+        "p.product_id; p.category",
+        "p.list_price",
+        "p.category = 1; p.list_price > 40");
     addRelation(
         createRelation(
             "%s %s l ON l.product_id = p.product_id%s"

@@ -73,8 +73,7 @@ final class ClaimSchema {
             listRows(2 * ORDER_COUNT, index -> createLine(index, index % 9 == 0)),
             "visits",
             listRows(
-                300,
-                _ -> orNull(drawDay()) + "," + drawProduct() + "," + random.nextInt(1, 100)),
+                300, _ -> orNull(drawDay()) + "," + drawProduct() + "," + random.nextInt(1, 100)),
             "costs",
             listRows(PRODUCT_COUNT - 3, id -> (100 + id) + "," + id + "," + drawAmount())));
     warehouse.executeStatement("DELETE FROM lines WHERE quantity > 1000");
