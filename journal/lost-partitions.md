@@ -65,3 +65,5 @@ the keys would take a scan of every referencing table in all partitions. So a cl
 and of some bounds on groups.
 
 A first version moved the rows of a former split key into a home partition that was itself still lost, so that a later `DISCARD` gave them up. Such keys now wait for that discard.
+It also missed two rows with one key in one partition, which a repeated `UPDATE` had left in a cluster of format 2. Replicas may order those differently, so
+the repair deletes both, by naming the key twice, and inserts one.

@@ -3,7 +3,9 @@ package dev.cohash.load.routing;
 import static dev.cohash.load.key.KeyIndex.ABSENT;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
@@ -23,13 +25,17 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.ScanRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the changes that make primary keys unique again after partitions were reverted to earlier
@@ -84,18 +90,14 @@ public final class KeyRepair {
       List<Integer> indexes =
           revertedIndexes.stream().filter(index -> countRows(table, index) > 0).toList();
       if (SplitKeys.supportsSplitting(table)) {
-        KeyFingerprintSet insertedKeys = new KeyFingerprintSet(memory);
-        for (int index : indexes) {
-          scanRows(table, index, page -> mergeSplitCopies(table, index, page, insertedKeys));
-        }
+        mergeSplitCopies(table, indexes);
       } else if (table.primaryKey().isEmpty()) {
         for (int index : indexes) {
           if (hasRelocatedParents(table, index)) {
             scanRows(table, index, page -> moveKeylessRows(table, index, page.rows()));
           }
         }
-      } else if (mayRepeatKeys(table)
-          || indexes.stream().anyMatch(index -> hasRelocatedParents(table, index))) {
+      } else if (!table.isReplicated()) {
         removeDuplicates(table, indexes);
       }
       if (removedRowCount + movedRowCount > 0) {
@@ -122,20 +124,65 @@ public final class KeyRepair {
     };
   }
 
+  private void mergeSplitCopies(Table root, List<Integer> partitionIndexes) {
+    Map<Object, List<@Nullable Object>> splitRows =
+        state.manifest().findSplitKeys(root).map(SplitKeys::getRowsByKey).orElse(Map.of());
+    sink.setSplitRows(
+        root.id(), Batch.fromRows(root.getColumnTypes(), List.copyOf(splitRows.values())));
+    Set<Object> insertedKeys = new HashSet<>();
+    for (int index : partitionIndexes) {
+      Multiset<Object> copyCounts = HashMultiset.create();
+      scanRows(
+          root,
+          index,
+          page -> {
+            for (int rowIndex = 0; rowIndex < page.rows().rowCount(); rowIndex++) {
+              Object key = page.rows().getValue(rowIndex, root.primaryKey().getFirst());
+              if (splitRows.containsKey(key)) {
+                copyCounts.add(key);
+              }
+            }
+            mergeFormerCopies(root, index, page, splitRows.keySet(), insertedKeys);
+          });
+      splitRows.forEach((key, row) -> replaceCopies(root, index, row, copyCounts.count(key)));
+    }
+  }
+
+  /** A key that was split again beside its outdated copy has two in one partition. */
+  private void replaceCopies(
+      Table root, int partitionIndex, List<@Nullable Object> splitRow, int copyCount) {
+    if (copyCount > 1) {
+      Batch row = Batch.fromRows(root.getColumnTypes(), List.of(splitRow));
+      Batch key = row.selectColumns(root.primaryKey());
+      int[] target = {partitionIndex};
+      sink.addRows(
+          root.id(),
+          RowRole.DELETED_KEY,
+          key.selectRows(new int[copyCount]),
+          repeatValue(partitionIndex, copyCount));
+      sink.addRows(root.id(), RowRole.INSERTED, row, target);
+      addRelocations(root, partitionIndex, key, target, _ -> false);
+      removedRowCount += copyCount - 1;
+    }
+  }
+
   /** A formerly split family is rewritten in its home partition too, to gather it in one bucket. */
-  private void mergeSplitCopies(
-      Table root, int partitionIndex, ScanRows.Page page, KeyFingerprintSet insertedKeys) {
-    Set<Object> splitKeys =
-        state.manifest().findSplitKeys(root).map(SplitKeys::getRowsByKey).orElse(Map.of()).keySet();
+  private void mergeFormerCopies(
+      Table root,
+      int partitionIndex,
+      ScanRows.Page page,
+      Set<Object> splitKeys,
+      Set<Object> insertedKeys) {
     Set<Long> splitHashes = Set.copyOf(page.splitHashes());
     Batch pageKeys = page.rows().selectColumns(root.primaryKey());
     long[] hashes = PartitionHash.hashKeys(pageKeys);
     int partitionCount = state.catalog().partitionCount();
     for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
       int homeIndex = PartitionHash.getPartition(hashes[rowIndex], partitionCount);
+      Object value = Objects.requireNonNull(pageKeys.getValue(rowIndex, 0));
       if ((homeIndex == partitionIndex && !splitHashes.contains(hashes[rowIndex]))
           || lostIndexes.contains(homeIndex)
-          || splitKeys.contains(pageKeys.getValue(rowIndex, 0))) {
+          || splitKeys.contains(value)) {
         continue;
       }
       Batch row = page.rows().selectRows(new int[] {rowIndex});
@@ -143,9 +190,8 @@ public final class KeyRepair {
       int[] target = {homeIndex};
       sink.addRows(root.id(), RowRole.DELETED_KEY, key, new int[] {partitionIndex});
       addRelocations(root, partitionIndex, key, target, _ -> false);
-      if (homeIndex == partitionIndex
-          || (createLocator(state).locateKeys(root, key)[0] == ABSENT
-              && insertedKeys.addKeys(key).length > 0)) {
+      if ((homeIndex == partitionIndex || createLocator(state).locateKeys(root, key)[0] == ABSENT)
+          && insertedKeys.add(value)) {
         sink.addRows(root.id(), RowRole.INSERTED, row, target);
         movedRowCount++;
       } else {
@@ -155,67 +201,99 @@ public final class KeyRepair {
   }
 
   private void removeDuplicates(Table table, List<Integer> partitionIndexes) {
-    KeyLocator locator = createLocator(omitPartitions(state, revertedIndexes));
+    boolean comparesPartitions =
+        mayRepeatKeys(table)
+            || partitionIndexes.stream().anyMatch(index -> hasRelocatedParents(table, index));
     KeyIndex retainedKeys =
         new KeyIndex(
             partitionIndexes.stream().mapToLong(index -> countRows(table, index)).sum(),
             memory::allocateZeroes);
     for (int index : partitionIndexes) {
-      if (hasRelocatedParents(table, index)) {
+      KeyFingerprintSet repeatedKeys = new KeyFingerprintSet(memory);
+      if (findRepeatedKeys(table, index, repeatedKeys) || hasRelocatedParents(table, index)) {
         scanRows(
             table,
             index,
             page -> {
               Batch rows = page.rows();
-              int[] parentTargets = findParentTargets(table, index, rows);
               Batch keys = rows.selectColumns(table.primaryKey());
+              int[] parentTargets = findParentTargets(table, index, rows);
               insertRows(
-                  table, rows, routeKeys(table, index, keys, parentTargets, locator, retainedKeys));
+                  table,
+                  rows,
+                  routeKeys(table, index, keys, parentTargets, repeatedKeys, retainedKeys));
             });
-      } else {
+      } else if (comparesPartitions) {
         scanColumns(
             table,
             index,
             table.primaryKey(),
             page -> {
               int[] parentTargets = repeatValue(ABSENT, page.rows().rowCount());
-              int[] _ = routeKeys(table, index, page.rows(), parentTargets, locator, retainedKeys);
+              int[] _ =
+                  routeKeys(table, index, page.rows(), parentTargets, repeatedKeys, retainedKeys);
             });
       }
     }
   }
 
   /**
-   * Deletes the rows among {@code keys} that a newer partition has too. Returns the partition to
-   * which each row moves with its parent, or ABSENT.
+   * Adds the keys of several rows of one partition to {@code repeatedKeys}, and returns whether
+   * there are any. They arise if an update moves an outdated copy to the partition of the other.
+   */
+  private boolean findRepeatedKeys(
+      Table table, int partitionIndex, KeyFingerprintSet repeatedKeys) {
+    boolean[] hasRepeatedKey = {false};
+    try (ScratchMemory scanMemory = new ScratchMemory(context.spoolDirectory())) {
+      KeyFingerprintSet keys = new KeyFingerprintSet(scanMemory);
+      scanColumns(
+          table,
+          partitionIndex,
+          table.primaryKey(),
+          page -> {
+            BitSet repeatedRows = new BitSet();
+            repeatedRows.set(0, page.rows().rowCount());
+            Arrays.stream(keys.addKeys(page.rows())).forEach(repeatedRows::clear);
+            repeatedKeys.addKeys(page.rows().selectRows(repeatedRows.stream().toArray()));
+            hasRepeatedKey[0] |= !repeatedRows.isEmpty();
+          });
+    }
+    return hasRepeatedKey[0];
+  }
+
+  /**
+   * Deletes the rows among {@code keys} that a newer partition has too, and all of {@code
+   * repeatedKeys}. Returns the partition in which each row must be inserted again, or ABSENT.
    */
   private int[] routeKeys(
       Table table,
       int partitionIndex,
       Batch keys,
       int[] parentTargets,
-      KeyLocator locator,
+      KeyFingerprintSet repeatedKeys,
       KeyIndex retainedKeys) {
-    int[] newerPartitions = locator.locateKeys(table, keys);
+    int[] newerPartitions =
+        createLocator(omitPartitions(state, revertedIndexes)).locateKeys(table, keys);
     KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
-    int[] targets = new int[keys.rowCount()];
+    boolean[] isRepeated = repeatedKeys.markKeys(keys);
+    int[] targets = repeatValue(ABSENT, keys.rowCount());
     int[] insertions = repeatValue(ABSENT, keys.rowCount());
     int[] deletions = repeatValue(ABSENT, keys.rowCount());
     for (int rowIndex = 0; rowIndex < targets.length; rowIndex++) {
-      int parentTarget = parentTargets[rowIndex];
+      boolean leavesWithParent = parentTargets[rowIndex] != ABSENT;
+      int target = leavesWithParent ? parentTargets[rowIndex] : partitionIndex;
       if (newerPartitions[rowIndex] == ABSENT) {
-        newerPartitions[rowIndex] =
-            retainedKeys.putIfAbsent(
-                fingerprints, rowIndex, parentTarget == ABSENT ? partitionIndex : parentTarget);
+        newerPartitions[rowIndex] = retainedKeys.putIfAbsent(fingerprints, rowIndex, target);
       }
-      if (newerPartitions[rowIndex] == ABSENT) {
-        targets[rowIndex] = parentTarget;
-        insertions[rowIndex] = parentTarget;
-      } else {
+      if (newerPartitions[rowIndex] != ABSENT) {
         targets[rowIndex] = newerPartitions[rowIndex];
-        // The deletion of a relocated parent removes its descendants.
-        deletions[rowIndex] = parentTarget == ABSENT ? partitionIndex : ABSENT;
         removedRowCount++;
+      } else if (leavesWithParent || isRepeated[rowIndex]) {
+        targets[rowIndex] = target;
+        insertions[rowIndex] = target;
+      }
+      if (isRepeated[rowIndex] || (targets[rowIndex] != ABSENT && !leavesWithParent)) {
+        deletions[rowIndex] = partitionIndex;
       }
     }
     sink.addRows(table.id(), RowRole.DELETED_KEY, keys, deletions);
@@ -306,6 +384,9 @@ public final class KeyRepair {
 
   /** Returns the partition in which the parent of each row stays if it is relocated, or ABSENT. */
   private int[] findParentTargets(Table table, int partitionIndex, Batch rows) {
+    if (!hasRelocatedParents(table, partitionIndex)) {
+      return repeatValue(ABSENT, rows.rowCount());
+    }
     ForeignKey parentKey = table.findParentKey().orElseThrow();
     Batch keys = rows.selectColumns(parentKey.columnIndexes());
     int[] targets =

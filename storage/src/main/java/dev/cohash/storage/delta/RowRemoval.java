@@ -172,7 +172,10 @@ public final class RowRemoval {
     }
   }
 
-  /** Marks the live rows that have the primary key of a row of {@code source}, unless excluded. */
+  /**
+   * Marks the live rows that have the primary key of a row of {@code source}, unless excluded. A
+   * key that {@code source} repeats marks all its rows, of which a discard may have left several.
+   */
   private void markKeys(TableSnapshot table, TableSnapshot source, Bitmap excluded, Bitmap marked) {
     if (source.getOrdinalCount() == 0) {
       return;
@@ -180,11 +183,20 @@ public final class RowRemoval {
     List<KeyJoin.Target> targets = List.of(new KeyJoin.Target(table, ordinal -> ordinal));
     IntArray ordinals =
         KeyJoin.findOrdinals(source, source.readLayout().primaryKey(), targets, scratch);
+    boolean hasRepeatedKey = false;
     for (int index = 0; index < ordinals.getLength(); index++) {
       int ordinal = ordinals.getValue(index);
       if (ordinal >= 0 && !excluded.isSet(ordinal)) {
+        hasRepeatedKey |= marked.isSet(ordinal);
         marked.setBit(ordinal);
       }
+    }
+    if (hasRepeatedKey) {
+      markKeys(
+          table.replaceDeletedRows(uniteBitmaps(table, table.getDeletedRows(), marked)),
+          source,
+          excluded,
+          marked);
     }
   }
 
