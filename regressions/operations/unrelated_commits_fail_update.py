@@ -1,0 +1,34 @@
+"""LOAD-5: 40001 has only the listed causes, and batches of another table are not among them.
+
+A transaction updates one row of `prices`. Before its COMMIT, 1,040 batches are committed to `events`.
+
+Expected: the UPDATE commits. With the bug it fails with 40001, as does every transaction that lasts as long.
+--control commits 1,000 batches.
+"""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+from harness import IS_CONTROL, report_result, start_cluster
+
+SESSION_COUNT, BATCH_COUNT = 8, 1000 if IS_CONTROL else 1040
+
+
+def insert_events(cluster):
+    with cluster.open_connection() as connection:
+        for event_id in range(BATCH_COUNT // SESSION_COUNT):
+            connection.execute("INSERT INTO events VALUES (%s)", [event_id])
+
+
+with start_cluster() as cluster, ThreadPoolExecutor(SESSION_COUNT) as executor:
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE prices (price_id bigint PRIMARY KEY, amount bigint) DISTRIBUTED BY (price_id)")
+    connection.execute("CREATE TABLE events (event_id bigint) DISTRIBUTED BY (event_id)")
+    connection.execute("INSERT INTO prices VALUES (1, 10)")
+    connection.execute("BEGIN; UPDATE prices SET amount = 11 WHERE price_id = 1")
+    list(executor.map(insert_events, [cluster] * SESSION_COUNT))
+    try:
+        outcome = connection.execute("COMMIT").statusmessage
+    except psycopg.Error as error:
+        outcome = f"{error.sqlstate} {error.diag.message_primary}"
+    report_result(outcome == "COMMIT", f"after {BATCH_COUNT} batches of another table: {outcome}")
