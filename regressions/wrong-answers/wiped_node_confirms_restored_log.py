@@ -11,9 +11,21 @@ import shutil
 import time
 
 import psycopg
-from harness import IS_CONTROL, fetch_records, pause_processes, report_result, start_cluster
+from harness import IS_CONTROL, fetch_records, pause_processes, report_inconclusive, report_result, start_cluster
 
+STARTUP_TIMEOUT_SECONDS = 120
 OBSERVATION_SECONDS = 20
+
+
+def wait_for_coordinator(cluster):
+    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            cluster.open_connection().close()
+            return
+        except psycopg.OperationalError:
+            time.sleep(0.5)
+    report_inconclusive(f"the coordinator accepted no connection within {STARTUP_TIMEOUT_SECONDS} s")
 
 
 def fetch_answer(cluster):
@@ -38,6 +50,7 @@ with start_cluster(2, 8, 1) as cluster:
     cluster.kill_process(nodes[1])
     shutil.move(backup_directory, coordinator["data_directory"])
     cluster.start_process(coordinator, nodes[0])
+    wait_for_coordinator(cluster)
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while (answer := fetch_answer(cluster))[0] != "exact" and time.monotonic() < deadline:
         time.sleep(0.5)

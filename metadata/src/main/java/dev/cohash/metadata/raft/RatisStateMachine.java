@@ -7,7 +7,6 @@ import dev.cohash.metadata.state.MetadataStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -135,9 +134,8 @@ final class RatisStateMachine extends BaseStateMachine {
     }
     try {
       RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
-      OptionalLong laterVersion = RefusedRestores.findLaterLoadVersion(log, logIndex, restore);
-      return laterVersion.isPresent()
-          && laterVersion.getAsLong() < store.readBackupVersion(restore);
+      return RefusedRestores.wasRefused(
+          log, logIndex, restore, () -> store.readBackupVersion(restore));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -4,7 +4,7 @@ import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommitCodec;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
@@ -20,11 +20,16 @@ final class RefusedRestores {
   private RefusedRestores() {}
 
   /**
-   * Returns the load version that the cluster had after {@code restore}, which is at {@code
-   * logIndex}; empty if the restore ended, or if no later entry shows the version.
+   * Returns whether later entries show that {@code restore}, which is at {@code logIndex}, was
+   * refused. The first later batch has the load version of the restore that succeeded. Without one,
+   * a further restore shows the refusal, unless it had already begun.
    */
-  static OptionalLong findLaterLoadVersion(
-      RaftLog log, long logIndex, Command.RestoreBackup restore) throws RaftLogIOException {
+  static boolean wasRefused(
+      RaftLog log, long logIndex, Command.RestoreBackup restore, LongSupplier backupVersion)
+      throws RaftLogIOException {
+    boolean hasLaterBegin = false;
+    boolean hasOtherRestore = false;
+    boolean hasRepeatedRestore = false;
     List<Command.UploadChunk> chunks = new ArrayList<>();
     for (long index = logIndex + 1; index < log.getNextIndex(); index++) {
       LogEntryProto proto = log.get(index);
@@ -34,22 +39,25 @@ final class RefusedRestores {
       LogEntry later =
           LogEntry.decodeEntry(proto.getStateMachineLogEntry().getLogData().toByteArray());
       if (later.formatVersion() > LAST_AFFECTED_FORMAT_VERSION
-          || later.command() instanceof Command.EndRestore) {
+          || (later.command() instanceof Command.EndRestore && !hasOtherRestore)) {
         break;
       }
       switch (later.command()) {
-        // A restore is submitted only to an empty cluster.
+        case Command.BeginBatch _ -> hasLaterBegin = true;
         case Command.RestoreBackup other
             when other.lastChunk().stagingId() != restore.lastChunk().stagingId() -> {
-          return OptionalLong.of(0);
+          hasOtherRestore = true;
+          hasRepeatedRestore |= hasLaterBegin;
         }
         case Command.CommitBatch commit -> {
-          return OptionalLong.of(CommitCodec.readCheckedVersion(chunks, commit.lastChunk()));
+          long loadVersion = CommitCodec.readCheckedVersion(chunks, commit.lastChunk());
+          return loadVersion < backupVersion.getAsLong()
+              || (hasOtherRestore && loadVersion > backupVersion.getAsLong());
         }
         case Command.UploadChunk chunk -> chunks.add(chunk);
         default -> {}
       }
     }
-    return OptionalLong.empty();
+    return hasRepeatedRestore;
   }
 }
