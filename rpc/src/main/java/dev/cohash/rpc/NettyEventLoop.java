@@ -3,6 +3,7 @@ package dev.cohash.rpc;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +18,14 @@ record NettyEventLoop(EventExecutor executor) implements EventLoop {
   @Override
   public void execute(Runnable task) {
     if (!executor.isShuttingDown()) {
-      executor.execute(task);
+      try {
+        executor.execute(task);
+      } catch (RejectedExecutionException exception) {
+        // The shutdown may have begun after the check.
+        if (!executor.isShuttingDown()) {
+          throw exception;
+        }
+      }
     }
   }
 
