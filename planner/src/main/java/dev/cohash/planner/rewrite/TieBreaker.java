@@ -75,7 +75,7 @@ public final class TieBreaker {
   }
 
   /**
-   * Returns {@code node} with a total order, if it needs one.
+   * Returns {@code node} with a total order, if it needs one. It may then have further outputs.
    *
    * @param isAtRoot whether only operators that no rule copies are above {@code node}
    */
@@ -85,7 +85,7 @@ public final class TieBreaker {
         || !OrderDependence.readsTable(node)) {
       return node;
     }
-    PlanNode input = node.getInputs().getFirst();
+    PlanNode input = SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn);
     return switch (node) {
       case PlanNode.Window window ->
           new PlanNode.Window(
@@ -98,14 +98,17 @@ public final class TieBreaker {
           new PlanNode.Aggregate(
               input,
               aggregate.keys(),
-              aggregate.calls().stream().map(call -> orderElements(aggregate, call)).toList());
+              aggregate.calls().stream()
+                  .map(call -> orderElements(input, aggregate.keys(), call))
+                  .toList());
       default -> node.replaceInputs(List.of(sortRows(input, context)));
     };
   }
 
-  private AggregateCall orderElements(PlanNode.Aggregate aggregate, AggregateCall call) {
+  private AggregateCall orderElements(
+      PlanNode input, List<Variable> groupKeys, AggregateCall call) {
     return OrderDependence.dependsOnTies(call)
-        ? call.replaceOrder(extendOrder(aggregate.input(), aggregate.keys(), call.orderBy()))
+        ? call.replaceOrder(extendOrder(input, groupKeys, call.orderBy()))
         : call;
   }
 

@@ -40,7 +40,9 @@ final class SetFunctionRows {
 
   SetFunctionRows(StatementContext context) {
     this.context = context;
-    this.position = Suppliers.memoize(() -> context.createVariable("position", DataType.INTEGER));
+    this.position =
+        Suppliers.memoize(
+            () -> context.createVariable(Variable.SERIES_POSITION_NAME, DataType.INTEGER));
   }
 
   Variable getPosition() {

@@ -12,7 +12,6 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
-import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -34,7 +33,6 @@ import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.PseudoTypeEraser;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +53,7 @@ final class StatementContext {
   private final Set<Variable> aggregateDependents = new HashSet<>();
   private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
   private final Set<Variable> groupingSetInputs = new HashSet<>();
-  private final Set<OrderDependence> sharedDependences = EnumSet.noneOf(OrderDependence.class);
+  private final SharedDependences sharedDependences = new SharedDependences();
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
   private final Map<String, List<String>> dependencyColumnNames = new TreeMap<>();
   private int evaluationCount;
@@ -229,7 +227,7 @@ final class StatementContext {
    */
   Batch evaluatePlan(PlanNode input, List<Variable> outputs, long maxRowCount) {
     evaluationCount++;
-    sharedDependences.addAll(OrderDependence.findDependences(input));
+    sharedDependences.recordPlan(input);
     return evaluator.evaluateQuery(
         createQueryPlan(new PlanNode.Limit(input, 0, maxRowCount), Field.fromVariables(outputs)));
   }
@@ -270,11 +268,11 @@ final class StatementContext {
 
   /** Returns the plan of a whole query, whose outputs are {@code outputs}. */
   QueryPlan createQueryPlan(PlanNode input, List<Field> outputs) {
+    PlanNode root =
+        projectFields(
+            input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList());
     return new QueryPlan(
-        PseudoTypeEraser.erasePlan(
-            projectFields(
-                input,
-                outputs.stream().map(field -> new Field(field.name(), field.value())).toList())),
+        PseudoTypeEraser.erasePlan(root),
         outputs.stream()
             .map(
                 field ->
@@ -283,7 +281,7 @@ final class StatementContext {
             .toList(),
         readsUserTable,
         variables,
-        Set.copyOf(sharedDependences));
+        sharedDependences.findDependences(root));
   }
 
   /** Returns a plan that outputs one new variable for each of {@code fields}. */

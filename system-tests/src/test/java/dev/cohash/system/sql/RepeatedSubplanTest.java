@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +134,58 @@ final class RepeatedSubplanTest {
         assertThat(Sql.queryColumn(exactConnection, sql)).containsExactly("20");
       }
     }
+  }
+
+  @Test
+  void mergesPartialSumsThatRecursionDoesNotShare() throws SQLException {
+    Sql.execute(connection, "CREATE TABLE weights (weight float8) DISTRIBUTED REPLICATED");
+    Sql.execute(connection, "INSERT INTO weights VALUES (0.5)");
+    List<String> plan =
+        Sql.queryColumn(
+            connection,
+            """
+            EXPLAIN WITH RECURSIVE r(total, n) AS (
+              SELECT sum(weight), 1 FROM weights UNION ALL SELECT total, n + 1 FROM r WHERE n < 2)
+            SELECT n, sum(amount * total) FROM r JOIN sales ON store = n GROUP BY n""");
+    assertThat(String.join("\n", plan)).contains("sum(").doesNotContain("reproducible_sum");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, string_agg(word, ' ') AS name FROM products, unnest(words) word GROUP BY id",
+        """
+        SELECT id, string_agg(word, ' ') AS name
+        FROM (SELECT id, unnest(words) AS word FROM products) w GROUP BY id""",
+        """
+        SELECT id, string_agg(word, ' ') AS name
+        FROM products LEFT JOIN LATERAL unnest(words) word ON true GROUP BY id""",
+        """
+        SELECT id, string_agg(word, ' ' ORDER BY n) AS name
+        FROM (SELECT id, word, row_number() OVER (PARTITION BY id) AS n
+              FROM products, unnest(words) word) w GROUP BY id""",
+        """
+        SELECT id, string_agg(word, ' ') AS name
+        FROM (SELECT id, word FROM products, unnest(words) word LIMIT 3) w GROUP BY id"""
+      })
+  void keepsElementOrderInEachOccurrence(String subquery) throws SQLException {
+    String sql =
+        """
+        WITH products AS (SELECT id, string_to_array('c a b' || store, ' ') AS words FROM sales WHERE id = 7),
+          t AS (%s)
+        SELECT a.name FROM t a JOIN t b USING (name)"""
+            .formatted(subquery);
+    assertThat(Sql.queryColumn(connection, sql)).containsExactly("c a b7");
+  }
+
+  @Test
+  void keepsElementsOfEachSourceRowAdjacent() throws SQLException {
+    String sql =
+        """
+        WITH t AS (SELECT string_agg(word, ' ') AS name
+          FROM (SELECT unnest(ARRAY['b' || id, 'a' || id]) AS word FROM sales WHERE id < 2) w)
+        SELECT a.name FROM t a JOIN t b USING (name)""";
+    assertThat(Sql.queryColumn(connection, sql)).singleElement().isIn("b0 a0 b1 a1", "b1 a1 b0 a0");
   }
 
   /** Each node evaluates a subquery of a replicated table on its own replica. */
