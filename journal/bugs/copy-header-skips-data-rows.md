@@ -12,4 +12,7 @@ delimiter replaces only the format's default, and is an error if the rows fit th
 **Test.** `copy_header_skips_data_rows.py`; `CopyParserTest.skipsNoLineThatMayBeARow` and
 `keepsADelimiterThatTheRowsFit`.
 
-**Cost.** A title of several lines that is padded with delimiters needs `cohash load`.
+**Cost.** A title of several lines that is padded with delimiters needs `cohash load` if the table accepts its lines as rows.
+
+**Regression.** The first fix only counted the delimiters of the later lines, and so refused `Generated on Monday,,` even
+where a type or NOT NULL rejects it (`copy_refuses_two_line_title.py`). `FileHeader.isPaddedTitle` now checks those.

@@ -154,7 +154,30 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
             .allMatch(
                 line ->
                     CharMatcher.anyOf("" + delimiter + options.delimiter()).countIn(line)
-                        < columns.size() - 1);
+                            < columns.size() - 1
+                        || isPaddedTitle(line, delimiter, options, columns));
+  }
+
+  /**
+   * Returns whether {@code line} is at most one field and then only delimiters, as a spreadsheet
+   * writes a title, and a type or NOT NULL constraint of {@code columns} rejects it as a row.
+   */
+  private static boolean isPaddedTitle(
+      String line, char delimiter, CopyOptions options, List<Column> columns) {
+    String title = CharMatcher.is(delimiter).trimTrailingFrom(line);
+    List<String> fields = splitLine(title, delimiter);
+    if (fields.size() > 1
+        || line.length() - title.length() < columns.size() - 1
+        || (delimiter != options.delimiter() && title.indexOf(options.delimiter()) >= 0)) {
+      return false;
+    }
+    DataType firstType = columns.getFirst().type();
+    if (!title.isBlank() && !firstType.kind().isString()) {
+      return !mayBeValue(firstType, fields.getFirst().strip());
+    }
+    return options.nullString().isEmpty()
+        && options.forceNotNullColumns().isEmpty()
+        && columns.stream().skip(title.isEmpty() ? 0 : 1).anyMatch(column -> !column.nullable());
   }
 
   /**

@@ -214,6 +214,15 @@ class CopyParserTest {
   }
 
   @Test
+  void skipsPaddedTitleLinesThatTheTableRejects() throws IOException {
+    byte[] text = "Products,\n\"Monday, 9:00\",\n,\nproduct_id,name\n1,tea\n".getBytes(UTF_8);
+
+    assertThat(parseRows(text, CSV)).hasSize(1);
+    assertRejected(
+        "Products,\n2,\nproduct_id,name\n", SqlState.INVALID_TEXT_REPRESENTATION, "line 3");
+  }
+
+  @Test
   void keepsADelimiterThatTheRowsFit() throws IOException {
     CopyOptions options =
         new CopyOptions(Format.CSV, Header.PRESENT, '|', "", '"', '"', Set.of(), Set.of());
