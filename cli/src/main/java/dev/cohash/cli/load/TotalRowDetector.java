@@ -35,7 +35,11 @@ final class TotalRowDetector {
    * @param sumsAbove the sums of the earlier rows
    */
   private record Row(
-      long lineNumber, @Nullable String[] values, double[] numbers, double[] sumsAbove) {}
+      long lineNumber,
+      long rowIndex,
+      @Nullable String[] values,
+      double[] numbers,
+      double[] sumsAbove) {}
 
   private final int[] numberIndexes;
 
@@ -76,7 +80,7 @@ final class TotalRowDetector {
    * labeled total of the earlier ones.
    */
   boolean addRow(long lineNumber, @Nullable String[] fields, @Nullable String[] values) {
-    Row row = new Row(lineNumber, values.clone(), new double[sums.length], sums.clone());
+    Row row = new Row(lineNumber, rowCount, values.clone(), new double[sums.length], sums.clone());
     firstRow = firstRow == null ? row : firstRow;
     lastRow = row;
     rowCount++;
@@ -108,17 +112,15 @@ final class TotalRowDetector {
     if (hasFoundTotal || firstRow == null || lastRow == null) {
       return OptionalLong.empty();
     }
-    for (int rowIndex = 0; rowIndex < labeledRows.size(); rowIndex++) {
-      Row row = labeledRows.get(rowIndex);
-      // A subtotal above its rows covers them up to the next label.
-      double[] groupEnd =
-          rowIndex + 1 < labeledRows.size() ? labeledRows.get(rowIndex + 1).sumsAbove() : sums;
+    for (Row row : labeledRows) {
       for (int index : numberIndexes) {
         double number = row.numbers()[index];
-        if (isLabeledSum(row, index, sums[index] - number)
-            || (rowIndex == 0
-                && row.lineNumber() == firstRow.lineNumber()
-                && isLabeledSum(row, index, groupEnd[index] - number))) {
+        // With one other row, the tolerance would accept consecutive ids.
+        boolean isSum =
+            rowCount > 2
+                ? isLabeledSum(row, index, sums[index] - number)
+                : number != 0 && sums[index] == 2 * number;
+        if (isSum || (row.rowIndex() == 0 && hasLeadingSubtotals(index))) {
           return OptionalLong.of(row.lineNumber());
         }
       }
@@ -127,6 +129,28 @@ final class TotalRowDetector {
         .filter(this::isUnlabeledTotal)
         .mapToLong(Row::lineNumber)
         .findFirst();
+  }
+
+  /**
+   * Returns whether the first labeled rows each have the sum of the rows up to the next label, in
+   * column {@code index}. One term is often equal by chance, so the next subtotal must confirm it.
+   */
+  private boolean hasLeadingSubtotals(int index) {
+    long summedRowCount = 0;
+    for (int labelIndex = 0; labelIndex < labeledRows.size() && summedRowCount < 2; labelIndex++) {
+      Row row = labeledRows.get(labelIndex);
+      Row nextRow = labelIndex + 1 < labeledRows.size() ? labeledRows.get(labelIndex + 1) : null;
+      long groupRowCount = (nextRow == null ? rowCount : nextRow.rowIndex()) - row.rowIndex() - 1;
+      double number = row.numbers()[index];
+      double sum =
+          (nextRow == null ? sums : nextRow.sumsAbove())[index] - row.sumsAbove()[index] - number;
+      if (!isLabeledSum(row, index, sum)
+          || (groupRowCount < 2 && Math.abs(sum - number) >= units[index] / 2)) {
+        return false;
+      }
+      summedRowCount += groupRowCount;
+    }
+    return summedRowCount >= 2;
   }
 
   /**

@@ -185,7 +185,8 @@ class FileLoaderTest {
         "All regions,600\nNorth,100\nSouth,200\nWest,300",
         "North,1\nSouth,2\n,3",
         "a,0.333\nb,0.333\nc,0.333\nTotal,0.999",
-        "Total A,30\na,10\nb,20\nTotal B,7\nc,7"
+        "Total A,30\na,10\nb,20\nTotal B,7\nc,7",
+        "Total B,7\nc,7\nTotal A,30\na,10\nb,20"
       })
   void refusesARowOfTotals(String rows) throws Exception {
     execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text, price numeric(8,2))");
@@ -197,7 +198,15 @@ class FileLoaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a,100\nb,200\nc,300", "a,1\nb,1\nc,1\nd,3", "Total,5\na,1\nb,2"})
+  @ValueSource(
+      strings = {
+        "a,100\nb,200\nc,300",
+        "a,1\nb,1\nc,1\nd,3",
+        "Total,5\na,1\nb,2",
+        "Total 75ml,3.49\na,3.49\nTotal 125ml,4.99\nb,1",
+        "Total 75ml,100001\na,100002\nTotal 125ml,100003\nb,100004",
+        "Total 75ml,100001\na,100002"
+      })
   void loadsASumThatIsLikelyByChance(String rows) throws Exception {
     execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text, price numeric(8,2))");
 
