@@ -15,15 +15,17 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The batch id of a directory, {@code NAME@FINGERPRINT_LOCATION_TABLES}. It records enough to
- * resume a load without state on the client.
+ * The batch id of a directory, {@code NAME@FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records
+ * enough to resume a load without state on the client.
  *
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
+ * @param oidFingerprint the same with the OID of each table instead of its name. A renamed table
+ *     keeps this hash, and a recreated one keeps {@code fingerprint}.
  * @param location a hash of the directory's real path
  * @param tables the ascending OIDs of the files' tables, as differences in base 36; or, if these
  *     are too long, an underscore and their hash
  */
-record DirectoryBatchId(String fingerprint, String location, String tables) {
+record DirectoryBatchId(String fingerprint, String oidFingerprint, String location, String tables) {
   static final int FINGERPRINT_CHARS = 24;
 
   private static final int HASH_CHARS = 12;
@@ -31,10 +33,11 @@ record DirectoryBatchId(String fingerprint, String location, String tables) {
   private static final int MAX_TABLES_CHARS = 180;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "@(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
-              .formatted(FINGERPRINT_CHARS, HASH_CHARS));
+          "@(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+              .formatted(FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
-  static DirectoryBatchId createId(String fingerprint, String path, Collection<Integer> tableOids) {
+  static DirectoryBatchId createId(
+      String fingerprint, String oidFingerprint, String path, Collection<Integer> tableOids) {
     StringJoiner differences = new StringJoiner("_");
     int previousOid = 0;
     for (int oid : new TreeSet<>(tableOids)) {
@@ -44,6 +47,7 @@ record DirectoryBatchId(String fingerprint, String location, String tables) {
     String tables = differences.toString();
     return new DirectoryBatchId(
         fingerprint,
+        oidFingerprint,
         hashText(path),
         tables.length() <= MAX_TABLES_CHARS ? tables : "_" + hashText(tables));
   }
@@ -51,13 +55,14 @@ record DirectoryBatchId(String fingerprint, String location, String tables) {
   static Optional<DirectoryBatchId> parseId(String text) {
     Matcher parts = FORMAT.matcher(text);
     return parts.find()
-        ? Optional.of(new DirectoryBatchId(parts.group(1), parts.group(2), parts.group(3)))
+        ? Optional.of(
+            new DirectoryBatchId(parts.group(1), parts.group(2), parts.group(3), parts.group(4)))
         : Optional.empty();
   }
 
   /** {@code name} is only for people, and is shortened to fit. */
   String formatId(String name) {
-    String suffix = "@" + fingerprint + "_" + location + "_" + tables;
+    String suffix = "@" + String.join("_", fingerprint, oidFingerprint, location, tables);
     return Ascii.truncate(name, MAX_ID_CHARS - suffix.length(), "") + suffix;
   }
 

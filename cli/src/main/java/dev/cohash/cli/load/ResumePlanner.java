@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Funnels;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -15,13 +16,16 @@ import com.google.common.io.MoreFiles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -61,6 +65,9 @@ final class ResumePlanner {
   /** For each name, the directories of each fingerprint in load order. */
   private final Map<String, Supplier<Map<String, List<Directory>>>> duplicates = new HashMap<>();
 
+  /** The directories to send, by batch id, unless {@code --duplicates load} permits duplicates. */
+  private final Map<String, Directory> directoriesToVerify = new ConcurrentHashMap<>();
+
   ResumePlanner(
       TargetCatalog catalog,
       List<BatchFiles> batches,
@@ -95,10 +102,8 @@ final class ResumePlanner {
     }
     DirectoryBatchId id = directory.id().get();
     String location = id.location();
-    Set<CommittedId> committedIds = idsByFingerprint.get(id.fingerprint());
     Optional<String> legacyId = findLegacyId(directory);
-    List<CommittedId> relevantIds =
-        committedIds.stream().filter(committed -> sharesTable(committed.id(), id)).toList();
+    List<CommittedId> relevantIds = listMatchingIds(id);
     if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
         && (legacyId.isPresent() || !relevantIds.isEmpty())) {
       // Each earlier load that no duplicate of this command accounts for stands for one of them.
@@ -121,15 +126,59 @@ final class ResumePlanner {
         return new Plan(legacyId.orElseThrow(), batch.selectFiles(_ -> false));
       }
     }
-    return planTables(
-        batch, new DirectoryBatchId(id.fingerprint(), location, id.tables()), relevantIds);
+    Plan plan =
+        planTables(
+            batch,
+            new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
+            relevantIds);
+    if (duplicateAction != DuplicateAction.LOAD && !plan.remainingFiles().files().isEmpty()) {
+      directoriesToVerify.put(plan.batchId(), directory);
+    }
+    return plan;
+  }
+
+  boolean hasDirectoriesToVerify() {
+    return !directoriesToVerify.isEmpty();
+  }
+
+  /**
+   * Describes each planned batch that committed after a duplicate which was unknown at the start.
+   * The server compares whole ids, so it commits the duplicates of concurrent commands.
+   */
+  List<String> describeConcurrentDuplicates(TargetCatalog currentCatalog) {
+    ResumePlanner currentPlanner = new ResumePlanner(currentCatalog, List.of(), null, upsert);
+    Map<String, Long> versions = currentCatalog.committedVersions();
+    List<String> messages = new ArrayList<>();
+    directoriesToVerify.forEach(
+        (batchId, directory) -> {
+          for (CommittedId other : currentPlanner.listMatchingIds(directory.id().get())) {
+            if (!catalog.committedVersions().containsKey(other.text())
+                && !directoriesToVerify.containsKey(other.text())
+                && versions.getOrDefault(other.text(), 0L) < versions.getOrDefault(batchId, 0L)) {
+              messages.add(
+                  "%s was loaded, but a concurrent command committed a directory with the same name and files as batch %s. If it is a copy, its rows were loaded twice."
+                      .formatted(directory.batch().directory(), other.text()));
+            }
+          }
+        });
+    return messages;
+  }
+
+  /** Returns the committed ids that have a fingerprint and a table of {@code id}. */
+  private List<CommittedId> listMatchingIds(DirectoryBatchId id) {
+    return Sets.union(
+            idsByFingerprint.get(id.fingerprint()), idsByFingerprint.get(id.oidFingerprint()))
+        .stream()
+        .filter(committed -> sharesTable(committed.id(), id))
+        .toList();
   }
 
   /** Keeps the files whose tables were created after the directory was loaded. */
   private Plan planTables(BatchFiles batch, DirectoryBatchId id, List<CommittedId> committedIds) {
     Plan plan = new Plan(id.formatId(batch.name()), batch);
     for (CommittedId committed : committedIds) {
-      if (committed.id().equals(id)) {
+      if (committed.id().location().equals(id.location())
+          && committed.id().tables().equals(id.tables())) {
         return new Plan(committed.text(), batch.selectFiles(_ -> false));
       }
     }
@@ -186,6 +235,7 @@ final class ResumePlanner {
     Optional<DirectoryBatchId> id = DirectoryBatchId.parseId(text);
     if (id.isPresent()) {
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
+      idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));
     } else if (text.contains("@")) {
       legacyNames.add(text.substring(0, text.lastIndexOf('@')));
     }
@@ -199,26 +249,40 @@ final class ResumePlanner {
             Suppliers.memoize(
                 () ->
                     hashFiles(
-                        batch, (file, hasher) -> hasher.putInt(catalog.getTable(file).id()))));
+                        batch.files(),
+                        (file, hasher) -> hasher.putInt(catalog.getTable(file).id()))));
     directories.put(batch, directory);
     return directory;
   }
 
   private DirectoryBatchId computeId(BatchFiles batch) {
+    Hasher nameHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0name\0", UTF_8);
+    Hasher oidHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0oid\0", UTF_8);
+    Map<BatchFiles.TableFile, String> contentHashes = new HashMap<>();
+    for (BatchFiles.TableFile file : batch.files()) {
+      String contentHash = hashFiles(List.of(file), (_, _) -> {});
+      contentHashes.put(file, contentHash);
+      nameHasher.putString(catalog.getTable(file).name() + '\0' + contentHash, UTF_8);
+    }
+    // Renaming a table and its files can change the order of the files.
+    batch.files().stream()
+        .sorted(Comparator.comparingInt(file -> catalog.getTable(file).id()))
+        .forEachOrdered(
+            file ->
+                oidHasher
+                    .putInt(catalog.getTable(file).id())
+                    .putString(requireNonNull(contentHashes.get(file)), UTF_8));
     return DirectoryBatchId.createId(
-        hashFiles(
-            batch,
-            (file, hasher) ->
-                hasher.putString(
-                    batch.name() + '\0' + catalog.getTable(file).name() + '\0', UTF_8)),
+        formatHash(nameHasher),
+        formatHash(oidHasher),
         requireNonNull(batch.directory()).toUri().getRawPath(),
         batch.files().stream().map(file -> catalog.getTable(file).id()).toList());
   }
 
   private static String hashFiles(
-      BatchFiles batch, BiConsumer<BatchFiles.TableFile, Hasher> prefixWriter) {
+      List<BatchFiles.TableFile> files, BiConsumer<BatchFiles.TableFile, Hasher> prefixWriter) {
     Hasher hasher = Hashing.sha256().newHasher();
-    for (BatchFiles.TableFile file : batch.files()) {
+    for (BatchFiles.TableFile file : files) {
       prefixWriter.accept(file, hasher);
       hasher.putLong(file.byteCount());
       try {
@@ -227,6 +291,10 @@ final class ResumePlanner {
         throw BadRows.addFile(file, new SqlException(SqlState.IO_ERROR, "reading failed: " + e));
       }
     }
+    return formatHash(hasher);
+  }
+
+  private static String formatHash(Hasher hasher) {
     return hasher.hash().toString().substring(0, DirectoryBatchId.FINGERPRINT_CHARS);
   }
 

@@ -182,6 +182,22 @@ class BatchLoaderTest {
     assertThat(countOrders()).isEqualTo(2 * ORDERS_PER_BATCH);
   }
 
+  /** The new name also changes the order of the files. */
+  @Test
+  void skipsADirectoryAfterItsTableIsRenamed() throws Exception {
+    writeBatches(1);
+    runLoad(directory);
+    execute(connection, "ALTER TABLE orders RENAME TO bookings");
+    Files.move(directory.resolve("batch-1/orders.csv"), directory.resolve("batch-1/bookings.csv"));
+
+    CommandResult result = runLoad(directory);
+    execute(connection, "ALTER TABLE bookings RENAME TO orders");
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    assertThat(result.output()).contains("skipped");
+    assertThat(countOrders()).isEqualTo(ORDERS_PER_BATCH);
+  }
+
   /** Version 0.2.0 hashed the OID, size and bytes of each file, and omitted duplicates. */
   @Test
   void resumesUnderTheIdsOfTheEarlierRelease() throws Exception {
