@@ -38,7 +38,7 @@ class FormatCompatibilityTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip"})
+  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "", directory);
     Path clusterDirectory = directory.resolve("cluster");
