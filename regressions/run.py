@@ -21,6 +21,8 @@ EXPECTATIONS = tomllib.loads((DIRECTORY / "expectations.toml").read_text())
 NOT_TESTED_EXIT_CODE = 2
 CLEANUP_TIMEOUT_SECONDS = 60
 FAILURE_LINE_COUNT = 30
+# A port is unbound between its selection and its process's start, when another script's cluster could take it.
+NAMESPACE_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
 def get_name(path):
@@ -44,6 +46,8 @@ def execute_script(path, options, cores, log):
     """Returns the exit code, or None after a timeout."""
     environment = {**os.environ, "COHASH": COHASH, "PYTHONPATH": str(DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
     command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, path, *["--control"] * options.control]
+    if os.geteuid() == 0:
+        command = [*NAMESPACE_COMMAND, *command]
     with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log) as process:
         try:
             return process.wait(options.timeout)
