@@ -8,7 +8,7 @@
   so existing files open unchanged. Storing ids as values instead would have needed this reader for those files anyway.
 - **A second effect.** The table has a random seed, and `RESTORE` decodes in the state machine. So one coordinator could accept a backup that
   another refused. The new decoder has no seed, but it would accept on a replay what had been refused, and later entries would then apply to the
-  backup's tables. `RefusedRestores` reads the outcome from the later entries: another restore, or a commit that was checked at an earlier
+  backup's tables. `RefusedRestores` reads the outcome from [the later entries](upgrade-replays-rejected-restore.md): another restore, or a commit that was checked at an earlier
   load version. A refused restore with neither after it is completed after the upgrade.
 - **Tests.** `StoredMetadataTest`, `StuckClusterUpgradeTest`, and the script `batch_ids_make_snapshot_unreadable.py`.
 - **Cost.** Decoding allocates a string for each property name.
