@@ -5,20 +5,16 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.QueryFutures;
+import dev.cohash.common.query.QueryThreads;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** Runs plans on their own threads, so that a session returns at the deadline in any case. */
 final class PlanThreads {
-  private static final ExecutorService THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("plan-", 0).daemon().factory());
-
   private PlanThreads() {}
 
   /**
@@ -27,13 +23,13 @@ final class PlanThreads {
    */
   static <T> T runUntil(QueryBudget budget, Supplier<T> plan, Supplier<Optional<T>> fallback)
       throws TimeoutException {
-    CompletableFuture<T> result = CompletableFuture.supplyAsync(plan, THREADS);
+    CompletableFuture<T> result = QueryThreads.startTask(plan);
     if (awaitCompletion(result, budget.getFallbackStartNanos())) {
       return QueryFutures.awaitResult(result);
     }
     // A sample may cause an error that the whole result does not, so only the plan's errors count.
     CompletableFuture<Optional<T>> substitute =
-        CompletableFuture.supplyAsync(fallback, THREADS).exceptionally(_ -> Optional.empty());
+        QueryThreads.startTask(fallback).exceptionally(_ -> Optional.empty());
     if (!awaitCompletion(result, budget.getFallbackEndNanos())) {
       var _ = substitute.thenAccept(value -> value.ifPresent(result::complete));
       if (!awaitCompletion(result, budget.deadlineNanos())) {

@@ -22,6 +22,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.QueryFutures;
+import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
@@ -53,8 +54,7 @@ record HeldAggregateBounder(
             plan -> {
               // The owners work while this thread runs the replicates.
               CompletableFuture<Batch> estimates =
-                  CompletableFuture.supplyAsync(
-                      () -> context.executePlan(plan), Thread::startVirtualThread);
+                  QueryThreads.forkTask(() -> context.executePlan(plan));
               List<Variable> outputs =
                   aggregate.calls().stream().map(AggregateCall::output).toList();
               List<Expression> results =

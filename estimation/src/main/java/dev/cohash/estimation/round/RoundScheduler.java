@@ -18,6 +18,7 @@ import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
@@ -42,7 +43,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -52,8 +52,6 @@ import java.util.function.Function;
  */
 public final class RoundScheduler {
   private static final int MIN_INCLUDED_PERCENT = 1;
-
-  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   private record SiteResult(PlanNode replacedNode, Source relation, boolean isExact) {
     /** For a site whose nodes have applied 95% intervals, from which nothing is proven. */
@@ -376,8 +374,7 @@ public final class RoundScheduler {
     }
     try {
       return awaitResult(
-          CompletableFuture.supplyAsync(
-                  () -> Optional.of(executor.executePlan(plan)), VIRTUAL_THREADS)
+          QueryThreads.startTask(() -> Optional.of(executor.executePlan(plan)))
               .completeOnTimeout(
                   Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
     } catch (SqlException error) {
@@ -477,9 +474,7 @@ public final class RoundScheduler {
       return items.stream().map(function).toList();
     }
     List<CompletableFuture<R>> futures =
-        items.stream()
-            .map(item -> CompletableFuture.supplyAsync(() -> function.apply(item), VIRTUAL_THREADS))
-            .toList();
+        items.stream().map(item -> QueryThreads.forkTask(() -> function.apply(item))).toList();
     CompletableFuture<Void> all =
         CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
     // The first failure ends the wait.

@@ -15,12 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 
 /**
  * Executes the plans that read the results of a query's rounds. Where the nodes hold the rows, it
  * runs as much of a plan there as it can. Thread-safe. See journal/range-merge.md.
  */
 final class StageExecutor {
+  /** Leaves permits for other plans while abandoned ones are still running. */
+  private static final int MIN_CONCURRENT_PLAN_COUNT = 4;
+
   private record HeldInput(HeldRows rows, List<Integer> rangeKeyIndexes) {}
 
   private final QueryScope scope;
@@ -32,6 +36,11 @@ final class StageExecutor {
 
   /** The intervals of an answer take several passes, which share the results of the owners. */
   private final Map<PlanNode, Batch> gatheredRows = new ConcurrentHashMap<>();
+
+  /** Keeps a query of many subqueries from running more threads than the process has cores. */
+  private final Semaphore corePermits =
+      new Semaphore(
+          Math.max(MIN_CONCURRENT_PLAN_COUNT, Runtime.getRuntime().availableProcessors()));
 
   StageExecutor(QueryScope scope, ExecutionContext execution) {
     this.scope = scope;
@@ -57,7 +66,7 @@ final class StageExecutor {
 
   Batch executePlan(PlanNode plan) {
     if (heldInputs.isEmpty()) {
-      return Engine.executePlan(plan, List.of(), execution);
+      return executeLocally(plan);
     }
     PlanNode pushed =
         new RangePushdown(this::getRangeKeys, this::prepareJoinSide, scope.variables())
@@ -73,9 +82,16 @@ final class StageExecutor {
                 node instanceof PlanNode.Gather gather
                     ? new PlanNode.Values(node.getOutputs(), gatherRows(gather.input()))
                     : node);
-    return local instanceof PlanNode.Values values
-        ? values.rows()
-        : Engine.executePlan(local, List.of(), execution);
+    return local instanceof PlanNode.Values values ? values.rows() : executeLocally(local);
+  }
+
+  private Batch executeLocally(PlanNode plan) {
+    corePermits.acquireUninterruptibly();
+    try {
+      return Engine.executePlan(plan, List.of(), execution);
+    } finally {
+      corePermits.release();
+    }
   }
 
   private Batch gatherRows(PlanNode ranged) {
