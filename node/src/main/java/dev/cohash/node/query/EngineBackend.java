@@ -153,11 +153,14 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
                 ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
             worker.startUnit();
             RangePlan plan = RangePlan.fromBytes(merge.plan());
-            Batch rows =
+            Batch merged =
                 plan.mergeRange(merge.range(), merge.results(), merge.mergedParts(), context);
-            if (merge.replicated() != null) {
-              rows = plan.finishRange(rows, getSnapshot(merge.replicated()), context);
-            }
+            Replica replicated = merge.replicated();
+            Batch rows =
+                replicated == null
+                    ? merged
+                    : store.readSnapshots(
+                        () -> plan.finishRange(merged, getSnapshot(replicated), context));
             worker.finishStep().join();
             return rows.toPackedBytes();
           }

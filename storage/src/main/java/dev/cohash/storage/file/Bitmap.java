@@ -2,10 +2,15 @@ package dev.cohash.storage.file;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** An off-heap set of ordinals, as little-endian 64-bit words. Bits past its end are clear. */
-public record Bitmap(MemorySegment memory) {
+public record Bitmap(MemorySegment memory, @Nullable PageChecksums pageChecksums) {
   public static final Bitmap EMPTY = new Bitmap(MemorySegment.NULL);
+
+  public Bitmap(MemorySegment memory) {
+    this(memory, null);
+  }
 
   public static Bitmap allocateBitmap(Scratch scratch, int bitCount) {
     return new Bitmap(scratch.allocateBytes((long) Math.ceilDiv(bitCount, Long.SIZE) * Long.BYTES));
@@ -106,6 +111,13 @@ public record Bitmap(MemorySegment memory) {
   }
 
   private long getWord(int wordIndex) {
-    return wordIndex < getWordCount() ? memory.getAtIndex(Bytes.LONG, wordIndex) : 0;
+    if (wordIndex >= getWordCount()) {
+      return 0;
+    }
+    long offset = (long) wordIndex * Long.BYTES;
+    if (pageChecksums != null) {
+      pageChecksums.verifyRange(offset, offset + Long.BYTES);
+    }
+    return memory.get(Bytes.LONG, offset);
   }
 }

@@ -7,9 +7,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
-/** A buffered little-endian stream that tracks its position and a running CRC-32C. */
+/** A buffered little-endian stream that tracks its position and a running checksum. */
 public final class ByteOutput implements AutoCloseable {
   public static final int FRAME_TRAILER_SIZE = 2 * Integer.BYTES;
 
@@ -18,7 +17,7 @@ public final class ByteOutput implements AutoCloseable {
   private final OutputStream stream;
   private final Object target;
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_SIZE).order(LITTLE_ENDIAN);
-  private final CRC32C checksum = new CRC32C();
+  private final WideChecksum checksum = new WideChecksum();
   private long flushedByteCount;
   private long checksumStart;
   private int checksummedPosition;
@@ -91,10 +90,10 @@ public final class ByteOutput implements AutoCloseable {
     checksumStart = getPosition();
   }
 
-  /** Returns the checksum of the bytes written since {@link #beginChecksum}. */
-  public int finishChecksum() {
+  /** Returns the {@link WideChecksum} of the bytes written since {@link #beginChecksum}. */
+  public long finishChecksum() {
     updateChecksum();
-    return (int) checksum.getValue();
+    return checksum.getValue();
   }
 
   /**
@@ -105,7 +104,7 @@ public final class ByteOutput implements AutoCloseable {
    * </pre>
    */
   public void finishFrame(FrameKind kind) {
-    int contentChecksum = finishChecksum() ^ kind.getTag();
+    int contentChecksum = (int) finishChecksum() ^ kind.getTag();
     writeInt(Math.toIntExact(getPosition() - checksumStart)).writeInt(contentChecksum);
   }
 

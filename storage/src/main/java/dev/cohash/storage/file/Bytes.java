@@ -6,8 +6,9 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
-/** Little-endian access to stored bytes, and their CRC-32C checksums. */
+/** Little-endian access to stored bytes, and their checksums. */
 public final class Bytes {
   public static final ValueLayout.OfByte BYTE = ValueLayout.JAVA_BYTE;
   public static final ValueLayout.OfShort SHORT =
@@ -26,31 +27,45 @@ public final class Bytes {
   }
 
   public static int computeChecksum(MemorySegment memory) {
-    CRC32C checksum = new CRC32C();
-    if (!memory.isMapped()) {
-      checksum.update(memory.asByteBuffer());
-      return (int) checksum.getValue();
-    }
-    // A read fault inside the checksum's intrinsic would crash the JVM; inside a copy it throws.
-    byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_SIZE, memory.byteSize())];
-    for (long offset = 0; offset < memory.byteSize(); offset += buffer.length) {
-      int length = (int) Math.min(buffer.length, memory.byteSize() - offset);
-      MemorySegment.copy(memory, BYTE, offset, buffer, 0, length);
-      checksum.update(buffer, 0, length);
-    }
-    return (int) checksum.getValue();
+    return (int) computeChecksum(new CRC32C(), memory);
   }
 
-  /** Throws {@link CorruptDataException}, naming {@code source}, unless the checksum matches. */
+  /** Throws {@link CorruptDataException}, naming {@code source}, unless the CRC-32C matches. */
   public static void verifyChecksum(MemorySegment memory, int expected, Object source) {
+    verifyChecksum(new CRC32C(), memory, Integer.toUnsignedLong(expected), source);
+  }
+
+  /** As {@link #verifyChecksum}, for the 64 bits of {@link ByteOutput#finishChecksum}. */
+  public static void verifyWideChecksum(MemorySegment memory, long expected, Object source) {
+    verifyChecksum(new WideChecksum(), memory, expected, source);
+  }
+
+  private static void verifyChecksum(
+      Checksum checksum, MemorySegment memory, long expected, Object source) {
     try {
-      int actual = computeChecksum(memory);
+      long actual = computeChecksum(checksum, memory);
       if (actual != expected) {
         throw new CorruptDataException(
             source, "expected checksum %08x, actual %08x".formatted(expected, actual));
       }
     } catch (InternalError error) {
       throw translateReadFault(error, source);
+    }
+  }
+
+  private static long computeChecksum(Checksum checksum, MemorySegment memory) {
+    byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_SIZE, memory.byteSize())];
+    updateChecksum(checksum, memory, 0, memory.byteSize(), buffer);
+    return checksum.getValue();
+  }
+
+  /** A read fault inside the checksum's intrinsic would crash the JVM; inside a copy it throws. */
+  static void updateChecksum(
+      Checksum checksum, MemorySegment memory, long start, long end, byte[] buffer) {
+    for (long offset = start; offset < end; offset += buffer.length) {
+      int length = (int) Math.min(buffer.length, end - offset);
+      MemorySegment.copy(memory, BYTE, offset, buffer, 0, length);
+      checksum.update(buffer, 0, length);
     }
   }
 
@@ -78,7 +93,7 @@ public final class Bytes {
   /**
    * The JVM reports an I/O error or a truncated file under a mapping as an {@link InternalError}.
    */
-  private static CorruptDataException translateReadFault(InternalError error, Object source) {
+  static CorruptDataException translateReadFault(InternalError error, Object source) {
     return new CorruptDataException(source, "it cannot be read (%s)".formatted(error.getMessage()));
   }
 }

@@ -9,6 +9,7 @@ import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SharedDictionaries;
@@ -137,6 +138,7 @@ public final class PartitionSnapshot {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE, "the table with id %d was dropped".formatted(tableId));
     }
+    runs.forEach(Run::verifyDirectoryPages);
     return tables.getOrDefault(tableId, TableSnapshot.EMPTY);
   }
 
@@ -221,14 +223,29 @@ public final class PartitionSnapshot {
     }
   }
 
-  /** Static, so that the listener of a run does not keep its first snapshot reachable. */
   private static Run openRun(int partitionIndex, Extent extent, SnapshotContext context) {
     return new Run(
         extent.getMemory(),
         extent,
         context.dictionaries(),
-        exception ->
-            context.corruptionListener().handleCorruption(partitionIndex, extent, exception));
+        createListener(partitionIndex, extent, context));
+  }
+
+  /** Static, so that a listener does not keep its first snapshot reachable. */
+  private static Consumer<CorruptDataException> createListener(
+      int partitionIndex, Extent extent, SnapshotContext context) {
+    return exception ->
+        context.corruptionListener().handleCorruption(partitionIndex, extent, exception);
+  }
+
+  private Bitmap openBitmap(Extent extent) {
+    PageChecksums pages =
+        new PageChecksums(
+            extent.getMemory(),
+            0,
+            extent,
+            createListener(version.partitionIndex(), extent, context));
+    return new Bitmap(readFrame(extent), pages);
   }
 
   private @Nullable TableSnapshot openTable(
@@ -236,7 +253,7 @@ public final class PartitionSnapshot {
     List<Segment> segments = segmentsByTableId.get(tableId);
     if (segments != null && !tables.containsKey(tableId)) {
       Extent deletions = version.deletions().get(tableId);
-      Bitmap deletedRows = deletions == null ? Bitmap.EMPTY : new Bitmap(readFrame(deletions));
+      Bitmap deletedRows = deletions == null ? Bitmap.EMPTY : openBitmap(deletions);
       TableSnapshot parent = openTable(segments.getFirst().getParentTableId(), segmentsByTableId);
       tables.put(tableId, new TableSnapshot(segments, deletedRows, parent));
     }

@@ -8,6 +8,7 @@ import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Extent;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.PartitionVersion;
@@ -153,7 +154,7 @@ public final class ReplicaSet {
     damageDetector.expireEvictedPages();
     long initialCorruptionCount = corruptionCount.get();
     try {
-      return reader.get();
+      return PageChecksums.runRead(reader);
     } finally {
       checkNoCorruptionSince(initialCorruptionCount);
     }

@@ -4,6 +4,7 @@ import static dev.cohash.storage.file.Bytes.LONG;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.kernel.BitUnpacker;
 import dev.cohash.storage.kernel.PackedValues;
 import java.lang.foreign.MemorySegment;
@@ -24,12 +25,14 @@ public final class PackedLongs {
   private static final int DESCRIPTOR_OFFSET = 2 * Long.BYTES;
 
   private final MemorySegment run;
+  private final PageChecksums pages;
   private final long headersOffset;
   private final boolean hasNulls;
 
   /** The headers of the {@code count} values end at {@code endOffset} of {@code run}. */
-  PackedLongs(MemorySegment run, long endOffset, int count, boolean hasNulls) {
+  PackedLongs(MemorySegment run, PageChecksums pages, long endOffset, int count, boolean hasNulls) {
     this.run = run;
+    this.pages = pages;
     this.headersOffset = endOffset - (long) Math.ceilDiv(count, BLOCK_ROW_COUNT) * HEADER_SIZE;
     this.hasNulls = hasNulls;
   }
@@ -47,7 +50,7 @@ public final class PackedLongs {
     long header = getHeaderOffset(index);
     long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
     return run.get(LONG, header)
-        + BitUnpacker.readValue(run, getBitOffset(descriptor, index), getWidth(descriptor));
+        + BitUnpacker.readValue(run, verifyValues(descriptor, index, 1), getWidth(descriptor));
   }
 
   public boolean isNull(int index) {
@@ -72,7 +75,7 @@ public final class PackedLongs {
       long descriptor = addBlockBounds(header, bounds);
       BitUnpacker.unpackLongs(
           run,
-          getBitOffset(descriptor, index),
+          verifyValues(descriptor, index, length),
           getWidth(descriptor),
           run.get(LONG, header),
           length,
@@ -113,7 +116,7 @@ public final class PackedLongs {
       long descriptor = addBlockBounds(header, bounds);
       BitUnpacker.unpackInts(
           run,
-          getBitOffset(descriptor, index),
+          verifyValues(descriptor, index, length),
           getWidth(descriptor),
           (int) run.get(LONG, header),
           length,
@@ -129,12 +132,13 @@ public final class PackedLongs {
   public PackedValues getBlockValues(int start, int end, long origin) {
     long header = getHeaderOffset(start);
     long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
+    int length = getLengthInBlock(start, end);
     return new PackedValues(
         run,
-        getBitOffset(descriptor, start),
+        verifyValues(descriptor, start, length),
         getWidth(descriptor),
         (int) (run.get(LONG, header) - origin),
-        getLengthInBlock(start, end));
+        length);
   }
 
   /**
@@ -155,7 +159,7 @@ public final class PackedLongs {
     long header = getHeaderOffset(blockStart - firstOrdinal);
     long descriptor = addBlockBounds(header, bounds);
     long base = run.get(LONG, header);
-    long bitOffset = getBitOffset(descriptor, 0);
+    long bitOffset = verifyValues(descriptor, 0, blockRowCount);
     int width = getWidth(descriptor);
     int index = start;
     for (;
@@ -187,7 +191,9 @@ public final class PackedLongs {
   /** Widens {@code bounds} by every block that overlaps {@code [start, start + count)}. */
   public void addBounds(int start, int count, BoundsBuilder bounds) {
     long lastHeader = getHeaderOffset(start + count - 1);
-    for (long header = getHeaderOffset(start); header <= lastHeader; header += HEADER_SIZE) {
+    long firstHeader = getHeaderOffset(start);
+    pages.verifyRange(firstHeader, lastHeader);
+    for (long header = firstHeader; header <= lastHeader; header += HEADER_SIZE) {
       addBlockBounds(header, bounds);
     }
   }
@@ -215,11 +221,23 @@ public final class PackedLongs {
   }
 
   private long readNullWord(long descriptor, int indexInBlock) {
-    return run.get(LONG, (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES);
+    long offset = (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES;
+    pages.verifyRange(offset, offset + Long.BYTES);
+    return run.get(LONG, offset);
   }
 
+  /** Returns the offset of a block's header, after verifying the header. */
   private long getHeaderOffset(int index) {
-    return headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE;
+    long offset = headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE;
+    pages.verifyRange(offset, offset + HEADER_SIZE);
+    return offset;
+  }
+
+  /** Verifies {@code count} values of one block, and returns the bit offset of the first. */
+  private long verifyValues(long descriptor, int index, int count) {
+    long bitOffset = getBitOffset(descriptor, index);
+    pages.verifyRange(bitOffset >>> 3, (bitOffset + (long) count * getWidth(descriptor) + 7) >>> 3);
+    return bitOffset;
   }
 
   private static int getLengthInBlock(int index, int end) {

@@ -1,8 +1,10 @@
 package dev.cohash.storage.segment;
 
+import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.FrameKind;
+import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,7 +12,7 @@ import java.util.function.Predicate;
 
 /**
  * The segments that {@link RunWriter} wrote together. The directory is verified on opening, and
- * each stream before its first use. Thread-safe.
+ * each stream before its first use; each read verifies the pages that it uses again. Thread-safe.
  */
 public final class Run {
   private final MemorySegment memory;
@@ -19,6 +21,10 @@ public final class Run {
   private final SharedDictionaries dictionaries;
   private final Consumer<CorruptDataException> corruptionListener;
   private final List<Segment> segments;
+  private final PageChecksums directoryPages;
+
+  /** The offset of the streams' CRC-32s, which end the directory. Older runs have none. */
+  private final long highChecksumsOffset;
 
   /**
    * Error messages name {@code source}; {@code corruptionListener} learns of each corrupt stream.
@@ -34,14 +40,19 @@ public final class Run {
     this.corruptionListener = corruptionListener;
     this.directoryOffset =
         Bytes.readLastFrame(FrameKind.RUN_DIRECTORY, memory, source).address() - memory.address();
+    this.directoryPages = computePageChecksums(memory.asSlice(directoryOffset));
+    verifyDirectory();
     long offset = directoryOffset;
+    int streamCount = 0;
     Segment[] parsed = new Segment[memory.get(Bytes.INT, offset)];
     offset += Integer.BYTES;
     for (int segmentIndex = 0; segmentIndex < parsed.length; segmentIndex++) {
-      parsed[segmentIndex] = new Segment(this, offset);
+      parsed[segmentIndex] = new Segment(this, offset, streamCount);
+      streamCount += parsed[segmentIndex].getStreamCount();
       offset = parsed[segmentIndex].getDirectoryEnd();
     }
     this.segments = List.of(parsed);
+    this.highChecksumsOffset = offset;
   }
 
   public List<Segment> getSegments() {
@@ -67,6 +78,11 @@ public final class Run {
     segments.forEach(segment -> segment.closeEvictedStreams(isResident));
   }
 
+  /** Verifies the directory, unless the current read already has. */
+  public void verifyDirectoryPages() {
+    directoryPages.verifyRange(directoryOffset, memory.byteSize());
+  }
+
   MemorySegment getMemory() {
     return memory;
   }
@@ -75,8 +91,21 @@ public final class Run {
     return dictionaries;
   }
 
-  void verifyStream(MemorySegment stream, int expectedChecksum) {
-    reportCorruption(() -> Bytes.verifyChecksum(stream, expectedChecksum, source));
+  /** The result takes offsets in the run. */
+  PageChecksums computePageChecksums(MemorySegment slice) {
+    return new PageChecksums(slice, slice.address() - memory.address(), source, corruptionListener);
+  }
+
+  /** {@code streamNumber} counts through all segments. */
+  void verifyStream(MemorySegment stream, int streamNumber, int lowChecksum) {
+    if (highChecksumsOffset == memory.byteSize() - ByteOutput.FRAME_TRAILER_SIZE) {
+      reportCorruption(() -> Bytes.verifyChecksum(stream, lowChecksum, source));
+      return;
+    }
+    long highChecksum =
+        memory.get(Bytes.INT, highChecksumsOffset + (long) streamNumber * Integer.BYTES);
+    long checksum = highChecksum << Integer.SIZE | Integer.toUnsignedLong(lowChecksum);
+    reportCorruption(() -> Bytes.verifyWideChecksum(stream, checksum, source));
   }
 
   private void verifyDirectory() {

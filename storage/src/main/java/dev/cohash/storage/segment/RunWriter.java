@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * run        = stream* frame(directory)
- * directory  = segmentCount:i32 segment*
+ * directory  = segmentCount:i32 segment* [from format version 3, for each stream: crc32:i32]
  * segment    = kind:u8 rowCount:i32 firstStreamOffset:i64 streamCount:i16 tailSize:i32
  *              streamEntry* tail
  * tail       = layout [for the kind BUCKETED: the first row of each bucket, and rowCount, as i32]
@@ -72,7 +72,7 @@ public final class RunWriter {
   }
 
   private record Stream(
-      long endOffset, int checksum, ColumnEncoding encoding, boolean hasNulls, int parentColumn) {}
+      long endOffset, long checksum, ColumnEncoding encoding, boolean hasNulls, int parentColumn) {}
 
   private record SegmentEntry(
       SegmentKind kind,
@@ -156,12 +156,15 @@ public final class RunWriter {
       for (Stream stream : segment.streams) {
         output
             .writeLong(stream.endOffset)
-            .writeInt(stream.checksum)
+            .writeInt((int) stream.checksum)
             .writeByte(stream.encoding.ordinal());
         output.writeByte(stream.hasNulls ? 1 : 0).writeShort(stream.parentColumn);
       }
       segment.layout.writeLayout(output);
       segment.bucketStarts.forEach(output::writeInt);
+    }
+    for (SegmentEntry segment : segments) {
+      segment.streams.forEach(stream -> output.writeInt((int) (stream.checksum >>> Integer.SIZE)));
     }
     output.finishFrame(FrameKind.RUN_DIRECTORY);
   }

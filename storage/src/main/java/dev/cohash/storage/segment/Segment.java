@@ -9,6 +9,7 @@ import static java.util.Objects.checkIndex;
 
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,13 +38,15 @@ public final class Segment {
   private final Run run;
   private final MemorySegment memory;
   private final long offset;
+  private final int firstStreamNumber;
   private final int columnCount;
   private final @Nullable StoredColumn[] streams;
 
-  Segment(Run run, long offset) {
+  Segment(Run run, long offset, int firstStreamNumber) {
     this.run = run;
     this.memory = run.getMemory();
     this.offset = offset;
+    this.firstStreamNumber = firstStreamNumber;
     this.streams = new StoredColumn[memory.get(SHORT, offset + STREAM_COUNT_OFFSET)];
     this.columnCount = memory.get(SHORT, getLayoutOffset() + TableLayout.COLUMN_COUNT_OFFSET);
   }
@@ -125,6 +128,10 @@ public final class Segment {
     return column;
   }
 
+  int getStreamCount() {
+    return streams.length;
+  }
+
   long getDirectoryEnd() {
     return getLayoutOffset() + memory.get(INT, offset + TAIL_SIZE_OFFSET);
   }
@@ -144,20 +151,22 @@ public final class Segment {
   }
 
   private StoredColumn openStream(int streamIndex) {
+    PageChecksums pages = run.computePageChecksums(getStream(streamIndex));
     verifyStream(streamIndex);
     long end = memory.get(LONG, getEntryOffset(streamIndex));
     boolean hasNulls = memory.get(BYTE, getEntryOffset(streamIndex) + HAS_NULLS_OFFSET) != 0;
     ColumnEncoding encoding = getEncoding(streamIndex);
     if (encoding != ColumnEncoding.TEXT && encoding != ColumnEncoding.DECIMAL_TEXT) {
       return new StoredColumn(
-          encoding, new PackedLongs(memory, end, getRowCount(), hasNulls), null, null, null);
+          encoding, new PackedLongs(memory, pages, end, getRowCount(), hasNulls), null, null, null);
     }
     int entryCount = memory.get(INT, end - Integer.BYTES);
-    PackedLongs codes = new PackedLongs(memory, end - Integer.BYTES, getRowCount(), hasNulls);
+    PackedLongs codes = new PackedLongs(memory, pages, end - Integer.BYTES, getRowCount(), hasNulls);
     TextEntries entries =
         new TextEntries(
             memory,
-            new PackedLongs(memory, codes.getHeadersOffset(), entryCount, false),
+            pages,
+            new PackedLongs(memory, pages, codes.getHeadersOffset(), entryCount, false),
             entryCount);
     if (encoding == ColumnEncoding.DECIMAL_TEXT) {
       return new StoredColumn(encoding, codes, entries, null, null);
@@ -173,7 +182,7 @@ public final class Segment {
 
   private void verifyStream(int streamIndex) {
     run.verifyStream(
-        getStream(streamIndex), memory.get(INT, getEntryOffset(streamIndex) + CHECKSUM_OFFSET));
+        getStream(streamIndex), firstStreamNumber + streamIndex, memory.get(INT, getEntryOffset(streamIndex) + CHECKSUM_OFFSET));
   }
 
   private MemorySegment getStream(int streamIndex) {

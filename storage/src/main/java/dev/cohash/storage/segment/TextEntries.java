@@ -3,20 +3,23 @@ package dev.cohash.storage.segment;
 import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
 
 import dev.cohash.storage.file.Bytes;
+import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.kernel.BitUnpacker;
 import java.lang.foreign.MemorySegment;
 
 /** The verified entries that {@link TextWriter} wrote for one column of one segment. */
 public final class TextEntries {
   private final MemorySegment run;
+  private final PageChecksums pages;
   private final PackedLongs offsets;
   private final int entryCount;
 
   /** Negative until it is measured. Threads that race to measure it store the same value. */
   private int maxLength = -1;
 
-  TextEntries(MemorySegment run, PackedLongs offsets, int entryCount) {
+  TextEntries(MemorySegment run, PageChecksums pages, PackedLongs offsets, int entryCount) {
     this.run = run;
+    this.pages = pages;
     this.offsets = offsets;
     this.entryCount = entryCount;
   }
@@ -71,12 +74,15 @@ public final class TextEntries {
   }
 
   public int readLength(long position) {
+    // Block headers follow the entries, so the stream does not end within this range.
+    pages.verifyRange(position, position + 1 + Integer.BYTES);
     int length = run.get(Bytes.BYTE, position) & 0xff;
     return length == TextWriter.LONG_ENTRY_MARKER ? run.get(Bytes.INT, position + 1) : length;
   }
 
   public void copyEntry(long position, int length, byte[] target, int targetOffset) {
     int headerSize = length < TextWriter.LONG_ENTRY_MARKER ? 1 : 1 + Integer.BYTES;
+    pages.verifyRange(position + headerSize, position + headerSize + length);
     MemorySegment.copy(run, Bytes.BYTE, position + headerSize, target, targetOffset, length);
   }
 
