@@ -13,6 +13,8 @@
   - New streams have a CRC-32 beside their CRC-32C (`WideChecksum`).
   - The last stage of a range merge read replicated tables outside `readSnapshots`, so it skipped the check of change times too.
 - **Tests.** `MemoryDamageTest` (all three cases fail without the fix), `RepairScenarioTest` and `ReplicaStoreTest`.
+- **Replaced script.** `k5_k6_damage_enters_exact_answer.py` looked for its second value in the data files at once. A node that finds the first damage has
+  deleted them and not yet copied them again, so the script ended as "not tested". `undetected_damage_enters_exact_answer.py` adds one `cluster wait`.
 - **Cost.** A disputed partition is missing for all its tables, and is scanned every 20 s or with a tenth of a core. Every query computes
   a CRC-32C of the bytes that it reads. The page checksums take 12 bytes of heap for each page of the streams in use.
 

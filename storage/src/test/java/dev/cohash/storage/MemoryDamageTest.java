@@ -139,7 +139,9 @@ class MemoryDamageTest {
                 .mapToObj(
                     key ->
                         Arrays.<Object>asList(
-                            (long) key, key % 7 == 0 ? null : (Object) (long) random.nextInt(), "note " + key))
+                            (long) key,
+                            key % 7 == 0 ? null : (Object) (long) random.nextInt(),
+                            "note " + key))
                 .toList());
     DeltaEncoder encoder =
         new DeltaEncoder(TestSchema.createSingleTable(TYPES.toArray(DataType[]::new)));

@@ -161,7 +161,8 @@ public final class Segment {
           encoding, new PackedLongs(memory, pages, end, getRowCount(), hasNulls), null, null, null);
     }
     int entryCount = memory.get(INT, end - Integer.BYTES);
-    PackedLongs codes = new PackedLongs(memory, pages, end - Integer.BYTES, getRowCount(), hasNulls);
+    PackedLongs codes =
+        new PackedLongs(memory, pages, end - Integer.BYTES, getRowCount(), hasNulls);
     TextEntries entries =
         new TextEntries(
             memory,
@@ -182,7 +183,9 @@ public final class Segment {
 
   private void verifyStream(int streamIndex) {
     run.verifyStream(
-        getStream(streamIndex), firstStreamNumber + streamIndex, memory.get(INT, getEntryOffset(streamIndex) + CHECKSUM_OFFSET));
+        getStream(streamIndex),
+        firstStreamNumber + streamIndex,
+        memory.get(INT, getEntryOffset(streamIndex) + CHECKSUM_OFFSET));
   }
 
   private MemorySegment getStream(int streamIndex) {
