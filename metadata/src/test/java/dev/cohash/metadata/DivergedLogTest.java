@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.raft.RatisSettings;
 import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.ChannelSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +73,84 @@ class DivergedLogTest {
     waitUntil(() -> !cluster.getCoordinator(0).readState(TIMEOUT).linearizable());
     assertRollback(0);
     assertThat(cluster.getDisk(returnedId).getContentIds()).isEqualTo(contentIds);
+  }
+
+  @Test
+  void wipedNodeDoesNotConfirmARestoredLog() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 2, 2);
+    cluster.stopCoordinator(0);
+    cluster.backUpCoordinator(0);
+    cluster.startCoordinator(0);
+    cluster.awaitReady();
+    cluster.loadBatch(0, "acknowledged");
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+    cluster.stopCoordinator(0);
+    cluster.restoreCoordinator(0);
+    cluster.startCoordinator(0);
+
+    startWipedNode(0);
+
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+    assertThat(cluster.getDisk(0).readVersion()).isEqualTo(MetadataVersion.NONE);
+    cluster.startNode(1);
+    assertRollback(0);
+  }
+
+  @Test
+  void wipedNodeDoesNotConfirmARestoredLogThroughACoordinatorThatLags() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    cluster.stopCoordinator(1);
+    cluster.backUpCoordinator(1);
+    cluster.startCoordinator(1);
+    cluster.awaitReady();
+    cluster.isolateCoordinators(0);
+    cluster.loadBatch(2, "only on 1 and 2");
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+    cluster.stopCoordinator(1);
+    cluster.stopCoordinator(2);
+    cluster.restoreCoordinator(1);
+    cluster.isolateCoordinators();
+    cluster.startCoordinator(1);
+
+    startWipedNode(0);
+
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(10)).linearizable())
+        .isFalse();
+  }
+
+  @Test
+  void restartWithHalfOfTheDisksWipedEndsOnceEveryNodeHasReported() {
+    cluster = new InProcessCluster(directory, 1, 4, 4);
+    cluster.loadBatch(0, "old");
+    cluster.awaitFullReplication(0);
+    Placement placement = cluster.getCoordinator(0).getLastKnownState().placement();
+    List<Integer> wipedIds =
+        placement.partitions().stream()
+            .map(partition -> Collections.min(partition.nodeIds()))
+            .distinct()
+            .toList();
+    assertThat(wipedIds).hasSize(2);
+    wipedIds.forEach(cluster::stopNode);
+    cluster.stopCoordinator(0);
+    cluster.startCoordinator(0);
+
+    wipedIds.forEach(this::startWipedNode);
+
+    cluster.awaitFullReplication(0);
+    cluster.assertReplicas(0, "old");
+  }
+
+  @Test
+  void firstStartDoesNotWaitForANodeThatFailedAfterRegistering() {
+    cluster = new InProcessCluster(directory, 3, 4, 4, ChannelSecurity.PLAINTEXT);
+    cluster.startNode(0);
+    waitUntil(cluster.getNode(0)::isRegistered);
+    cluster.stopNode(0);
+
+    IntStream.range(1, 4).forEach(cluster::startNode);
+
+    cluster.awaitReady();
+    assertThat(cluster.getCoordinator(0).readState(TIMEOUT).linearizable()).isTrue();
   }
 
   @Test
@@ -176,6 +257,11 @@ class DivergedLogTest {
     cluster.loadBatch(1, "own");
     cluster.assertReplicas(0, "own");
     assertThat(cluster.getCoordinator(0).getLastKnownState().catalog().tables()).hasSize(1);
+  }
+
+  private void startWipedNode(int nodeId) {
+    cluster.replaceDisk(nodeId, new MemoryReplicaStorage());
+    cluster.startNode(nodeId);
   }
 
   /** Lets a snapshot purge the earlier entries. */

@@ -101,10 +101,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return readState(timeout, false);
   }
 
-  /**
-   * Like {@link #readLatestState}, from a majority of verified coordinators. A disk restored from a
-   * backup then cannot form a majority with one that lags.
-   */
+  @Override
   public CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
     return readState(timeout, true);
   }

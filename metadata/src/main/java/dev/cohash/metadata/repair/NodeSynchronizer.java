@@ -60,7 +60,7 @@ public final class NodeSynchronizer {
   public NodeSynchronizer(Consensus consensus, Transport transport) {
     this.consensus = consensus;
     this.transport = transport;
-    latestState = new CoalescedTask<>(() -> consensus.readLatestState(CONSENSUS_TIMEOUT));
+    latestState = new CoalescedTask<>(this::readLatestState);
     inventory =
         new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
     rollbackDetector = new RollbackDetector(consensus, latestState);
@@ -207,12 +207,25 @@ public final class NodeSynchronizer {
     return Futures.collectSuccesses(reports.keySet(), id -> requireNonNull(reports.get(id)));
   }
 
+  private CompletableFuture<MetadataState> readLatestState() {
+    return consensus
+        .readLatestState(CONSENSUS_TIMEOUT)
+        .thenApply(
+            state -> {
+              rollbackDetector.recordLatestState(state);
+              return state;
+            });
+  }
+
   /** Polls no node before the partitions are placed, because none could confirm the log. */
   private void pollUntilTrusted() {
     MetadataState state = consensus.getLocalState();
     rollbackDetector.countConfirmations(state);
     if (isLogTrusted() || state.rollback() != null) {
       return;
+    }
+    if (rollbackDetector.needsLatestState()) {
+      latestState.requestRun();
     }
     List<NodeInfo> nodes =
         state.membership().nodes().values().stream()
@@ -234,6 +247,7 @@ public final class NodeSynchronizer {
     return rollbackDetector
         .checkVersion(request.node().id(), request.version())
         .thenCompose(state -> updateState(request, state))
+        .thenCompose(state -> rollbackDetector.verifyAssignedState(request.version(), state))
         .thenApply(state -> createAssignment(request, state));
   }
 

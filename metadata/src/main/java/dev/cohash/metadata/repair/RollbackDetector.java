@@ -27,6 +27,13 @@ final class RollbackDetector {
   private final CoalescedTask<MetadataState> latestState;
 
   private final Set<Integer> confirmingNodeIds = new HashSet<>();
+
+  /** The nodes that have reported a version without a placement, as an empty disk has. */
+  private final Set<Integer> emptyNodeIds = new HashSet<>();
+
+  /** Whether a quorum has shown this process the log before the partitions were placed. */
+  private boolean isFirstStart;
+
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
@@ -43,6 +50,35 @@ final class RollbackDetector {
   /** Records that the local state includes the logs of a majority of verified coordinators. */
   void confirmLog() {
     isConfirmed = true;
+  }
+
+  /** Records a state that a quorum has confirmed as the latest. */
+  void recordLatestState(MetadataState state) {
+    isFirstStart |= !state.placement().isAssigned();
+  }
+
+  /** Returns whether {@link #recordLatestState} could still find that the cluster is new. */
+  boolean needsLatestState() {
+    return !isFirstStart && !consensus.getLocalState().placement().isAssigned();
+  }
+
+  /**
+   * Returns the state from which a node at {@code version} may get its assignment. An empty node
+   * would go on to confirm the log that it took its version from, so it gets a version only from
+   * verified coordinators. Fails with 57P03 until there are enough of them.
+   */
+  CompletableFuture<MetadataState> verifyAssignedState(
+      MetadataVersion version, MetadataState state) {
+    if (version.placementVersion() > 0 || !state.placement().isAssigned()) {
+      return CompletableFuture.completedFuture(state);
+    }
+    state.checkNoRollback();
+    if (!isLogTrusted()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "an empty node gets no assignment until the other nodes have confirmed the metadata");
+    }
+    return consensus.readVerifiedState(CONSENSUS_TIMEOUT);
   }
 
   boolean hasConfirmed(int nodeId) {
@@ -72,14 +108,13 @@ final class RollbackDetector {
           "Check the node's coordinator addresses and data directory.");
     }
     if (state.includesVersion(version) || state.rollback() != null) {
-      if (version.placementVersion() > 0) {
-        confirmingNodeIds.add(nodeId);
-        countConfirmations(state);
-      }
+      (version.placementVersion() > 0 ? confirmingNodeIds : emptyNodeIds).add(nodeId);
+      countConfirmations(state);
       return CompletableFuture.completedFuture(state);
     }
     contradictingVersion = version;
     confirmingNodeIds.remove(nodeId);
+    emptyNodeIds.remove(nodeId);
     LoggerFactory.getLogger(RollbackDetector.class)
         .error("Node {} has seen {}, but the log ends at {}", nodeId, version, state.getVersion());
     return consensus
@@ -89,16 +124,21 @@ final class RollbackDetector {
 
   /**
    * Half of the nodes learn of a batch before it is acknowledged, and at least two always do. A
-   * node that was added to an untrusted log is in no cell, and so does not count.
+   * node that was added to an untrusted log is in no cell, and so does not count. An empty node
+   * counts only at the cluster's first start, or once every node has reported: no disk is then left
+   * that could contradict the log.
    */
   void countConfirmations(MetadataState state) {
     if (isConfirmed || !state.placement().isAssigned()) {
       return;
     }
     Set<Integer> nodeIds = state.getServingNodeIds();
-    int confirmedCount = Sets.intersection(confirmingNodeIds, nodeIds).size();
-    if (confirmedCount > nodeIds.size() / 2
-        || confirmedCount >= Math.min(nodeIds.size(), Math.max(1, nodeIds.size() - 1))) {
+    Set<Integer> reportingIds = Sets.union(confirmingNodeIds, emptyNodeIds);
+    int confirmedCount =
+        Sets.intersection(isFirstStart ? reportingIds : confirmingNodeIds, nodeIds).size();
+    if (reportingIds.containsAll(nodeIds)
+        || confirmedCount > nodeIds.size() / 2
+        || confirmedCount >= Math.max(1, nodeIds.size() - 1)) {
       isConfirmed = true;
     }
   }

@@ -17,6 +17,12 @@ public interface Consensus {
    */
   CompletableFuture<MetadataState> readLatestState(Duration timeout);
 
+  /**
+   * Like {@link #readLatestState}, from a majority of verified coordinators. A disk restored from a
+   * backup then cannot form a majority with one that lags.
+   */
+  CompletableFuture<MetadataState> readVerifiedState(Duration timeout);
+
   /** Returns the state that this coordinator has applied. */
   MetadataState getLocalState();
 

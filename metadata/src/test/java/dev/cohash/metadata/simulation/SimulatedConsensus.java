@@ -90,6 +90,12 @@ final class SimulatedConsensus implements Consensus {
             });
   }
 
+  /** The log is never restored from a backup, so every read is verified. */
+  @Override
+  public CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
+    return readLatestState(timeout);
+  }
+
   @Override
   public MetadataState getLocalState() {
     return log.states.get(appliedCount - 1);
