@@ -1,11 +1,24 @@
-# A wiped node confirms a restored coordinator's log
+# A wiped node confirmed a restored coordinator's log
 
-**Open.** Found by a model, testing [the fix for restored majorities](k4-restored-majority-is-exact.md). Release 0.2.0 has it too.
+- **Found by** a model, testing [the fix for restored majorities](k4-restored-majority-is-exact.md). Release 0.2.0 has it too.
+- **Symptom.** Two nodes acknowledged 200 rows. The coordinator started from an earlier copy, one node with an empty directory, and the other was down.
+  The answer was `exact`, with a count of 0.
+- **Cause.** `RollbackDetector` did not count an empty node as a witness. But `NodeSynchronizer` gave that node an assignment from the untrusted log,
+  and its next report confirmed the log with the log's own version.
 
-**How it shows.** Two nodes acknowledge 200 rows. The coordinator starts from an earlier copy, one node with an empty directory, and the other is down. The answer is `exact`, with a count of 0.
+## Fix
 
-**Cause.** `RollbackDetector` does not count an empty node as a witness. But `NodeSynchronizer` gives that node an assignment from the untrusted log, and its next report then confirms the log with the log's own version.
+An empty node registers, but gets an assignment only from a state that a majority of verified coordinators confirm. Asking only whether the
+coordinator trusts its own log is not enough: one that has run all the time may lag, and the node would carry its version to a restored one.
 
-**Not yet tried.** Withholding assignments from empty nodes until the log is trusted. That must leave a way out when half of the disks are wiped and the coordinators have restarted.
+Empty nodes still count in two cases, since the cluster could otherwise never start:
 
-**Test.** `regressions/wrong-answers/wiped_node_confirms_restored_log.py`, expected to fail.
+| Case | Why no evidence is ignored |
+|---|---|
+| A quorum showed this process the log before the partitions were placed | It is the first start. A backup from the middle of the first start looks the same, and still needs reports from more than half of the nodes. |
+| Every serving node has reported | No disk is left that could contradict the log. |
+
+- **Tests.** Four cases of `DivergedLogTest`, two of which failed before, and the script `wiped_node_confirms_restored_log.py`.
+- **Cost.** After a majority of the coordinators restarts, empty nodes count as down until all nodes have reported or are decommissioned.
+- **What remains.** If the coordinators are restored and every node that saw a batch is emptied as well, the state on all disks equals that of a
+  cluster which never had the batch and lost those nodes' disks. Only refusing to recover such a cluster would avoid exact answers without the batch.

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.raft.RatisSettings;
+import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
-import dev.cohash.rpc.ChannelSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
