@@ -20,6 +20,7 @@ public final class Attempt {
   private final Requester requester;
   private final long id;
   private final Address peer;
+  private final boolean isDirect;
   private final LongSupplier remainingNanos;
   private final Function<PartitionSet, Assignment> assignmentFactory;
   private final Duration deliveryTime;
@@ -33,6 +34,7 @@ public final class Attempt {
   Attempt(
       Requester requester,
       Address peer,
+      boolean isDirect,
       PartitionSet partitions,
       LongSupplier remainingNanos,
       Duration deliveryTime,
@@ -40,6 +42,7 @@ public final class Attempt {
     this.deliveryTime = deliveryTime;
     this.requester = requester;
     this.peer = peer;
+    this.isDirect = isDirect;
     this.partitions = partitions;
     this.remainingNanos = remainingNanos;
     this.assignmentFactory = assignmentFactory;
@@ -53,6 +56,11 @@ public final class Attempt {
 
   public Address getPeer() {
     return peer;
+  }
+
+  /** Returns whether the peer executes the partitions itself, rather than aggregating them. */
+  public boolean isDirect() {
+    return isDirect;
   }
 
   /** Returns the partitions that this attempt still requests. */

@@ -164,15 +164,21 @@ public final class AttemptGroup {
     trimAttempts();
   }
 
-  /** Starts an attempt, which {@code peer} aggregates if {@code layoutFactory} returns a layout. */
+  /** Starts an attempt that {@code replica} executes itself. */
+  public void startDirectAttempt(Address replica, PartitionSet partitions) {
+    startAttempt(replica, partitions, null);
+  }
+
+  /** Starts an attempt, which {@code peer} aggregates unless {@code layoutFactory} is null. */
   public void startAttempt(
       Address peer,
       PartitionSet partitions,
-      Function<PartitionSet, @Nullable CellLayout> layoutFactory) {
+      @Nullable Function<PartitionSet, CellLayout> layoutFactory) {
     Attempt attempt =
         new Attempt(
             requester,
             peer,
+            layoutFactory == null,
             partitions,
             this::getRemainingNanos,
             task.estimateDeliveryTime(),
@@ -181,7 +187,7 @@ public final class AttemptGroup {
                     task,
                     getRemainingNanos(),
                     Arrays.stream(requested.toIndexes()).mapToLong(contentIds).toArray(),
-                    layoutFactory.apply(requested)));
+                    layoutFactory == null ? null : layoutFactory.apply(requested)));
     activeAttempts.add(attempt);
     allAttempts.add(attempt);
     requester.addReportHandler(attempt.getId(), report -> handleReport(attempt, report));

@@ -309,7 +309,7 @@ public final class CellAggregation implements ResultSource {
   }
 
   private void startAttempt(Address node, PartitionSet partitions) {
-    group.startAttempt(node, partitions, _ -> null);
+    group.startDirectAttempt(node, partitions);
   }
 
   /** Returns, for each partition that has any, the best replicas that have not been asked yet. */

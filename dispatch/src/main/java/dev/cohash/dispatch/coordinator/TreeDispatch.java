@@ -9,6 +9,7 @@ import dev.cohash.dispatch.coordinator.Topology.Cell;
 import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.PartitionSet;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +35,16 @@ final class TreeDispatch implements Dispatch {
   /** The share of all partitions without which a query is refused. */
   static final double MIN_INCLUDED_FRACTION = 0.01;
 
+  /** A backup sample asks this many times the missing partitions, so that some may be slow. */
+  private static final int BACKUP_REDUNDANCY = 4;
+
   private final QueryContext query;
   private final PlannedSample sample;
   private final FailureDetector detector;
   private final AttemptGroup group;
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
+  private final DisputedPartitions disputed;
+  private final Supplier<AttemptGroup> backupGroupFactory;
   private final Set<Integer> downNodeIds = new HashSet<>();
   private final Set<Address> probedCells = new HashSet<>();
 
@@ -50,7 +58,9 @@ final class TreeDispatch implements Dispatch {
   /** The partitions that were running when the sample replaced them. */
   private PartitionSet interrupted = PartitionSet.EMPTY;
 
+  private @Nullable BackupSample backup;
   private boolean hasCheckedShortfall;
+  private boolean hasCheckedResults;
   private boolean isAnswerable;
 
   TreeDispatch(
@@ -68,21 +78,31 @@ final class TreeDispatch implements Dispatch {
     detector = query.requester().getDetector();
     minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : MIN_INCLUDED_FRACTION);
     maxSampleSize = query.countPartitions(demand.maxFraction());
+    IntToLongFunction contentIds =
+        partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId();
+    backupGroupFactory =
+        () -> new AttemptGroup(query.requester(), task, deadlineNanos, contentIds, listener::run);
     group =
         new AttemptGroup(
             query.requester(),
             task,
             deadlineNanos,
-            partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId(),
+            contentIds,
             () -> {
               startAttempts();
               listener.run();
             });
     group.addResults(earlierResults);
+    disputed = new DisputedPartitions(query, group);
   }
 
+  /** Returns the results that the outcome may have. */
   List<PartialResult> getResults() {
-    return group.getResults();
+    List<PartialResult> results = new ArrayList<>(group.getResults());
+    if (backup != null) {
+      results.addAll(backup.getResults());
+    }
+    return results;
   }
 
   @Override
@@ -96,7 +116,7 @@ final class TreeDispatch implements Dispatch {
     if (awaited.isEmpty()) {
       return true;
     }
-    if (requiresExact || hasTooFewPartitions()) {
+    if (requiresExact || getIncludedCount() < minIncludedCount) {
       return false;
     }
     long nowNanos = query.getTimeNanos();
@@ -118,9 +138,14 @@ final class TreeDispatch implements Dispatch {
     return group.getPending().minus(unavailable.getPartitions());
   }
 
+  /** An aggregator goes on reporting a partition as stalled after it has given up on it. */
   private PartitionSet getStalled() {
     return PartitionSet.collectUnion(
-        group.getActiveAttempts(), attempt -> attempt.getProgress().stalled());
+        group.getActiveAttempts(),
+        attempt ->
+            attempt.isDirect()
+                ? attempt.getProgress().stalled()
+                : attempt.getProgress().stalled().minus(disputed.getPartitions()));
   }
 
   @Override
@@ -137,25 +162,35 @@ final class TreeDispatch implements Dispatch {
             .intersectWith(unavailable.getPartitions())
             .plus(skipped.intersectWith(sample.getReplaced()))
             .minus(interrupted);
-    PartitionSet cutOff = group.getRunning().minus(down).plus(interrupted);
+    PartitionSet running = group.getRunning();
+    List<PartialResult> results = new ArrayList<>(group.getResults());
+    Usage usage = group.getUsage();
+    group.closeGroup();
+    if (backup != null) {
+      if (results.addAll(backup.selectResults(group.getIncluded()))) {
+        running = running.plus(backup.getRunning());
+      }
+      usage = usage.plus(backup.getUsage());
+      backup.closeSample();
+    }
+    PartitionSet included = PartitionSet.collectUnion(results, PartialResult::partitions);
+    PartitionSet cutOff = running.minus(down).plus(interrupted);
     Map<MissingReason, PartitionSet> missing =
         Map.of(
             MissingReason.SAMPLED,
-            skipped.minus(down).minus(cutOff),
+            skipped.minus(down).minus(cutOff).minus(included),
             MissingReason.DOWN,
-            down,
+            down.minus(included),
             MissingReason.CUT_OFF,
-            cutOff,
+            cutOff.minus(included),
             MissingReason.LATE,
-            group.getPending().minus(down).minus(cutOff));
-    group.closeGroup();
-    List<PartialResult> results = group.getResults();
+            group.getPending().minus(down).minus(cutOff).minus(included));
     boolean hasHeldResults = results.stream().anyMatch(result -> !result.held().isEmpty());
     return new Outcome(
         results,
-        group.getIncluded(),
+        included,
         missing,
-        group.getUsage(),
+        usage,
         hasHeldResults ? new MergeLayout(query.topology(), results) : null);
   }
 
@@ -165,7 +200,8 @@ final class TreeDispatch implements Dispatch {
 
   /** Returns whether ending now would fail the query. */
   boolean hasTooFewPartitions() {
-    return getIncludedCount() < minIncludedCount;
+    return getIncludedCount() < minIncludedCount
+        && (backup == null || !backup.coversShortfall(group.getIncluded()));
   }
 
   /** Returns whether responsive nodes still execute or merge a quarter of the sample. */
@@ -193,7 +229,9 @@ final class TreeDispatch implements Dispatch {
     responsiveAttempts.removeIf(
         attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
     PartitionSet unassigned =
-        getAwaited().minus(PartitionSet.collectUnion(responsiveAttempts, Attempt::getPartitions));
+        getAwaited()
+            .minus(disputed.getPartitions())
+            .minus(PartitionSet.collectUnion(responsiveAttempts, Attempt::getPartitions));
     PartitionSet unreachable = PartitionSet.EMPTY;
     for (Cell cell : query.topology().getCells()) {
       PartitionSet partitions = unassigned.intersectWith(cell.partitions());
@@ -218,9 +256,14 @@ final class TreeDispatch implements Dispatch {
 
   private void updateSample() {
     for (Attempt attempt : group.getAllAttempts()) {
-      unavailable.addPartitions(attempt.getProgress().unavailable());
       downNodeIds.addAll(attempt.getProgress().downNodeIds());
     }
+    PartitionSet reported =
+        PartitionSet.collectUnion(
+            group.getAllAttempts(), attempt -> attempt.getProgress().unavailable());
+    unavailable.addPartitions(
+        disputed.confirmUnavailable(
+            reported.plus(disputed.getPartitions()).intersectWith(getAwaited()), downNodeIds));
     if (!hasCheckedShortfall
         && query.getTimeNanos() - budget.getHalfTimeNanos() > 0
         && !requiresExact
@@ -228,6 +271,13 @@ final class TreeDispatch implements Dispatch {
       hasCheckedShortfall = true;
       replaceAggregators();
       coverShortfall();
+    }
+    if (hasCheckedShortfall
+        && !hasCheckedResults
+        && query.getTimeNanos() - budget.endNanos() >= 0
+        && !query.admission().isCongested()) {
+      hasCheckedResults = true;
+      requestBackup();
     }
     requestSample();
   }
@@ -250,7 +300,10 @@ final class TreeDispatch implements Dispatch {
                           || !query.health().hasRecentlyRecovered(attempt.getPeer())
                       ? attempt.getPartitions()
                       : PartitionSet.EMPTY);
-      PartitionSet partitions = getAwaited().intersectWith(cell.partitions()).minus(assigned);
+      PartitionSet partitions =
+          getAwaited()
+              .intersectWith(cell.partitions())
+              .minus(assigned.plus(disputed.getPartitions()));
       if (!partitions.isEmpty()) {
         assignPartitions(cell, partitions);
       }
@@ -261,6 +314,7 @@ final class TreeDispatch implements Dispatch {
    * Keeps the slow nodes of a small sample from causing a refusal, by adding partitions of other
    * nodes. A sample at its requested size replaces its late partitions instead; a running one only
    * if its node is recovering, or the included ones show that the remaining time suffices.
+   * Otherwise it continues beside a backup sample.
    */
   private void coverShortfall() {
     int shortfallCount = minIncludedCount - countContributing();
@@ -287,7 +341,22 @@ final class TreeDispatch implements Dispatch {
       sample.replacePartitions(
           getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
       interrupted = group.getRunning().minus(sample.getPartitions());
+      if (late.intersects(sample.getPartitions())) {
+        requestBackup();
+      }
     }
+  }
+
+  /** Asks more nodes if an earlier request has not sufficed either. */
+  private void requestBackup() {
+    if (!hasTooFewPartitions()) {
+      return;
+    }
+    int redundancy = backup == null ? BACKUP_REDUNDANCY : BACKUP_REDUNDANCY * BACKUP_REDUNDANCY;
+    if (backup == null) {
+      backup = new BackupSample(query, backupGroupFactory.get(), minIncludedCount, maxSampleSize);
+    }
+    backup.requestPartitions(group.getIncluded(), unavailable.getPartitions(), redundancy);
   }
 
   private boolean isOnRecoveringNode(int partitionIndex) {

@@ -176,6 +176,11 @@ public final class FailureDetector {
             && eventLoop.getTimeNanos() - peer.silenceStartNanos >= timeout.toNanos());
   }
 
+  /** Returns whether the last ping to the peer is unanswered. */
+  public boolean isSilent(Address address) {
+    return getPeer(address).isSilent;
+  }
+
   /** Returns whether the peer was down within the last {@code period}. */
   public boolean hasRecoveredWithin(Address address, Duration period) {
     Peer peer = getPeer(address);
