@@ -2,6 +2,7 @@ package dev.cohash.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.InputSettings;
@@ -89,19 +90,23 @@ final class ScriptRunner implements AutoCloseable {
     checkEncoding(sql);
     parameters.forEach(ScriptRunner::checkEncoding);
     long receiptNanos = startNanos;
-    List<ClientStatement> statements = session.parseStatements(sql, List.of());
+    List<ClientStatement> statements = session.parseStatements(sql, List.of(), receiptNanos);
     encoder.setStatementCount(statements.size());
     for (ClientStatement statement : statements) {
       writes.beginStatement(results.size());
+      List<DataType> types = statement.getParameterTypes(receiptNanos);
       List<@Nullable Object> values =
-          parseParameters(statement.getParameterTypes(receiptNanos), parameters);
+          statement.decodeParameters(receiptNanos, () -> parseParameters(types, parameters));
       checkCancellation();
       StatementResult result = statement.execute(values, receiptNanos);
-      results.add(encoder.encodeResult(result, takeNotices(), session.getTimeZone()));
+      results.add(
+          Checkpoints.runWithCheck(
+              this::checkCancellation,
+              () -> encoder.encodeResult(result, takeNotices(), session.getTimeZone())));
       receiptNanos = System.nanoTime();
       for (String name : fixedSettingNames) { // Opening the session has validated the names.
         session
-            .parseStatements("RESET " + name, List.of())
+            .parseStatements("RESET " + name, List.of(), receiptNanos)
             .getFirst()
             .execute(List.of(), receiptNanos);
       }
@@ -128,7 +133,7 @@ final class ScriptRunner implements AutoCloseable {
   private boolean hasBatchId() {
     StatementResult result =
         session
-            .parseStatements("SHOW cohash.batch_id", List.of())
+            .parseStatements("SHOW cohash.batch_id", List.of(), System.nanoTime())
             .getFirst()
             .execute(List.of(), System.nanoTime());
     return result instanceof StatementResult.Rows rows && !"".equals(rows.rows().getValue(0, 0));

@@ -19,8 +19,8 @@ public final class Engine {
     PartitionSnapshot noTables =
         PartitionSnapshot.createEmpty(PartitionEntry.REPLICATED_PARTITION_INDEX);
     SharedState shared = new SharedState(Map.of(), inputs, noTables, context);
-    try (ExecutionLimits _ = shared.getLimits()) {
-      return shared.getRows(ColumnPruner.prunePlan(plan));
+    try (ExecutionLimits limits = shared.getLimits()) {
+      return limits.runWithCheckpoints(() -> shared.getRows(ColumnPruner.prunePlan(plan)));
     }
   }
 

@@ -34,6 +34,10 @@ public final class PreparedFragment {
 
   /** Returns the partial result of all that {@code source} hands out. Uses only this thread. */
   public Batch execute(UnitSource source) {
+    return shared.getLimits().runWithCheckpoints(() -> executeUnits(source));
+  }
+
+  private Batch executeUnits(UnitSource source) {
     UnitSequence units = new UnitSequence(source);
     Execution idle = idleExecutions.poll();
     Execution execution = idle == null ? new Execution(units) : idle;

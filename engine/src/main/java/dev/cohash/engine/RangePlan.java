@@ -126,7 +126,7 @@ public record RangePlan(
             Maps.uniqueIndex(owner.tables(), Table::id), List.of(merged), replicated, context);
     try (ExecutionLimits limits = shared.getLimits()) {
       limits.reserveBytes(merged.estimateHeapBytes());
-      return shared.getRows(owner.plan());
+      return limits.runWithCheckpoints(() -> shared.getRows(owner.plan()));
     }
   }
 

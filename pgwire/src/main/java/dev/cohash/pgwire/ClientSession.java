@@ -38,8 +38,11 @@ public interface ClientSession extends AutoCloseable {
    * Parses the statements of {@code sql}.
    *
    * @param parameterTypes the types of {@code $1...} that the client declared; null to infer one
+   * @param receiptNanos the {@link System#nanoTime} from which the first statement's deadline
+   *     counts
    */
-  List<ClientStatement> parseStatements(String sql, List<@Nullable DataType> parameterTypes);
+  List<ClientStatement> parseStatements(
+      String sql, List<@Nullable DataType> parameterTypes, long receiptNanos);
 
   /** Commits the work since the last call, unless BEGIN has opened a transaction. */
   void commitImplicitTransaction();

@@ -4,6 +4,7 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,11 @@ public interface ClientStatement {
    */
   Optional<List<ResultColumn>> describeResult(
       @Nullable List<@Nullable Object> parameters, long receiptNanos);
+
+  /** Runs {@code decoder} of parameter values, until a cancellation or the statement's deadline. */
+  default <T> T decodeParameters(long receiptNanos, Supplier<T> decoder) {
+    return decoder.get();
+  }
 
   /** Returns the cursor of a FETCH, whose columns only the connection knows. */
   default Optional<String> findFetchedCursorName() {

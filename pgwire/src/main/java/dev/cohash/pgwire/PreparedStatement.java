@@ -23,7 +23,8 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
   private static final int UNKNOWN_OID = 705;
 
   /** Reads the rest of a Parse message, after the statement name. */
-  static PreparedStatement parseStatement(FrontendMessage message, ClientSession session) {
+  static PreparedStatement parseStatement(
+      FrontendMessage message, ClientSession session, long receiptNanos) {
     String sql = message.readString();
     List<Integer> oids = new ArrayList<>();
     List<@Nullable DataType> types = new ArrayList<>();
@@ -42,7 +43,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
                               "parameter $%d has the unsupported type oid %d"
                                   .formatted(oids.size(), oid))));
     }
-    List<ClientStatement> statements = session.parseStatements(sql, types);
+    List<ClientStatement> statements = session.parseStatements(sql, types, receiptNanos);
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -75,6 +76,14 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
               .formatted(valueCount, types.size()));
     }
     formats.checkValueCount(valueCount);
+    return statement == null
+        ? List.of()
+        : statement.decodeParameters(
+            receiptNanos, () -> decodeValues(message, formats, types, settings));
+  }
+
+  private static List<@Nullable Object> decodeValues(
+      FrontendMessage message, ValueFormats formats, List<DataType> types, InputSettings settings) {
     List<@Nullable Object> values = new ArrayList<>();
     for (DataType type : types) {
       ByteBuffer bytes = message.readValue();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,9 +161,10 @@ final class QueryProtocol {
   }
 
   private void executeQuery(String sql) throws IOException {
-    startClock();
+    long startNanos = startClock();
     statements.removeObject(PreparedObjects.UNNAMED);
-    List<ClientStatement> parsed = session.parseStatements(sql, List.of());
+    List<ClientStatement> parsed =
+        watchStep(() -> session.parseStatements(sql, List.of(), startNanos));
     if (parsed.isEmpty()) {
       commitImplicitTransaction();
       writer.writeSignal(Signal.EMPTY_QUERY);
@@ -180,13 +182,15 @@ final class QueryProtocol {
   }
 
   private void prepareStatement(FrontendMessage message) throws IOException {
-    startClock();
+    long startNanos = startClock();
     String name = message.readString();
     if (name.isEmpty()) {
       statements.removeObject(name);
     }
     statements.addObject(
-        name, PreparedStatement.parseStatement(message, session), estimateRetainedBytes(message));
+        name,
+        watchStep(() -> PreparedStatement.parseStatement(message, session, startNanos)),
+        estimateRetainedBytes(message));
     writer.writeSignal(Signal.PARSE_COMPLETE);
   }
 
@@ -198,7 +202,7 @@ final class QueryProtocol {
       portals.removeObject(portalName);
     }
     List<@Nullable Object> parameters =
-        prepared.readParameters(message, session.getInputSettings(), startClock());
+        watchStep(() -> prepared.readParameters(message, session.getInputSettings(), startClock()));
     portals.addObject(
         portalName,
         new Portal(
@@ -210,7 +214,7 @@ final class QueryProtocol {
   private void describeObject(char kind, String name) throws IOException {
     if (kind == 'S') {
       PreparedStatement prepared = statements.getObject(name);
-      writer.writeParameterDescription(prepared.getParameterOids(startClock()));
+      writer.writeParameterDescription(watchStep(() -> prepared.getParameterOids(startClock())));
       writeDescription(describeResult(prepared.statement(), null), ValueFormats.ALL_TEXT);
     } else {
       Portal portal = portals.getObject(name);
@@ -231,7 +235,7 @@ final class QueryProtocol {
         .findFetchedCursorName()
         .flatMap(portals::findObject)
         .flatMap(this::describeCursor)
-        .or(() -> statement.describeResult(parameters, startClock()));
+        .or(() -> watchStep(() -> statement.describeResult(parameters, startClock())));
   }
 
   /** Returns the columns that a FETCH from {@code portal} has. */
@@ -239,9 +243,10 @@ final class QueryProtocol {
     if (portal.result != null) {
       return Optional.of(portal.result.columns());
     }
-    return portal.statement == null
+    ClientStatement statement = portal.statement;
+    return statement == null
         ? Optional.empty()
-        : portal.statement.describeResult(portal.parameters, startClock());
+        : watchStep(() -> statement.describeResult(portal.parameters, startClock()));
   }
 
   private void writeDescription(Optional<List<ResultColumn>> columns, ValueFormats formats)
@@ -332,10 +337,13 @@ final class QueryProtocol {
       ClientStatement statement, List<@Nullable Object> parameters) {
     long startNanos = startClock();
     receiptNanos = null;
-    StatementResult result =
-        watcher.watchStatement(
-            () -> statement.execute(parameters, startNanos), session::cancelStatement);
+    StatementResult result = watchStep(() -> statement.execute(parameters, startNanos));
     return result instanceof StatementResult.FetchRows fetch ? fetchRows(fetch) : result;
+  }
+
+  /** Runs a step of a statement, which a disconnect cancels. */
+  private <T> T watchStep(Supplier<T> step) {
+    return watcher.watchStatement(step, session::cancelStatement);
   }
 
   /** Transfers all of {@code result}, and returns its command tag. */

@@ -84,7 +84,8 @@ final class FakeDatabase implements SessionFactory {
 
   private static final class FakeSession implements ClientSession {
     @Override
-    public List<ClientStatement> parseStatements(String sql, List<DataType> parameterTypes) {
+    public List<ClientStatement> parseStatements(
+        String sql, List<DataType> parameterTypes, long receiptNanos) {
       return List.of(
           new FakeStatement(
               sql,

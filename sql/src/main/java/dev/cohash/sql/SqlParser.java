@@ -17,4 +17,9 @@ public final class SqlParser {
   public static List<ParsedStatement> parseStatements(String sql) {
     return ScriptParser.parseScript(sql);
   }
+
+  /** Returns whether {@code sql} starts with a query, without parsing it. */
+  public static boolean startsWithQuery(String sql) {
+    return ScriptParser.startsWithQuery(sql);
+  }
 }

@@ -45,10 +45,16 @@ final class IntervalText {
           YEARS_AND_MONTHS,
           List.of(YEAR, MONTH));
 
+  /** Parsing takes quadratic time. PostgreSQL reads 256 characters besides whitespace. */
+  private static final int MAX_LENGTH = 4_096;
+
   private IntervalText() {}
 
   static Interval parseInterval(String text) {
     String input = text.strip().toLowerCase(Locale.ROOT).replaceFirst("^@\\s*", "");
+    if (input.length() > MAX_LENGTH) {
+      throw TextFormat.createSyntaxError(DataType.INTERVAL, text);
+    }
     IntervalBuilder builder = new IntervalBuilder();
     Matcher isoForm = ISO_FORM.matcher(input);
     if (isoForm.matches()) {

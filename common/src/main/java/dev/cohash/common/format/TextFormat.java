@@ -3,6 +3,7 @@ package dev.cohash.common.format;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
@@ -43,6 +44,7 @@ public final class TextFormat {
     if (encoded != NOT_CANONICAL) {
       return LongEncoding.decodeValue(type, encoded);
     }
+    Checkpoints.passCheckpoint();
     Object value =
         switch (type.kind()) {
           case BOOLEAN -> parseBoolean(text);
@@ -72,6 +74,7 @@ public final class TextFormat {
 
   /** Returns the text that PostgreSQL sends for the boxed {@code value}. */
   public static String formatValue(DataType type, Object value, ZoneId zone) {
+    Checkpoints.passCheckpoint();
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
       case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, UUID -> value.toString();

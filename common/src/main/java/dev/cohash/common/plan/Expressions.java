@@ -2,6 +2,7 @@ package dev.cohash.common.plan;
 
 import static dev.cohash.common.plan.Call.createCall;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.CommonTypes;
@@ -256,6 +257,7 @@ public final class Expressions {
 
   /** Returns the arguments of a call, or the operands of an ANY subquery. */
   public static List<Expression> getOperands(Expression expression) {
+    Checkpoints.passCheckpoint(); // Shared operands can make a traversal exponential.
     return switch (expression) {
       case Call call -> call.arguments();
       case Subquery.Any any -> any.operands();

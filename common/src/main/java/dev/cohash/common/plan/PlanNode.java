@@ -1,5 +1,6 @@
 package dev.cohash.common.plan;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.function.Function;
@@ -132,6 +133,7 @@ public sealed interface PlanNode {
   }
 
   default List<PlanNode> getInputs() {
+    Checkpoints.passCheckpoint(); // Shared inputs can make a traversal exponential.
     return switch (this) {
       case Scan _, Values _, Input _ -> List.of();
       case Filter filter -> List.of(filter.input());

@@ -1,5 +1,6 @@
 package dev.cohash.common.query;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.concurrent.CompletableFuture;
@@ -10,7 +11,8 @@ import java.util.function.Supplier;
 
 /**
  * Runs the concurrent parts of queries on platform threads. A plan never yields, so on a virtual
- * thread it would keep its carrier from Raft, loads and disconnect checks.
+ * thread it would keep its carrier from Raft, loads and disconnect checks. A task inherits the
+ * {@link Checkpoints} of its caller.
  */
 public final class QueryThreads {
   /** The limit on the threads that {@link #forkTask} occupies, in the whole process. */
@@ -32,7 +34,7 @@ public final class QueryThreads {
    */
   public static <T> CompletableFuture<T> startTask(Supplier<T> task) {
     try {
-      return CompletableFuture.supplyAsync(task, THREADS);
+      return CompletableFuture.supplyAsync(Checkpoints.inheritCheck(task), THREADS);
     } catch (OutOfMemoryError error) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

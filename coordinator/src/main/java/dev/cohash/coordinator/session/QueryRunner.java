@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -7,6 +8,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.coordinator.monitoring.QueryLog;
 import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.engine.GroupSampler;
@@ -29,6 +31,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,11 @@ final class QueryRunner {
 
   /** A write waits this long for a quorum. */
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
+
+  /**
+   * Under any deadline, a short statement can be prepared, and set_config can raise the deadline.
+   */
+  private static final Duration MIN_BINDING_TIME = Duration.ofMillis(50);
 
   private final SessionServices services;
   private final SessionSettings settings;
@@ -102,10 +110,7 @@ final class QueryRunner {
    * a query that has to be answered despite missing partitions cannot have a step that reads any.
    */
   QueryEvaluator createEvaluator(StateRead read, long receiptNanos, boolean isQuery) {
-    long deadlineNanos =
-        isQuery
-            ? getDeadlineNanos(receiptNanos)
-            : receiptNanos + settings.getMaxDeadline().toNanos();
+    long deadlineNanos = getDeadlineNanos(receiptNanos, isQuery);
     return step -> {
       StateRead pinned = pinVersion(read);
       checkPlanning(deadlineNanos);
@@ -134,8 +139,12 @@ final class QueryRunner {
     long plannedNanos = System.nanoTime();
     List<String> lines =
         new ArrayList<>(
-            QueryExecutor.explainQuery(
-                plan, state.catalog(), state.manifest(), settings.getAnswerMode()));
+            runBindingStep(
+                () -> true,
+                receiptNanos,
+                () ->
+                    QueryExecutor.explainQuery(
+                        plan, state.catalog(), state.manifest(), settings.getAnswerMode())));
     if (analyze) {
       long startNanos = System.nanoTime();
       Answer answer = executeWithSettings(plan, pinned, receiptNanos);
@@ -151,11 +160,33 @@ final class QueryRunner {
     return lines;
   }
 
-  /** A cancellation that arrives between statements has no effect. */
+  /**
+   * Precedes each step of a statement: parsing, describing and executing. A cancellation that
+   * arrives between statements has no effect.
+   */
   void beginStatement(String sql, long receiptNanos) {
-    statementSql = sql;
-    statementReceiptNanos = receiptNanos;
-    cancelled = false;
+    statementSql = QueryLog.truncateText(sql);
+    if (statementReceiptNanos != receiptNanos) {
+      statementReceiptNanos = receiptNanos;
+      cancelled = false;
+    }
+  }
+
+  /**
+   * Runs {@code step}, which parses or binds a statement, until a cancellation or the deadline.
+   *
+   * @param isQuery whether {@code cohash.deadline} applies, and not only its maximum
+   */
+  <T> T runBindingStep(BooleanSupplier isQuery, long receiptNanos, Supplier<T> step) {
+    return Checkpoints.runWithCheck(
+        () -> {
+          checkCancellation();
+          if (System.nanoTime() - receiptNanos > MIN_BINDING_TIME.toNanos()
+              && System.nanoTime() - getDeadlineNanos(receiptNanos) > 0) {
+            checkPlanning(getDeadlineNanos(receiptNanos, isQuery.getAsBoolean()));
+          }
+        },
+        step);
   }
 
   boolean isCancelled() {
@@ -191,6 +222,12 @@ final class QueryRunner {
     return createBudget(receiptNanos).getAbortNanos();
   }
 
+  private long getDeadlineNanos(long receiptNanos, boolean isQuery) {
+    return isQuery
+        ? getDeadlineNanos(receiptNanos)
+        : receiptNanos + settings.getMaxDeadline().toNanos();
+  }
+
   private QueryBudget createBudget(long receiptNanos) {
     return new QueryBudget(receiptNanos, receiptNanos + settings.getDeadline().toNanos());
   }
@@ -203,11 +240,11 @@ final class QueryRunner {
                 new PinnedTableCheck(
                         state.catalog(), version, services.metadata().listReplacedNames(version))
                     .checkPlan(query.root()));
-    return Planner.planQuery(
-        writeOverlay.apply(query, state.catalog()),
-        selectReliableCatalog(state),
-        state.manifest(),
-        () -> checkPlanning(deadlineNanos));
+    Runnable check = () -> checkPlanning(deadlineNanos);
+    QueryPlan overlaid = writeOverlay.apply(query, state.catalog());
+    return Checkpoints.runWithCheck(
+        check,
+        () -> Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check));
   }
 
   /** After a discard, a row may reference one that another partition has lost or deleted. */
@@ -217,10 +254,14 @@ final class QueryRunner {
         : state.catalog().retainParentKeys();
   }
 
-  private void checkPlanning(long deadlineNanos) {
+  private void checkCancellation() {
     if (cancelled) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
+  }
+
+  private void checkPlanning(long deadlineNanos) {
+    checkCancellation();
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -302,11 +343,14 @@ final class QueryRunner {
               new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
               query.getExecutionContext());
       QueryExecutor executor = new QueryExecutor(plan, environment);
-      // On a timeout, closing the query stops its plan at the next chunk of rows.
+      // On a timeout, closing the query stops its plan at the next checkpoint.
       return PlanThreads.runUntil(
           QueryBudget.fromDeadline(deadlineNanos),
-          executor::computeAnswer,
-          () -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT));
+          () -> Checkpoints.runWithCheck(query::checkCancellation, executor::computeAnswer),
+          () ->
+              Checkpoints.runWithCheck(
+                  query::checkCancellation,
+                  () -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT)));
     } catch (TimeoutException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

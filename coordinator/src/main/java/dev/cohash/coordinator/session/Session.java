@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
@@ -10,6 +11,8 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.QueryFutures;
+import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.monitoring.Viewer;
@@ -23,6 +26,7 @@ import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.SqlParser;
+import dev.cohash.sql.StatementDescription;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.context.SystemTable;
@@ -38,6 +42,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +66,9 @@ public final class Session implements ClientSession {
   private @Nullable StateRead currentRead;
 
   private long currentReceiptNanos;
+
+  /** The binding for a portal's description, which its execution in the same request reuses. */
+  private @Nullable Binding portalBinding;
 
   public Session(SessionServices services, Map<String, String> startupParameters, Client client) {
     this.services = services;
@@ -120,8 +129,12 @@ public final class Session implements ClientSession {
 
   @Override
   public List<ClientStatement> parseStatements(
-      String sql, List<@Nullable DataType> parameterTypes) {
-    List<ParsedStatement> statements = SqlParser.parseStatements(sql);
+      String sql, List<@Nullable DataType> parameterTypes, long receiptNanos) {
+    queryRunner.beginStatement("", receiptNanos);
+    Supplier<Boolean> isQuery = Suppliers.memoize(() -> SqlParser.startsWithQuery(sql));
+    List<ParsedStatement> statements =
+        queryRunner.runBindingStep(
+            isQuery::get, receiptNanos, () -> SqlParser.parseStatements(sql));
     return statements.stream()
         .<ClientStatement>map(
             parsed -> new SessionStatement(parsed, parameterTypes, statements.size() > 1))
@@ -160,6 +173,8 @@ public final class Session implements ClientSession {
 
   @Override
   public void recordIdle() {
+    currentRead = null;
+    portalBinding = null;
     activity.recordIdle(transaction.getStatus(), settings.getValue(Setting.APPLICATION_NAME));
   }
 
@@ -220,6 +235,7 @@ public final class Session implements ClientSession {
       settings.applyRoleLimits(role.role().settings());
       systemTables.addAll(services.monitoring().listViews(role.createViewer()));
       systemTables.add(services.sessions().createView(role.createViewer()));
+      systemTables.replaceAll(Session::makeCancelable);
       systemTables.addAll(temporaryTables.listTables());
       catalog = transaction.applySchemaChanges(readState(parsed, receiptNanos).state()).catalog();
     }
@@ -235,8 +251,20 @@ public final class Session implements ClientSession {
         systemTables);
   }
 
+  /** A view that waits for other processes must not keep the statement past its deadline. */
+  private static SystemTable makeCancelable(SystemTable view) {
+    return new SystemTable(
+        view.schemaName(),
+        view.name(),
+        view.columns(),
+        () -> QueryFutures.awaitWithCheckpoints(QueryThreads.startTask(view.rows())));
+  }
+
   private record Binding(
-      List<@Nullable Object> parameters, long receiptNanos, Statement statement) {}
+      SessionStatement source,
+      List<@Nullable Object> parameters,
+      long receiptNanos,
+      Statement statement) {}
 
   private final class SessionStatement implements ClientStatement {
     private final ParsedStatement parsed;
@@ -246,9 +274,6 @@ public final class Session implements ClientSession {
 
     /** The column types that the client was told, by which it decodes the rows. */
     private @Nullable List<ResultColumn> describedColumns;
-
-    /** The binding for a portal's description, which its execution in the same request reuses. */
-    private @Nullable Binding portalBinding;
 
     SessionStatement(
         ParsedStatement parsed, List<@Nullable DataType> declaredTypes, boolean inStatementList) {
@@ -285,9 +310,7 @@ public final class Session implements ClientSession {
 
     private List<DataType> inferParameterTypes(long receiptNanos) {
       try {
-        return Binder.describeStatement(
-                parsed, createBindContext(parsed, receiptNanos), declaredTypes)
-            .parameterTypes();
+        return describeStatement(receiptNanos).parameterTypes();
       } catch (SqlException e) {
         if (!ResendGuard.isTransactionalWrite(parsed)
             || !ResendGuard.skipsFailure(transaction, e)) {
@@ -315,9 +338,7 @@ public final class Session implements ClientSession {
         @Nullable List<@Nullable Object> parameters, long receiptNanos) {
       Statement statement;
       if (parameters == null) {
-        statement =
-            Binder.describeStatement(parsed, createBindContext(parsed, receiptNanos), declaredTypes)
-                .statement();
+        statement = describeStatement(receiptNanos).statement();
       } else {
         AtomicBoolean isRecursive = new AtomicBoolean();
         statement =
@@ -328,7 +349,8 @@ public final class Session implements ClientSession {
                   isRecursive.set(true);
                   return QueryEvaluator.NO_ROWS.evaluateQuery(step);
                 });
-        portalBinding = isRecursive.get() ? null : new Binding(parameters, receiptNanos, statement);
+        portalBinding =
+            isRecursive.get() ? null : new Binding(this, parameters, receiptNanos, statement);
       }
       Optional<List<ResultColumn>> columns = executor.describeResult(statement);
       describedColumns = columns.orElse(null);
@@ -406,6 +428,7 @@ public final class Session implements ClientSession {
       portalBinding = null;
       Statement statement =
           binding != null
+                  && binding.source() == this
                   && binding.receiptNanos() == receiptNanos
                   && binding.parameters().equals(parameters)
               ? binding.statement()
@@ -442,8 +465,29 @@ public final class Session implements ClientSession {
                       new Literal(
                           getParameterTypes(receiptNanos).get(index), parameters.get(index)))
               .toList();
-      return Binder.bindStatement(
-          parsed, createBindContext(parsed, receiptNanos), literals, evaluator);
+      return runBinder(
+          receiptNanos, context -> Binder.bindStatement(parsed, context, literals, evaluator));
+    }
+
+    private StatementDescription describeStatement(long receiptNanos) {
+      return runBinder(
+          receiptNanos, context -> Binder.describeStatement(parsed, context, declaredTypes));
+    }
+
+    private <T> T runBinder(long receiptNanos, Function<BindContext, T> binder) {
+      queryRunner.beginStatement(parsed.sql(), receiptNanos);
+      BindContext context = createBindContext(parsed, receiptNanos);
+      return queryRunner.runBindingStep(this::isQuery, receiptNanos, () -> binder.apply(context));
+    }
+
+    @Override
+    public <T> T decodeParameters(long receiptNanos, Supplier<T> decoder) {
+      queryRunner.beginStatement(parsed.sql(), receiptNanos);
+      return queryRunner.runBindingStep(this::isQuery, receiptNanos, decoder);
+    }
+
+    private boolean isQuery() {
+      return parsed.category() == ParsedStatement.Category.QUERY;
     }
   }
 

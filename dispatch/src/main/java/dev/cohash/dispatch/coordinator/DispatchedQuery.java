@@ -55,6 +55,10 @@ import org.jspecify.annotations.Nullable;
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
 
+  /** Not the common pool, which runs the TLS handshakes of Raft and loads. */
+  private static final ForkJoinPool MERGE_THREADS =
+      new ForkJoinPool(ForkJoinPool.getCommonPoolParallelism());
+
   private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
   /** A few buckets with more bytes have too many groups to estimate, so they are not merged. */
@@ -71,8 +75,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
       new ExecutionContext(
           () -> isCanceled,
           MemoryPool.getProcessPool().openReservation(),
-          ForkJoinPool.commonPool(),
-          ForkJoinPool.getCommonPoolParallelism());
+          MERGE_THREADS,
+          MERGE_THREADS.getParallelism());
 
   DispatchedQuery(
       Manifest manifest, Demand demand, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
@@ -218,6 +222,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   public void cancelQuery() {
     isCanceled = true;
     eventLoop.execute(() -> rounds.failQuery(createCancellation()));
+  }
+
+  /** Fails with SQLSTATE 57014 once the query is canceled or closed. */
+  public void checkCancellation() {
+    if (isCanceled) {
+      throw createCancellation();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.ArrayAllocator;
@@ -8,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Enforces cancellation and the memory limit. Operators keep their buffers for reuse, so growth is
@@ -36,6 +38,11 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
     if (cancellation.getAsBoolean()) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement during execution");
     }
+  }
+
+  /** Runs {@code computation}, whose {@link Checkpoints} enforce these limits. */
+  public <T> T runWithCheckpoints(Supplier<T> computation) {
+    return Checkpoints.runWithCheck(this::checkCancellation, computation);
   }
 
   public long getAvailableBytes() {

@@ -14,6 +14,7 @@ public final class NumericMath {
   private static final int MAX_RESULT_SCALE = 1000;
   private static final int MAX_RESULT_DIGITS = 2605;
   private static final int GUARD_DIGITS = 12;
+  private static final int MAX_DIRECT_EXPONENT = 100;
   private static final double LOG10_OF_E = Math.log10(Math.E);
   private static final BigDecimal TENTH = new BigDecimal("0.1");
 
@@ -68,7 +69,7 @@ public final class NumericMath {
     BigDecimal result = SplitLogarithm.findLogarithm(value, scale);
     return result != null
         ? result
-        : BigDecimalMath.log(value, createContext(estimateLogarithmWeight(value), scale))
+        : approximateLogarithm(value, createContext(estimateLogarithmWeight(value), scale))
             .setScale(scale, RoundingMode.HALF_UP);
   }
 
@@ -84,8 +85,8 @@ public final class NumericMath {
     int weight = estimateLogarithmWeight(value) - estimateLogarithmWeight(base);
     int scale = chooseScale(weight, base, value);
     MathContext context = createContext(weight, scale);
-    return BigDecimalMath.log(value, context)
-        .divide(BigDecimalMath.log(base, context), scale, RoundingMode.HALF_UP);
+    return approximateLogarithm(value, context)
+        .divide(approximateLogarithm(base, context), scale, RoundingMode.HALF_UP);
   }
 
   public static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
@@ -99,12 +100,37 @@ public final class NumericMath {
             : chooseScale(clampWeight(weight), base, exponent);
     return weight < -MAX_RESULT_DIGITS
         ? BigDecimal.valueOf(0, scale)
-        : BigDecimalMath.pow(base, exponent, createContext(weight, scale))
+        : approximatePower(base, exponent, createContext(weight, scale))
             .setScale(scale, RoundingMode.HALF_UP);
   }
 
   public static boolean isInteger(BigDecimal value) {
     return value.stripTrailingZeros().scale() <= 0;
+  }
+
+  /**
+   * Separates a large power of ten first. Near the limits of a double, the library starts from no
+   * estimate and takes minutes, which no checkpoint can interrupt.
+   */
+  private static BigDecimal approximateLogarithm(BigDecimal value, MathContext context) {
+    int exponent = getExponent(value);
+    if (Math.abs(exponent) <= MAX_DIRECT_EXPONENT) {
+      return BigDecimalMath.log(value, context);
+    }
+    MathContext wider = new MathContext(context.getPrecision() + GUARD_DIGITS);
+    return BigDecimalMath.log(value.scaleByPowerOfTen(-exponent).round(wider), wider)
+        .add(
+            BigDecimalMath.log(BigDecimal.TEN, wider).multiply(BigDecimal.valueOf(exponent)),
+            context);
+  }
+
+  private static BigDecimal approximatePower(
+      BigDecimal base, BigDecimal exponent, MathContext context) {
+    if (Math.abs(getExponent(base)) <= MAX_DIRECT_EXPONENT || isInteger(exponent)) {
+      return BigDecimalMath.pow(base, exponent, context);
+    }
+    MathContext wider = new MathContext(context.getPrecision() + GUARD_DIGITS);
+    return BigDecimalMath.exp(exponent.multiply(approximateLogarithm(base, wider), wider), context);
   }
 
   private static int chooseScale(int resultWeight, BigDecimal first, BigDecimal second) {

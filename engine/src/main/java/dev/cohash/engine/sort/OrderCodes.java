@@ -2,6 +2,7 @@ package dev.cohash.engine.sort;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
@@ -43,7 +44,10 @@ public final class OrderCodes {
         computeRanks(
             usedCodes.stream(),
             dictionary.getEntryCount(),
-            (left, right) -> dictionary.compareEntries(left, dictionary, right));
+            (left, right) -> {
+              Checkpoints.passCheckpoint();
+              return dictionary.compareEntries(left, dictionary, right);
+            });
     long[] ranks = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
       ranks[row] = text.isNull(row) ? 0 : ranksByCode[text.codes()[row]];

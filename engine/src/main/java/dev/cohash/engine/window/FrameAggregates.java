@@ -1,5 +1,6 @@
 package dev.cohash.engine.window;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.DoubleVector;
@@ -94,6 +95,7 @@ final class FrameAggregates {
     for (int row = 0; row < rowCount; row++) {
       // A bound of RANGE can move back, since adding a month does not preserve order.
       if (frames.starts()[row] < start || frames.ends()[row] < end) {
+        Checkpoints.passCheckpoint();
         head = 0;
         tail = 0;
         end = frames.starts()[row];
@@ -122,6 +124,7 @@ final class FrameAggregates {
     double[] sums = new double[rowCount];
     boolean[] nulls = new boolean[rowCount];
     for (int row = 0; row < rowCount; row++) {
+      Checkpoints.passCheckpoint();
       int end = frames.ends()[row];
       boolean extendsPrevious =
           row > 0
@@ -168,6 +171,7 @@ final class FrameAggregates {
     int tailStart = 0;
     int end = 0;
     for (int row = 0; row < rowCount; row++) {
+      Checkpoints.passCheckpoint();
       int newStart = frames.starts()[row];
       int newEnd = frames.ends()[row];
       if ((newStart != start || newEnd < end) && end - newStart <= maxRepeatedRowCount) {

@@ -15,11 +15,14 @@ final class Spelling {
 
   /** Returns a hint that names the closest of {@code candidates}, or null if none is close. */
   static @Nullable String createHint(String objectKind, String name, List<String> candidates) {
-    LevenshteinDistance distance = LevenshteinDistance.getDefaultInstance();
+    // With a threshold the time is linear, and a greater distance is -1.
+    LevenshteinDistance distance = new LevenshteinDistance(MAX_EDIT_COUNT);
     ToIntFunction<String> countEdits =
         candidate ->
             distance.apply(name.toLowerCase(Locale.ROOT), candidate.toLowerCase(Locale.ROOT));
     return candidates.stream()
+        .filter(candidate -> Math.abs(candidate.length() - name.length()) <= MAX_EDIT_COUNT)
+        .filter(candidate -> countEdits.applyAsInt(candidate) >= 0)
         .min(Comparator.comparingInt(countEdits))
         .filter(
             candidate ->

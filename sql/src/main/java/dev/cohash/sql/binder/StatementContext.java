@@ -3,6 +3,7 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlState;
@@ -251,10 +252,12 @@ final class StatementContext {
   }
 
   void countExpression() {
+    Checkpoints.passCheckpoint();
     Limits.EXPRESSION_COUNT.checkCount(++expressionCount);
   }
 
   void countRelation() {
+    Checkpoints.passCheckpoint();
     Limits.RELATION_COUNT.checkCount(++relationCount);
   }
 

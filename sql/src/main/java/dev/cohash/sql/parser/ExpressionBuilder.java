@@ -3,6 +3,7 @@ package dev.cohash.sql.parser;
 import static dev.cohash.sql.parser.Tokens.readName;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Limits;
@@ -52,6 +53,7 @@ final class ExpressionBuilder {
   }
 
   ParsedExpression buildExpression(SqlGrammar.ExpressionContext context) {
+    Checkpoints.passCheckpoint();
     return context instanceof SqlGrammar.PlainOperandContext plain
         ? buildOperand(plain.operand())
         : buildNested(() -> buildPredicate(context));

@@ -3,6 +3,7 @@ package dev.cohash.sql.parser;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedStatement;
@@ -29,6 +30,9 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 public final class ScriptParser {
   private static final AtomicReference<PredictionCache> PREDICTION_CACHE =
       new AtomicReference<>(new PredictionCache());
+
+  /** A first token is found behind this many characters of comments. */
+  private static final int MAX_PREFIX_LENGTH = 1 << 16;
 
   private ScriptParser() {}
 
@@ -58,6 +62,7 @@ public final class ScriptParser {
 
     @Override
     public void enterRule(ParserRuleContext context, int state, int ruleIndex) {
+      Checkpoints.passCheckpoint();
       if (ruleIndex == RULE_join) {
         Limits.NESTING_DEPTH.checkCount(context.depth() / RULES_PER_LEVEL);
       }
@@ -95,12 +100,29 @@ public final class ScriptParser {
     }
   }
 
+  /** Returns whether the first statement of {@code sql} is a query, by its first token. */
+  public static boolean startsWithQuery(String sql) {
+    String prefix = sql.substring(0, Math.min(sql.length(), MAX_PREFIX_LENGTH));
+    return switch (new SqlLexer(CharStreams.fromString(prefix)).nextToken().getType()) {
+      case SqlLexer.SELECT,
+          SqlLexer.WITH,
+          SqlLexer.VALUES,
+          SqlLexer.TABLE,
+          SqlLexer.LEFT_PARENTHESIS,
+          SqlLexer.EXPLAIN,
+          SqlLexer.DECLARE ->
+          true;
+      default -> false;
+    };
+  }
+
   private static List<Token> readTokens(String sql) {
     SqlLexer lexer = new SqlLexer(CharStreams.fromString(sql));
     List<Token> tokens = new ArrayList<>();
     int depth = 0;
     Token token;
     do {
+      Checkpoints.passCheckpoint();
       token = lexer.nextToken();
       tokens.add(token);
       Limits.TOKEN_COUNT.checkCount(tokens.size());

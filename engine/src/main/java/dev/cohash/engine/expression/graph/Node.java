@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression.graph;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Codes;
@@ -62,6 +63,7 @@ public abstract class Node {
   /** Returns the values for the current batch. */
   public final Vector evaluateRows() {
     if (result == null || batchNumber != cursor.getBatchNumber()) {
+      Checkpoints.passCheckpoint();
       errors = null;
       result = computeVector(cursor.getRowCount());
       batchNumber = cursor.getBatchNumber();

@@ -3,7 +3,6 @@ package dev.cohash.engine.expression.scalar;
 import static dev.cohash.engine.expression.scalar.ValueOrder.compareValues;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import java.time.ZoneOffset;
@@ -73,7 +72,16 @@ final class ArrayFunctions {
     if (text.isEmpty() || delimiter == null) {
       return text.codePoints().mapToObj(Character::toString).toList();
     }
-    return delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
+    List<String> fields = new ArrayList<>();
+    int start = 0;
+    for (int index = delimiter.isEmpty() ? -1 : TextSearch.findText(text, delimiter, 0);
+        index >= 0;
+        index = TextSearch.findText(text, delimiter, start)) {
+      fields.add(text.substring(start, index));
+      start = index + delimiter.length();
+    }
+    fields.add(text.substring(start));
+    return List.copyOf(fields);
   }
 
   private static @Nullable Object sumElements(List<?> array, DataType type) {

@@ -2,6 +2,7 @@ package dev.cohash.engine.expression.scalar;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
@@ -29,6 +30,7 @@ final class Casts {
 
   /** Returns {@code value} in the boxed class of {@code target}; the caller checks its range. */
   static Object castValue(Object value, DataType source, DataType target, ZoneId zone) {
+    Checkpoints.passCheckpoint();
     TypeKind kind = target.kind();
     if (kind.isString()) {
       String text =

@@ -59,15 +59,28 @@ public final class DateTemplate {
           .maximumSize(64)
           .build(CacheLoader.from(DateTemplate::parseTokens));
 
+  private static final int MAX_LENGTH = 10_000;
+
   private DateTemplate() {}
 
   /** Returns whether {@code template} gives one text throughout a local day. */
   public static boolean dependsOnlyOnDate(String template) {
-    return parseTokens(template).stream()
-        .noneMatch(token -> TIME_KEYWORD.matcher(token.keyword()).matches());
+    return template.length() <= MAX_LENGTH
+        && parseTokens(template).stream()
+            .noneMatch(token -> TIME_KEYWORD.matcher(token.keyword()).matches());
+  }
+
+  private static void checkLength(String template) {
+    if (template.length() > MAX_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a date template has %d characters; the limit is %d"
+              .formatted(template.length(), MAX_LENGTH));
+    }
   }
 
   static List<Token> parseTokens(String template) {
+    checkLength(template);
     List<Token> tokens = new ArrayList<>();
     Matcher matcher = TOKEN.matcher(template);
     while (matcher.find()) {
@@ -99,6 +112,7 @@ public final class DateTemplate {
           "to_char of an interval is not supported",
           "Use extract, or cast the interval to text.");
     }
+    checkLength(template);
     if (template.isEmpty()) {
       return null;
     }

@@ -2,6 +2,7 @@ package dev.cohash.engine.expression.scalar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.lang.invoke.MethodHandles;
@@ -17,6 +18,9 @@ public final class LikePattern {
   private static final int ANY_CHARACTER = 256;
 
   private static final int ANY_SEQUENCE = 257;
+
+  /** A partial match that is longer passes a checkpoint before it is repeated. */
+  private static final int MAX_UNCHECKED_BYTES = 16;
 
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final VarHandle LONGS =
@@ -88,6 +92,9 @@ public final class LikePattern {
       } else if (retryTokenIndex < 0) {
         return false;
       } else {
+        if (index - retryIndex > MAX_UNCHECKED_BYTES) {
+          Checkpoints.passCheckpoint();
+        }
         tokenIndex = retryTokenIndex;
         retryIndex = findCandidate(bytes, skipCharacter(bytes, retryIndex, end), end, tokenIndex);
         index = retryIndex;

@@ -6,23 +6,39 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.ScalarFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** LIKE and regular expressions. RE2 matches in linear time, so no pattern can stall a node. */
+/** LIKE and regular expressions. */
 final class PatternFunctions {
   private record PatternKey(String pattern, boolean ignoresCase) {}
 
+  /** What a pattern takes besides its instructions and its text, in the unit of their sizes. */
+  private static final int BASE_PATTERN_WEIGHT = 4_096;
+
   private static final Cache<PatternKey, RegexMatcher.Compiled> PATTERNS =
-      CacheBuilder.newBuilder().maximumSize(256).build();
+      CacheBuilder.newBuilder()
+          .maximumWeight(256 * BASE_PATTERN_WEIGHT)
+          .<PatternKey, RegexMatcher.Compiled>weigher(
+              (key, compiled) -> BASE_PATTERN_WEIGHT + key.pattern().length() + compiled.size())
+          .build();
   private static final String IGNORE_CASE_OPTION = "(?i)";
 
   private PatternFunctions() {}
 
   static @Nullable Object applyFunction(Arguments arguments) {
+    try {
+      return matchPattern(arguments);
+    } catch (StackOverflowError _) {
+      throw RegexLimits.createComplexityError("it has too many alternatives or optional elements");
+    }
+  }
+
+  private static @Nullable Object matchPattern(Arguments arguments) {
     String text = arguments.getText(0);
     String pattern = arguments.getText(1);
     return switch (arguments.getFunction()) {
@@ -30,14 +46,11 @@ final class PatternFunctions {
       case SIMILAR_TO -> {
         String escape = arguments.getTextOrDefault(2, LikePattern.DEFAULT_ESCAPE);
         yield compilePattern(translateSimilarPattern(pattern, escape), "")
-            .automaton()
-            .matches(text);
+            .createFinder(text)
+            .matches();
       }
       case REGEXP_LIKE ->
-          compilePattern(pattern, arguments.getTextOrDefault(2, ""))
-              .automaton()
-              .matcher(text)
-              .find();
+          compilePattern(pattern, arguments.getTextOrDefault(2, "")).createFinder(text).find();
       case REGEXP_REPLACE ->
           replaceMatches(text, pattern, arguments.getText(2), arguments.getTextOrDefault(3, ""));
       case REGEXP_MATCH -> findGroups(text, pattern, arguments.getTextOrDefault(2, ""));
@@ -115,21 +128,26 @@ final class PatternFunctions {
           "regular expression flags \"%s\" are not supported".formatted(flags),
           "Use i or c, and g with regexp_replace.");
     }
-    return PATTERNS
-        .asMap()
-        .computeIfAbsent(
-            new PatternKey(pattern, flags.endsWith("i")), PatternFunctions::createPattern);
+    // Compiling passes checkpoints, so it must not hold a lock of the cache.
+    PatternKey key = new PatternKey(pattern, flags.endsWith("i"));
+    RegexMatcher.Compiled compiled = PATTERNS.getIfPresent(key);
+    if (compiled == null) {
+      compiled = createPattern(key);
+      PATTERNS.put(key, compiled);
+    }
+    return compiled;
   }
 
   private static RegexMatcher.Compiled createPattern(PatternKey key) {
+    RegexLimits.checkLength(key.pattern().length());
     boolean hasOption = key.pattern().startsWith(IGNORE_CASE_OPTION);
     int flags = Pattern.DOTALL | (key.ignoresCase() || hasOption ? Pattern.CASE_INSENSITIVE : 0);
     String pattern =
         translateEscapes(key.pattern().substring(hasOption ? IGNORE_CASE_OPTION.length() : 0));
     try {
+      RegexParser.Tree tree = RegexParser.parsePattern(pattern, flags);
       return new RegexMatcher.Compiled(
-          Pattern.compile(pattern, flags | Pattern.LONGEST_MATCH),
-          RegexParser.parsePattern(pattern, flags));
+          Pattern.compile(pattern, flags | Pattern.LONGEST_MATCH), tree.root(), tree.size());
     } catch (PatternSyntaxException exception) {
       throw new SqlException(
           SqlState.INVALID_REGULAR_EXPRESSION,
@@ -144,6 +162,7 @@ final class PatternFunctions {
     StringBuilder output = new StringBuilder();
     int bracketEnd = 0;
     for (int index = 0; index < pattern.length(); index++) {
+      Checkpoints.passCheckpoint();
       if (index >= bracketEnd) {
         bracketEnd = RegexParser.findBracketEnd(pattern, index);
       } else if (pattern.startsWith("[.", index) || pattern.startsWith("[=", index)) {

@@ -2,6 +2,7 @@ package dev.cohash.engine.expression.scalar;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.Arrays;
@@ -20,8 +21,22 @@ final class RegexMatcher {
   /** Bounds the time of one match, which nested repetitions can make polynomial in its length. */
   private static final long MAX_STEP_COUNT = 1 << 26;
 
-  /** A pattern in both forms; {@code automaton} finds the leftmost longest match. */
-  record Compiled(Pattern automaton, RegexParser.Part tree) {}
+  /** A search of at most this many steps needs no checkpoint, and so can use a faster scan. */
+  private static final long MAX_UNCHECKED_STEP_COUNT = 1 << 16;
+
+  /**
+   * A pattern in both forms; {@code automaton} finds the leftmost longest match.
+   *
+   * @param size about the number of instructions of {@code automaton}
+   */
+  record Compiled(Pattern automaton, RegexParser.Part tree, int size) {
+    Matcher createFinder(String text) {
+      return automaton.matcher(
+          (long) size * text.length() > MAX_UNCHECKED_STEP_COUNT
+              ? TextSearch.addCheckpoints(text)
+              : text);
+    }
+  }
 
   private final Compiled pattern;
   private final String text;
@@ -35,11 +50,12 @@ final class RegexMatcher {
   RegexMatcher(Compiled pattern, String text) {
     this.pattern = pattern;
     this.text = text;
-    finder = pattern.automaton().matcher(text);
+    finder = pattern.createFinder(text);
     groups = new String[pattern.automaton().groupCount() + 1];
   }
 
   boolean findNextMatch() {
+    Checkpoints.passCheckpoint();
     if (nextSearchStart > text.length() || !finder.find(nextSearchStart)) {
       return false;
     }
@@ -128,6 +144,7 @@ final class RegexMatcher {
 
   /** Does not modify {@code positions}. */
   private BitSet advancePositions(RegexNode node, BitSet positions, boolean isForward) {
+    Checkpoints.passCheckpoint();
     stepCount += 1 + positions.cardinality() + positions.length() / Long.SIZE;
     if (stepCount > MAX_STEP_COUNT) {
       throw new SqlException(

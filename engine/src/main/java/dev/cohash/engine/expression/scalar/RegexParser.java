@@ -1,5 +1,7 @@
 package dev.cohash.engine.expression.scalar;
 
+import com.google.re2j.PatternSyntaxException;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.ArrayList;
@@ -14,8 +16,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses a pattern that RE2 accepts, and derives which parts prefer the longest or the shortest
- * match by the "Regular Expression Matching Rules" of PostgreSQL's manual.
+ * Parses a pattern within the {@link RegexLimits}, and derives which parts prefer the longest or
+ * the shortest match by the "Regular Expression Matching Rules" of PostgreSQL's manual. RE2
+ * compiles the pattern afterwards, and reports the remaining syntax errors.
  */
 final class RegexParser {
   private static final int MAX_DEPTH = 200;
@@ -30,6 +33,13 @@ final class RegexParser {
           BRACKETS.pattern()
               + "|\\\\(?:0[0-7]{0,2}|x\\p{XDigit}{2}(?!\\p{XDigit})|[dDwWafnrtv]|\\P{Alnum})|[^\\\\(]",
           Pattern.DOTALL);
+
+  /** The escapes and groups that are valid only in RE2. */
+  private static final Pattern RE2_EXTENSION =
+      Pattern.compile("\\\\(?:[pPQx]|[1-7][0-7])|\\(\\?(?:[-imsU]|P?<\\w)");
+
+  private static final int MAX_BOUND_DIGITS = 4;
+
   private static final Map<String, Character> ASSERTIONS =
       Map.of("^", '^', "\\A", '^', "$", '$', "\\z", '$', "\\b", 'b', "\\B", 'B');
 
@@ -58,11 +68,16 @@ final class RegexParser {
     }
   }
 
+  /** {@code size} is about the number of instructions of the pattern's automaton. */
+  record Tree(Part root, int size) {}
+
   private final String pattern;
   private final int flags;
   private final Map<String, RegexNode> charactersByText = new HashMap<>();
   private int position;
   private int groupCount;
+  private long size;
+  private long foldingSize;
 
   private RegexParser(String pattern, int flags) {
     this.pattern = pattern;
@@ -70,8 +85,10 @@ final class RegexParser {
   }
 
   /** {@code flags} are those of RE2. */
-  static Part parsePattern(String pattern, int flags) {
-    return new RegexParser(pattern, flags).parseAlternation(0);
+  static Tree parsePattern(String pattern, int flags) {
+    RegexParser parser = new RegexParser(pattern, flags);
+    Part root = parser.parseAlternation(0);
+    return new Tree(root, (int) parser.size);
   }
 
   /** Returns the end of the bracket expression at {@code start}, or {@code start} without one. */
@@ -83,6 +100,7 @@ final class RegexParser {
   private Part parseAlternation(int depth) {
     List<Part> branches = new ArrayList<>();
     do {
+      size += branches.isEmpty() ? 0 : 1;
       branches.add(parseBranch(depth));
     } while (consumeText("|"));
     return branches.size() == 1
@@ -103,7 +121,11 @@ final class RegexParser {
     List<RegexNode> items = new ArrayList<>();
     Part prefix = new Part(new RegexNode.Sequence(items), Preference.NONE, false);
     while (position < pattern.length() && "|)".indexOf(pattern.charAt(position)) < 0) {
-      Part atom = applyQuantifier(parseAtom(depth));
+      Checkpoints.passCheckpoint();
+      long precedingSize = size++;
+      Part atom = applyQuantifier(parseAtom(depth), precedingSize);
+      RegexLimits.checkSize(size + foldingSize);
+      RegexLimits.checkSequenceLength(items.size());
       if (atom.node().hasCapture() || prefix.mixesWith(atom)) {
         return concatenateParts(prefix, concatenateParts(atom, parseBranch(depth + 1)));
       }
@@ -125,7 +147,9 @@ final class RegexParser {
     if (consumeText(captures ? "(" : "(?:")) {
       int group = captures ? ++groupCount : 0;
       Part inner = parseAlternation(depth + 1);
-      position++;
+      if (!consumeText(")")) {
+        throw new PatternSyntaxException("missing closing )", pattern);
+      }
       return captures
           ? new Part(
               new RegexNode.Capture(inner.node(), group), inner.preference(), inner.isMixed())
@@ -138,10 +162,17 @@ final class RegexParser {
     }
     Matcher character = findToken(SINGLE_CHARACTER);
     if (character == null) {
+      if (!RE2_EXTENSION.matcher(pattern).region(position, pattern.length()).lookingAt()) {
+        throw new PatternSyntaxException("invalid escape sequence or group", pattern);
+      }
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "the escape or option at \"%s\" of a regular expression is not supported"
               .formatted(pattern.substring(position)));
+    }
+    if ((flags & com.google.re2j.Pattern.CASE_INSENSITIVE) != 0) {
+      foldingSize += RegexLimits.measureFolding(character.group());
+      RegexLimits.checkSize(size + foldingSize);
     }
     return new Part(
         charactersByText.computeIfAbsent(character.group(), this::compileCharacter),
@@ -158,7 +189,8 @@ final class RegexParser {
         codePoint -> codePoint < ASCII_COUNT ? ascii.get(codePoint) : accepts.test(codePoint));
   }
 
-  private Part applyQuantifier(Part atom) {
+  /** {@code precedingSize} is the size of the pattern before {@code atom}. */
+  private Part applyQuantifier(Part atom, long precedingSize) {
     Matcher quantifier = findToken(QUANTIFIER);
     if (quantifier == null) {
       return atom;
@@ -169,11 +201,19 @@ final class RegexParser {
       return repeatAtom(
           atom, symbol.equals("+") ? 1 : 0, symbol.equals("?") ? 1 : RegexNode.UNBOUNDED, stated);
     }
-    int min = Integer.parseInt(quantifier.group("min"));
+    int min = parseBound(quantifier.group("min"));
     String max = quantifier.group("max");
+    size += (size - precedingSize) * Math.max(0, (max == null ? min : parseBound(max)) - 1);
     return quantifier.group("comma") == null
         ? repeatAtom(atom, min, min, Preference.NONE)
-        : repeatAtom(atom, min, max == null ? RegexNode.UNBOUNDED : Integer.parseInt(max), stated);
+        : repeatAtom(atom, min, max == null ? RegexNode.UNBOUNDED : parseBound(max), stated);
+  }
+
+  private int parseBound(String digits) {
+    if (digits.length() > MAX_BOUND_DIGITS) {
+      throw new PatternSyntaxException("invalid repeat count", pattern);
+    }
+    return Integer.parseInt(digits);
   }
 
   private static Part repeatAtom(Part atom, int min, int max, Preference stated) {

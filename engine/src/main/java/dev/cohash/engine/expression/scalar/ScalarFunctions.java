@@ -2,6 +2,7 @@ package dev.cohash.engine.expression.scalar;
 
 import static dev.cohash.engine.expression.scalar.ValueOrder.compareValues;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -25,6 +26,7 @@ public final class ScalarFunctions {
 
   /** Returns the result of the call, in the call's type. */
   public static @Nullable Object applyFunction(Arguments arguments) {
+    Checkpoints.passCheckpoint();
     DataType type = arguments.getResultType();
     try {
       Object result = applyToNullableArguments(arguments);

@@ -76,7 +76,7 @@ final class TextFunctions {
       case REPLACE -> replaceText(text, arguments.getText(1), arguments.getText(2));
       case TRANSLATE -> translateText(text, arguments.getText(1), arguments.getText(2));
       case STRPOS -> {
-        int index = text.indexOf(arguments.getText(1));
+        int index = TextSearch.findText(text, arguments.getText(1), 0);
         yield index < 0 ? 0L : text.codePointCount(0, index) + 1L;
       }
       case STARTS_WITH -> text.startsWith(arguments.getText(1));
@@ -159,14 +159,16 @@ final class TextFunctions {
     if (target.isEmpty()) {
       return text;
     }
-    long length = text.length();
-    for (int index = text.indexOf(target);
+    StringBuilder output = new StringBuilder();
+    int start = 0;
+    for (int index = TextSearch.findText(text, target, 0);
         index >= 0;
-        index = text.indexOf(target, index + target.length())) {
-      length += replacement.length() - target.length();
+        index = TextSearch.findText(text, target, start)) {
+      TextLimit.checkLength((long) output.length() + index - start + replacement.length());
+      output.append(text, start, index).append(replacement);
+      start = index + target.length();
     }
-    TextLimit.checkLength(length);
-    return text.replace(target, replacement);
+    return start == 0 ? text : output.append(text, start, text.length()).toString();
   }
 
   private static String repeatText(String text, long count) {
@@ -190,7 +192,8 @@ final class TextFunctions {
   private static String trimStart(String text, Arguments arguments) {
     String characters = arguments.getTextOrDefault(1, " ");
     int start = 0;
-    while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+    while (start < text.length()
+        && TextSearch.findCodePoint(characters, text.codePointAt(start)) >= 0) {
       start = text.offsetByCodePoints(start, 1);
     }
     return text.substring(start);
@@ -199,7 +202,7 @@ final class TextFunctions {
   private static String trimEnd(String text, Arguments arguments) {
     String characters = arguments.getTextOrDefault(1, " ");
     int end = text.length();
-    while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+    while (end > 0 && TextSearch.findCodePoint(characters, text.codePointBefore(end)) >= 0) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(0, end);
@@ -209,7 +212,7 @@ final class TextFunctions {
     int[] replacements = to.codePoints().toArray();
     StringBuilder output = new StringBuilder(text.length());
     for (int codePoint : text.codePoints().toArray()) {
-      int index = from.indexOf(codePoint);
+      int index = TextSearch.findCodePoint(from, codePoint);
       if (index < 0) {
         output.appendCodePoint(codePoint);
       } else if (from.codePointCount(0, index) < replacements.length) {

@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression.scalar;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.type.Interval;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -14,6 +15,7 @@ public final class ValueOrder {
 
   /** Compares two values of one type. NULL sorts last. */
   public static int compareValues(@Nullable Object left, @Nullable Object right) {
+    Checkpoints.passCheckpoint();
     if (left == null || right == null) {
       return Boolean.compare(left == null, right == null);
     }

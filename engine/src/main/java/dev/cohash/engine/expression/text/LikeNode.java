@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression.text;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
@@ -24,6 +25,7 @@ public final class LikeNode extends Node {
     TextDictionary dictionary = input.dictionary();
     long[] result = buffers.getLongs(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      Checkpoints.passCheckpoint();
       int code = input.codes()[rowIndex];
       boolean matches =
           !input.isNull(rowIndex)
