@@ -1,18 +1,13 @@
-# Concurrent commands load both a directory and its copy
+# Concurrent commands loaded both a directory and its copy
 
-Found by a model, testing independently. **Detected, but not prevented.**
-
-**Symptom.** Two overlapping commands loaded one delivery from two paths, and both exited with 0.
-
-**Cause.** The [new batch id](directory-batch-id-collision.md) contains the path, so the server sees two ids. The loader
-compares them with the ids that it read at its start.
-
-**Mitigation.** After a successful load the command reads the ids again. It reports each duplicate that committed
-before its own batch, and exits with 1. The rows are still stored twice.
-
-**What a fix needs.** The commit must fail atomically if an id with the same fingerprint and an unexpected path exists. A
-check by the client before COMMIT only shortens the race, and an id without the path omits directories again.
-
-**Cost.** A second read of the catalog per command.
-
-**Test.** `ResumePlannerTest`, for the report only.
+- **Found by** a model, testing independently. Release 0.2.0 did not have it.
+- **Symptom.** Two overlapping commands loaded one delivery from two paths, and both exited with 0.
+- **Cause.** The [new batch id](directory-batch-id-collision.md) contains the path, so the server saw two ids. The loader
+  compared them only with the ids that it had read at its start.
+- **Fix.** The loader sends the premise of its plan with the batch, as `cohash.batch_exclusion`: no id after the last version that it knows has this
+  fingerprint and a path outside the command. The coordinator checks that up to the version at which it checks keys, and the log entry checks the later ones.
+  After `23P01` the loader reads the ids and plans again, so it stops or skips as if it had started later.
+- **What failed.** The first repair read the ids again after the load, and could only report the duplicate. A check by the client before `COMMIT`
+  only shortens the race, and an id without the path omits directories again.
+- **Tests.** The script `copied_directory_loads_twice_concurrently.py`, `BatchLoaderTest`, `ResendTest`, `MetadataStoreTest` and `ResumePlannerTest`.
+- **Cost.** One more setting. Each commit of a directory scans the ids that have committed since its command started.

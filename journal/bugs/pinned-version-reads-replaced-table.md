@@ -13,7 +13,7 @@ The catalog has no versions, so the name meant the new table, which had no rows 
 ## Fix
 
 Each coordinator remembers the last version at which a name had an earlier table, and refuses that name at such a version with
-`22023`. A coordinator that has restarted since knows only what its log replays.
+`22023`.
 
 ## Test
 

@@ -18,6 +18,7 @@ import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
@@ -108,6 +109,7 @@ final class BatchCommitter {
         if (repeat.isPresent()) {
           return repeat.get();
         }
+        checkExclusion();
         ClusterState state = applyOverlay(committedState);
         if (staged != null && lostSplitRace(staged, state)) {
           countsStoredRows = false;
@@ -252,8 +254,28 @@ final class BatchCommitter {
         ? null
         : new BatchIdentity(
             request.batchId(),
-            new BatchDigest(rowDigest, request.requestDigest(), request.startTime())
-                .formatDigest());
+            new BatchDigest(rowDigest, request.requestDigest(), request.startTime()).formatDigest(),
+            request.exclusion(),
+            request.statements());
+  }
+
+  /** The client may rely on the excluded batch, so that must be durable and visible first. */
+  private void checkExclusion() {
+    BatchExclusion exclusion = request.exclusion();
+    String excludedId =
+        exclusion == null ? null : context.metadata().findExcludedId(exclusion).orElse(null);
+    // A concurrent attempt of the same batch is a repeat, which the commit detects.
+    if (excludedId == null || excludedId.equals(request.batchId())) {
+      return;
+    }
+    context
+        .metadata()
+        .findBatch(excludedId)
+        .ifPresent(batch -> context.metadata().publishVersion(batch.loadVersion()));
+    throw new SqlException(
+        SqlState.EXCLUSION_VIOLATION,
+        "batch \"%s\" has committed, and matches cohash.batch_exclusion".formatted(excludedId),
+        "Nothing was stored.");
   }
 
   /** Returns the result of the batch that has this id, or fails if that had other contents. */

@@ -1,7 +1,10 @@
 package dev.cohash.load;
 
+import dev.cohash.metadata.commit.BatchExclusion;
+import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TransactionChanges;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param requestDigest as in {@link dev.cohash.load.digest.BatchDigest}, like {@code startTime}
  * @param isResend whether {@code batchId} is known to have committed; the batch may then lack
  *     statements, so it is only compared, and never stored
+ * @param exclusion as in {@link dev.cohash.metadata.commit.BatchIdentity}, like {@code statements}
  */
 public record CommitRequest(
     @Nullable String batchId,
     String requestDigest,
     Instant startTime,
     boolean isResend,
-    TransactionChanges changes) {}
+    TransactionChanges changes,
+    @Nullable BatchExclusion exclusion,
+    List<StatementRecord> statements) {}

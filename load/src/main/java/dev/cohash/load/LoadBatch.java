@@ -258,7 +258,9 @@ public final class LoadBatch implements AutoCloseable {
             request.requestDigest(),
             request.startTime(),
             request.isResend(),
-            request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())));
+            request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())),
+            request.exclusion(),
+            request.statements());
     return new BatchCommitter(context, getContents(), overlay, completeRequest, digest)
         .commitBatch();
   }
@@ -266,7 +268,8 @@ public final class LoadBatch implements AutoCloseable {
   /** Commits the rows alone, for the bootstrap role. {@code batchId} may be null. */
   public LoadResult commitBatch(@Nullable String batchId) {
     return commitTransaction(
-        new CommitRequest(batchId, "", Instant.EPOCH, false, TransactionChanges.NONE));
+        new CommitRequest(
+            batchId, "", Instant.EPOCH, false, TransactionChanges.NONE, null, List.of()));
   }
 
   /** Fails as {@link #commitTransaction} would on a key violation, and stores nothing. */

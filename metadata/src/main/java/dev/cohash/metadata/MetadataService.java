@@ -13,11 +13,13 @@ import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.raft.MetadataConfig;
@@ -221,6 +223,16 @@ public final class MetadataService implements AutoCloseable {
     return store.findBatch(batchId);
   }
 
+  /** Returns the id of a batch that {@code exclusion} names, as of every state read so far. */
+  public Optional<String> findExcludedId(BatchExclusion exclusion) {
+    return store.findExcludedId(exclusion);
+  }
+
+  /** Returns the last known record of a statement as of the batch with {@code loadVersion}. */
+  public StatementRecord getStatement(long statementHash, long loadVersion) {
+    return store.getStatement(statementHash, loadVersion);
+  }
+
   /**
    * Returns ranges that cover the primary keys of a table at every version read so far, unless the
    * table has been dropped.
@@ -237,7 +249,9 @@ public final class MetadataService implements AutoCloseable {
     return store.listWrites(tableId, afterVersion, lastVersion);
   }
 
-  /** Returns the names whose table was dropped or renamed at or after {@code loadVersion}. */
+  /**
+   * Returns the names whose table, or one of its columns, was replaced since {@code loadVersion}.
+   */
   public Set<String> listReplacedNames(long loadVersion) {
     return store.listReplacedNames(loadVersion);
   }

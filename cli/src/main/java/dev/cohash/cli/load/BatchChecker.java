@@ -64,7 +64,7 @@ final class BatchChecker {
       throws IOException, SQLException {
     try (Statement statement = connection.createStatement()) {
 
-      var _ = sender.uploadBatch(connection, batch, batch.name());
+      var _ = sender.uploadBatch(connection, new ResumePlanner.Plan(batch.name(), batch));
       statement.execute("SET LOCAL cohash.check_only = on; COMMIT");
       return "Keys are valid.";
     } catch (SQLException e) {

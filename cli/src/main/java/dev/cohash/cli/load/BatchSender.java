@@ -40,15 +40,15 @@ final class BatchSender {
     this.progress = progress;
   }
 
-  /** Reports the files of {@code batch} that {@code plan} omits. */
-  void reportSkippedFiles(BatchFiles batch, ResumePlanner.Plan plan) {
+  /** Reports the files of {@code batch} that {@code plan}, which {@code planner} made, omits. */
+  void reportSkippedFiles(BatchFiles batch, ResumePlanner.Plan plan, ResumePlanner planner) {
     List<BatchFiles.TableFile> remainingFiles = plan.remainingFiles().files();
     BatchFiles skipped = batch.selectFiles(file -> !remainingFiles.contains(file));
     progress.skipBatch(skipped);
     if (remainingFiles.isEmpty()) {
       progress.printResult(
           "%s: skipped; already committed at load version %d"
-              .formatted(plan.batchId(), catalog.committedVersions().get(plan.batchId())));
+              .formatted(plan.batchId(), planner.getCommittedVersion(plan.batchId())));
     } else {
       skipped
           .files()
@@ -67,25 +67,30 @@ final class BatchSender {
   }
 
   /** Begins a transaction and copies the files. The first bad row is an error. */
-  Upload uploadBatch(Connection connection, BatchFiles batch, String batchId)
+  Upload uploadBatch(Connection connection, ResumePlanner.Plan plan)
       throws IOException, SQLException {
     PGConnection driver = connection.unwrap(PGConnection.class);
     try (Statement statement = connection.createStatement()) {
       statement.execute(
           "BEGIN; SET LOCAL cohash.check_only = off; SET LOCAL cohash.batch_id = '%s'; SET LOCAL TimeZone = '%s'; SET LOCAL DateStyle = 'ISO, %s'"
               .formatted(
-                  driver.escapeLiteral(batchId),
+                  driver.escapeLiteral(plan.batchId()),
                   driver.escapeLiteral(options.getTimeZoneName()),
                   options.getDateOrder() == DateOrder.UNSPECIFIED
                       ? "YMD"
                       : options.getDateOrder()));
+      if (plan.exclusion() != null) {
+        statement.execute(
+            "SET LOCAL cohash.batch_exclusion = '%s'"
+                .formatted(driver.escapeLiteral(plan.exclusion())));
+      }
     }
     Map<String, Long> rowCounts = new LinkedHashMap<>();
-    for (BatchFiles.TableFile file : batch.files()) {
+    for (BatchFiles.TableFile file : plan.remainingFiles().files()) {
       long rowCount = readFile(file, rows -> CopyWriter.copyRows(driver, rows, upsert));
       rowCounts.merge(catalog.getTable(file).name(), rowCount, Long::sum);
     }
-    return new Upload(batchId, rowCounts);
+    return new Upload(plan.batchId(), rowCounts);
   }
 
   /** Returns the number of rows that the commit added. */

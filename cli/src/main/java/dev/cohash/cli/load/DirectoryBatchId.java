@@ -66,6 +66,14 @@ record DirectoryBatchId(String fingerprint, String oidFingerprint, String locati
     return Ascii.truncate(name, MAX_ID_CHARS - suffix.length(), "") + suffix;
   }
 
+  /**
+   * Returns the {@code cohash.batch_exclusion} for the ids after {@code afterVersion} that have
+   * this content and these tables, and none of {@code exemptLocations}.
+   */
+  String formatExclusion(long afterVersion, Collection<String> exemptLocations) {
+    return afterVersion + " _" + oidFingerprint + "_ " + String.join(" ", exemptLocations);
+  }
+
   /** Returns nothing if the id has only their hash. */
   Optional<Set<Integer>> decodeTableOids() {
     if (tables.startsWith("_")) {

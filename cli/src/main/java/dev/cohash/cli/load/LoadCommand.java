@@ -117,13 +117,6 @@ public final class LoadCommand implements Callable<Integer> {
       boolean succeeded =
           new LoadScheduler(coordinators, planner, sender, upsert, progress)
               .loadStages(stages, jobCount);
-      if (succeeded && planner.hasDirectoriesToVerify()) {
-        List<String> messages =
-            planner.describeConcurrentDuplicates(
-                coordinators.runWithRetries("catalog", TargetCatalog::readCatalog));
-        messages.forEach(message -> progress.printWarning("cohash: " + message));
-        succeeded = messages.isEmpty();
-      }
       return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
     }
   }

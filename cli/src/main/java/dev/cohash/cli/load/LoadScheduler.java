@@ -22,12 +22,12 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class LoadScheduler {
   private final Coordinators coordinators;
-  private final ResumePlanner planner;
   private final BatchSender sender;
   private final boolean upsert;
   private final Progress progress;
   private final AtomicInteger finishedBatchCount = new AtomicInteger();
   private final AtomicLong rowCount = new AtomicLong();
+  private volatile ResumePlanner planner;
   private volatile boolean commitsInOrder;
   private volatile boolean hasFailed;
 
@@ -97,10 +97,29 @@ final class LoadScheduler {
     }
   }
 
+  /** Plans the batch again if a concurrent command commits a duplicate of it first. */
   private boolean loadBatch(BatchFiles batch, CompletableFuture<Boolean> predecessors)
       throws IOException, SQLException {
-    ResumePlanner.Plan plan = planner.planBatch(batch);
-    sender.reportSkippedFiles(batch, plan);
+    ResumePlanner batchPlanner = planner;
+    while (true) {
+      try {
+        return executePlan(batch, batchPlanner, predecessors);
+      } catch (SQLException e) {
+        if (!SqlState.EXCLUSION_VIOLATION.getCode().equals(e.getSQLState())) {
+          throw e;
+        }
+        TargetCatalog catalog = coordinators.runWithRetries("catalog", TargetCatalog::readCatalog);
+        batchPlanner = batchPlanner.withCommittedVersions(catalog.committedVersions());
+        planner = batchPlanner;
+      }
+    }
+  }
+
+  private boolean executePlan(
+      BatchFiles batch, ResumePlanner batchPlanner, CompletableFuture<Boolean> predecessors)
+      throws IOException, SQLException {
+    ResumePlanner.Plan plan = batchPlanner.planBatch(batch);
+    sender.reportSkippedFiles(batch, plan, batchPlanner);
     if (plan.remainingFiles().files().isEmpty()) {
       finishedBatchCount.incrementAndGet();
       return true;
@@ -109,8 +128,7 @@ final class LoadScheduler {
         batch.name(),
         connection -> {
           while (true) {
-            BatchSender.Upload upload =
-                sender.uploadBatch(connection, plan.remainingFiles(), plan.batchId());
+            BatchSender.Upload upload = sender.uploadBatch(connection, plan);
             if (commitsInOrder && !predecessors.join()) {
               return false;
             }

@@ -16,7 +16,6 @@ import com.google.common.io.MoreFiles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,8 +42,14 @@ final class ResumePlanner {
 
   /**
    * @param batchId the id to commit under or, if no file remains, the one that has committed
+   * @param exclusion the value of {@code cohash.batch_exclusion} that names the duplicates which
+   *     would invalidate this plan, if another command committed one meanwhile
    */
-  record Plan(String batchId, BatchFiles remainingFiles) {}
+  record Plan(String batchId, BatchFiles remainingFiles, @Nullable String exclusion) {
+    Plan(String batchId, BatchFiles remainingFiles) {
+      this(batchId, remainingFiles, null);
+    }
+  }
 
   private record CommittedId(String text, DirectoryBatchId id) {}
 
@@ -54,6 +58,8 @@ final class ResumePlanner {
       BatchFiles batch, Supplier<DirectoryBatchId> id, Supplier<String> legacyHash) {}
 
   private final TargetCatalog catalog;
+  private final long lastKnownVersion;
+  private final List<BatchFiles> batches;
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
@@ -65,15 +71,14 @@ final class ResumePlanner {
   /** For each name, the directories of each fingerprint in load order. */
   private final Map<String, Supplier<Map<String, List<Directory>>>> duplicates = new HashMap<>();
 
-  /** The directories to send, by batch id, unless {@code --duplicates load} permits duplicates. */
-  private final Map<String, Directory> directoriesToVerify = new ConcurrentHashMap<>();
-
   ResumePlanner(
       TargetCatalog catalog,
       List<BatchFiles> batches,
       @Nullable DuplicateAction duplicateAction,
       boolean upsert) {
     this.catalog = catalog;
+    lastKnownVersion = catalog.committedVersions().values().stream().reduce(0L, Math::max);
+    this.batches = batches;
     this.duplicateAction = duplicateAction;
     this.upsert = upsert;
     catalog.committedVersions().entrySet().stream()
@@ -131,37 +136,23 @@ final class ResumePlanner {
             batch,
             new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
             relevantIds);
-    if (duplicateAction != DuplicateAction.LOAD && !plan.remainingFiles().files().isEmpty()) {
-      directoriesToVerify.put(plan.batchId(), directory);
+    if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
+      return plan;
     }
-    return plan;
+    return new Plan(
+        plan.batchId(),
+        plan.remainingFiles(),
+        id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory)));
   }
 
-  boolean hasDirectoriesToVerify() {
-    return !directoriesToVerify.isEmpty();
+  /** Returns a planner for the same batches and tables that knows {@code committedVersions}. */
+  ResumePlanner withCommittedVersions(Map<String, Long> committedVersions) {
+    return new ResumePlanner(
+        new TargetCatalog(catalog.tables(), committedVersions), batches, duplicateAction, upsert);
   }
 
-  /**
-   * Describes each planned batch that committed after a duplicate which was unknown at the start.
-   * The server compares whole ids, so it commits the duplicates of concurrent commands.
-   */
-  List<String> describeConcurrentDuplicates(TargetCatalog currentCatalog) {
-    ResumePlanner currentPlanner = new ResumePlanner(currentCatalog, List.of(), null, upsert);
-    Map<String, Long> versions = currentCatalog.committedVersions();
-    List<String> messages = new ArrayList<>();
-    directoriesToVerify.forEach(
-        (batchId, directory) -> {
-          for (CommittedId other : currentPlanner.listMatchingIds(directory.id().get())) {
-            if (!catalog.committedVersions().containsKey(other.text())
-                && !directoriesToVerify.containsKey(other.text())
-                && versions.getOrDefault(other.text(), 0L) < versions.getOrDefault(batchId, 0L)) {
-              messages.add(
-                  "%s was loaded, but a concurrent command committed a directory with the same name and files as batch %s. If it is a copy, its rows were loaded twice."
-                      .formatted(directory.batch().directory(), other.text()));
-            }
-          }
-        });
-    return messages;
+  long getCommittedVersion(String batchId) {
+    return requireNonNull(catalog.committedVersions().get(batchId));
   }
 
   /** Returns the committed ids that have a fingerprint and a table of {@code id}. */

@@ -1,7 +1,10 @@
 package dev.cohash.cli.load;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.type.DataType;
 import java.io.IOException;
@@ -16,20 +19,20 @@ class ResumePlannerTest {
   @TempDir Path directory;
 
   @Test
-  void reportsTheLaterOfTwoConcurrentDuplicates() throws IOException {
+  void stopsAtADuplicateThatAConcurrentCommandCommitted() throws IOException {
     BatchFiles first = writeBatch("first");
     BatchFiles second = writeBatch("second");
-    ResumePlanner firstPlanner = createPlanner(first);
     ResumePlanner secondPlanner = createPlanner(second);
-    String firstId = firstPlanner.planBatch(first).batchId();
-    String secondId = secondPlanner.planBatch(second).batchId();
-    TargetCatalog catalog = createCatalog(Map.of(firstId, 1L, secondId, 2L));
+    String firstId = createPlanner(first).planBatch(first).batchId();
+    String exclusion = requireNonNull(secondPlanner.planBatch(second).exclusion());
+    List<String> words = Splitter.on(' ').splitToList(exclusion);
 
-    assertThat(firstPlanner.describeConcurrentDuplicates(catalog)).isEmpty();
-    assertThat(secondPlanner.describeConcurrentDuplicates(catalog))
-        .singleElement()
-        .asString()
-        .contains(firstId);
+    assertThat(words).hasSize(3).startsWith("0");
+    assertThat(firstId).contains(words.get(1)).doesNotContain(words.get(1) + words.get(2));
+    assertThat(secondPlanner.planBatch(second).batchId()).contains(words.get(1) + words.get(2));
+    assertThatThrownBy(
+            () -> secondPlanner.withCommittedVersions(Map.of(firstId, 1L)).planBatch(second))
+        .hasMessageContaining("loaded from another path");
   }
 
   private BatchFiles writeBatch(String parentName) throws IOException {

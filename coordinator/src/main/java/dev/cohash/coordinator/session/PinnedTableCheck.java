@@ -7,8 +7,8 @@ import dev.cohash.common.plan.PlanNode;
 import java.util.Set;
 
 /**
- * Refuses to read a table at a load version at which another table had its name, since the catalog
- * has no versions.
+ * Refuses to read a table at a load version at which another table had its name, or another column
+ * had the name of one of its columns, since the catalog has no versions.
  */
 record PinnedTableCheck(Catalog catalog, long loadVersion, Set<String> replacedNames) {
   void checkPlan(PlanNode plan) {
@@ -19,7 +19,8 @@ record PinnedTableCheck(Catalog catalog, long loadVersion, Set<String> replacedN
     if (replacedNames.contains(tableName)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "table \"%s\" has been replaced since load version %d".formatted(tableName, loadVersion),
+          "table \"%s\" or one of its columns has been replaced since load version %d"
+              .formatted(tableName, loadVersion),
           "Use RESET cohash.load_version to read the latest version.");
     }
   }

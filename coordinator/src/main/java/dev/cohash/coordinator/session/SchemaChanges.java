@@ -15,10 +15,13 @@ import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,9 @@ final class SchemaChanges {
    * later removal must not destroy what others have written since, which the copy lacks.
    */
   private final Map<Integer, Long> firstAccessVersions = new HashMap<>();
+
+  /** The tables that a write statement has read, or any statement after their alteration. */
+  private final Set<Integer> readTableIds = new HashSet<>();
 
   SchemaChanges(MetadataService metadata) {
     this.metadata = metadata;
@@ -75,9 +81,17 @@ final class SchemaChanges {
     return preview.notices();
   }
 
-  /** Records that a write statement reads or alters a table at {@code loadVersion}. */
-  void recordAccess(int tableId, long loadVersion) {
+  /** Records that a write statement reads a table at {@code loadVersion}. */
+  void recordCopy(int tableId, long loadVersion) {
     firstAccessVersions.putIfAbsent(tableId, loadVersion);
+    readTableIds.add(tableId);
+  }
+
+  /** Records that a query reads a table, whose rows the client may then copy. */
+  void recordQuery(int tableId) {
+    if (firstAccessVersions.containsKey(tableId)) {
+      readTableIds.add(tableId);
+    }
   }
 
   /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
@@ -108,10 +122,26 @@ final class SchemaChanges {
         List.copyOf(changes),
         hasObservedState
             ? ImmutableMap.<Integer, Long>builder()
+                .putAll(findMigrationVersions())
                 .putAll(columnRemovalVersions)
                 .putAll(removalVersions)
                 .buildKeepingLast()
             : Maps.toMap(removalVersions.keySet(), _ -> TableWrite.NO_READ_VERSION));
+  }
+
+  /**
+   * Returns the first access to each table that the transaction both reads and alters. A concurrent
+   * batch can be serialized neither before the read, which lacks its rows, nor after the
+   * alteration, which it ignored. Only ADD COLUMN leaves the meaning of such a batch unchanged.
+   */
+  private Map<Integer, Long> findMigrationVersions() {
+    Set<Integer> alteredIds =
+        overlay.getChanges().stream()
+            .filter(change -> !(change instanceof CatalogChange.AddColumn))
+            .flatMap(change -> findAlteredTableId(change).stream().boxed())
+            .collect(Collectors.toSet());
+    return Maps.filterKeys(
+        firstAccessVersions, id -> alteredIds.contains(id) && readTableIds.contains(id));
   }
 
   /** Returns an action that undoes all later changes. */
@@ -136,6 +166,7 @@ final class SchemaChanges {
     removalVersions = Map.of();
     columnRemovalVersions = Map.of();
     firstAccessVersions.clear();
+    readTableIds.clear();
     if (!reservedTableIds.isEmpty()) {
       metadata.releaseTableIds(List.copyOf(reservedTableIds));
       reservedTableIds.clear();
@@ -164,7 +195,8 @@ final class SchemaChanges {
                 .buildKeepingLast();
       }
     }
-    findAlteredTableId(change).ifPresent(tableId -> recordAccess(tableId, loadVersion));
+    findAlteredTableId(change)
+        .ifPresent(tableId -> firstAccessVersions.putIfAbsent(tableId, loadVersion));
   }
 
   private void dropTables(

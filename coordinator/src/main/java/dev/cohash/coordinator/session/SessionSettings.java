@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.estimation.AnswerMode;
+import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.Notice;
 import java.time.Duration;
@@ -127,7 +128,7 @@ final class SessionSettings {
   /** RESET ALL. The transaction keeps its batch id and access mode. */
   void resetValues() {
     for (Setting setting : Setting.values()) {
-      if (setting != Setting.BATCH_ID && setting != Setting.TRANSACTION_READ_ONLY) {
+      if (!setting.isBatchScoped() && setting != Setting.TRANSACTION_READ_ONLY) {
         setValue(setting, null, false);
       }
     }
@@ -219,6 +220,19 @@ final class SessionSettings {
     return getValue(Setting.BATCH_ID).isEmpty() ? null : getValue(Setting.BATCH_ID);
   }
 
+  /** Fails with 22023 if it is set without a batch id. */
+  @Nullable BatchExclusion getBatchExclusion() {
+    String text = getValue(Setting.BATCH_EXCLUSION);
+    if (text.isEmpty()) {
+      return null;
+    }
+    if (getBatchId() == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "cohash.batch_exclusion needs a cohash.batch_id");
+    }
+    return SettingValues.parseBatchExclusion(text);
+  }
+
   ZoneId getTimeZone() {
     return TimeZones.parseSessionZone(getValue(Setting.TIME_ZONE));
   }
@@ -274,15 +288,11 @@ final class SessionSettings {
 
   /** A batch id that outlived its transaction would make the next batch fail or vanish. */
   static void checkSessionScope(Setting setting) {
-    if (setting == Setting.BATCH_ID) {
-      throw createBatchIdScopeError();
+    if (setting.isBatchScoped()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          setting.getDisplayName() + " can be set only by SET LOCAL in a transaction",
+          "Send BEGIN, SET LOCAL %s, the rows, then COMMIT.".formatted(setting.getDisplayName()));
     }
-  }
-
-  static SqlException createBatchIdScopeError() {
-    return new SqlException(
-        SqlState.NO_ACTIVE_SQL_TRANSACTION,
-        "cohash.batch_id can be set only by SET LOCAL in a transaction",
-        "Send BEGIN, SET LOCAL cohash.batch_id, the rows, then COMMIT.");
   }
 }

@@ -22,6 +22,7 @@ enum Setting {
   MAX_MISSING_GROUPS("cohash.max_missing_groups", "20", SettingValues.requireInteger(0, 100_000)),
   LOAD_VERSION("cohash.load_version", SettingValues.LATEST, SettingValues::normalizeLoadVersion),
   BATCH_ID("cohash.batch_id", "", SettingValues::normalizeBatchId),
+  BATCH_EXCLUSION("cohash.batch_exclusion", "", SettingValues::normalizeBatchExclusion),
   CHECK_ONLY("cohash.check_only", "off", SettingValues::normalizeBoolean),
   TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   DATE_STYLE("DateStyle", "ISO, YMD", SettingValues::normalizeDateStyle),
@@ -91,6 +92,11 @@ enum Setting {
                     SqlState.UNDEFINED_OBJECT,
                     "unrecognized configuration parameter \"%s\"".formatted(name),
                     "SHOW ALL lists the parameters."));
+  }
+
+  /** Returns whether the setting describes one batch, and so must end with its transaction. */
+  boolean isBatchScoped() {
+    return this == BATCH_ID || this == BATCH_EXCLUSION;
   }
 
   String getDisplayName() {

@@ -7,6 +7,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
+import dev.cohash.metadata.commit.BatchExclusion;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -23,6 +24,7 @@ final class SettingValues {
 
   static final Duration MAX_DEADLINE = Duration.ofHours(1);
   private static final int MAX_BATCH_ID_LENGTH = 256;
+  private static final int MAX_BATCH_EXCLUSION_LENGTH = 1 << 20;
   private static final Pattern DURATION =
       Pattern.compile("\\s*(?<amount>\\d{1,9}(?:\\.\\d{1,9})?)\\s*(?<unit>[a-z]*)\\s*");
   private static final Map<String, Long> UNIT_MILLIS =
@@ -87,6 +89,25 @@ final class SettingValues {
         "expected 1 to %s characters",
         MAX_BATCH_ID_LENGTH);
     return text;
+  }
+
+  static String normalizeBatchExclusion(String text) {
+    BatchExclusion _ = parseBatchExclusion(text);
+    return text;
+  }
+
+  static BatchExclusion parseBatchExclusion(String text) {
+    checkArgument(
+        text.length() <= MAX_BATCH_EXCLUSION_LENGTH,
+        "expected at most %s characters",
+        MAX_BATCH_EXCLUSION_LENGTH);
+    List<String> words = Splitter.on(' ').omitEmptyStrings().splitToList(text);
+    Long afterVersion = words.size() < 2 ? null : Longs.tryParse(words.getFirst());
+    if (afterVersion == null || afterVersion < 0) {
+      throw new IllegalArgumentException(
+          "expected a load version, a part of a batch id, and any exempt suffixes, separated by spaces");
+    }
+    return new BatchExclusion(afterVersion, words.get(1), words.subList(2, words.size()));
   }
 
   /** YMD, the default, refuses a date such as 01/02/2024 instead of guessing its order. */

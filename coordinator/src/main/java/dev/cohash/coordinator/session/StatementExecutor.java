@@ -459,9 +459,7 @@ final class StatementExecutor {
     if (set.local()
         && transaction.getStatus() == TransactionStatus.IDLE
         && !execution.inStatementList()) {
-      if (setting == Setting.BATCH_ID) {
-        throw SessionSettings.createBatchIdScopeError();
-      }
+      SessionSettings.checkSessionScope(setting);
       noticeListener.accept(
           new Notice(
               Notice.Severity.WARNING,

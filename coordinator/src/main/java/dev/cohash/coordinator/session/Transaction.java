@@ -230,8 +230,10 @@ final class Transaction {
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : ScannedTables.listTableIds(query.root())) {
-        schemaChanges.recordAccess(tableId, activeWriteVersion);
+        schemaChanges.recordCopy(tableId, activeWriteVersion);
       }
+    } else if (!schemaChanges.getOverlay().getChanges().isEmpty()) {
+      ScannedTables.listTableIds(query.root()).forEach(schemaChanges::recordQuery);
     }
     return batch == null ? query : batch.applyWrites(query, catalog);
   }
@@ -399,7 +401,9 @@ final class Transaction {
             batchId == null ? "" : attempt.formatRequestDigest(),
             getStartTime(),
             attempt.checkResend(),
-            changes);
+            changes,
+            settings.getBatchExclusion(),
+            List.of());
     if (settings.isCheckOnly() && !request.isResend()) {
       getBatch().checkKeys(request);
       sendWarning(

@@ -14,8 +14,8 @@ public sealed interface CommitResult {
   record DigestMismatch(long loadVersion) implements CommitResult {}
 
   /**
-   * A batch that committed after {@code checkedVersion} may have touched the same keys. The loader
-   * checks the keys again, at {@code loadVersion} or later, and repeats the commit.
+   * A batch that committed after {@code checkedVersion} may have touched the same keys, or is
+   * excluded. The loader checks again, at {@code loadVersion} or later, and repeats the commit.
    */
   record Conflict(long loadVersion) implements CommitResult {}
 

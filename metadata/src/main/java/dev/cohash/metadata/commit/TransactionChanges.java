@@ -17,8 +17,9 @@ import java.util.stream.Stream;
  * @param roleId the session's role, which must still have {@code requiredLevel}
  * @param catalogChanges applied in order, before the rows
  * @param removalVersions by the id of each table that a DROP TABLE, DROP COLUMN or TRUNCATE named,
- *     the load version after which no other batch may have written it, or {@link
- *     TableWrite#NO_READ_VERSION}. Any other table that {@code catalogChanges} drop must be empty.
+ *     or that was altered and read, the load version after which no other batch may have written
+ *     it, or {@link TableWrite#NO_READ_VERSION}. Any other table that {@code catalogChanges} drop
+ *     must be empty.
  * @param writtenTables what the catalog must have after {@code catalogChanges}
  */
 public record TransactionChanges(

@@ -5,10 +5,12 @@ import com.google.common.primitives.Bytes;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.KeyRanges;
+import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class CommitHistory {
    * The contents, for a snapshot. Maps are in insertion order.
    *
    * @param writtenKeys by table id; null in a snapshot that predates this component
+   * @param statements likewise null
    */
   record Contents(
       Map<String, CommittedBatch> batches,
@@ -43,9 +46,10 @@ final class CommitHistory {
       Map<Long, List<TableWrite>> footprints,
       Map<Long, List<String>> catalogNotices,
       List<UploadChunk> chunks,
-      @Nullable Map<Integer, KeyRanges> writtenKeys) {
+      @Nullable Map<Integer, KeyRanges> writtenKeys,
+      @Nullable List<StatementHistory.Entry> statements) {
     static final Contents EMPTY =
-        new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+        new Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of(), List.of());
   }
 
   private final SequencedMap<String, CommittedBatch> batches;
@@ -55,6 +59,7 @@ final class CommitHistory {
   private final List<UploadChunk> chunks;
 
   private final Map<Integer, KeyRanges> writtenKeys;
+  private final StatementHistory statements;
   private long batchByteCount;
 
   CommitHistory(Contents contents, Catalog catalog) {
@@ -68,11 +73,19 @@ final class CommitHistory {
     footprints = new TreeMap<>(contents.footprints());
     catalogNotices = new LinkedHashMap<>(contents.catalogNotices());
     chunks = new ArrayList<>(contents.chunks());
+    statements = new StatementHistory(Objects.requireNonNullElse(contents.statements(), List.of()));
   }
 
   /** Returns a view that is valid until the next change. */
   Contents getContents() {
-    return new Contents(batches, outcomes, footprints, catalogNotices, chunks, writtenKeys);
+    return new Contents(
+        batches,
+        outcomes,
+        footprints,
+        catalogNotices,
+        chunks,
+        writtenKeys,
+        statements.listEntries());
   }
 
   KeyRanges getWrittenKeys(int tableId) {
@@ -92,6 +105,20 @@ final class CommitHistory {
 
   Optional<CommittedBatch> findBatch(String batchId) {
     return Optional.ofNullable(batches.get(batchId));
+  }
+
+  /** Returns the id of the newest batch after {@code afterVersion} that {@code exclusion} names. */
+  Optional<String> findExcludedId(BatchExclusion exclusion, long afterVersion) {
+    long lastIgnoredVersion = Math.max(afterVersion, exclusion.afterVersion());
+    return batches.reversed().entrySet().stream()
+        .takeWhile(entry -> entry.getValue().loadVersion() > lastIgnoredVersion)
+        .map(Map.Entry::getKey)
+        .filter(exclusion::matchesId)
+        .findFirst();
+  }
+
+  StatementRecord getStatement(long statementHash, long loadVersion) {
+    return statements.getStatement(statementHash, loadVersion);
   }
 
   /**
@@ -143,6 +170,9 @@ final class CommitHistory {
       batchByteCount = estimateBytesAfter(identity.batchId());
       batches.put(identity.batchId(), new CommittedBatch(loadVersion, identity.contentDigest()));
       evictOldest(batches, MAX_BATCH_ID_COUNT);
+      for (StatementRecord statement : identity.statements()) {
+        statements.addEntry(new StatementHistory.Entry(loadVersion, statement));
+      }
     }
     commit
         .tableWrites()
@@ -156,8 +186,12 @@ final class CommitHistory {
     }
   }
 
-  /** Returns whether a batch after the checked version may invalidate the commit's key checks. */
+  /** Returns whether a batch after the checked version may invalidate the commit's checks. */
   boolean hasConflict(BatchCommit commit, Catalog catalog) {
+    BatchExclusion exclusion = commit.identity() == null ? null : commit.identity().exclusion();
+    if (exclusion != null && findExcludedId(exclusion, commit.checkedVersion()).isPresent()) {
+      return true;
+    }
     return commit.tableWrites().stream()
         .anyMatch(proposed -> hasConflict(proposed, commit.checkedVersion(), catalog));
   }

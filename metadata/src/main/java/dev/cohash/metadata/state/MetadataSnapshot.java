@@ -10,15 +10,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link MetadataStore}.
  *
  * @param state its manifest has only the load version and the split rows
  * @param entries the manifest's entries: the replicated tables, then the partitions
+ * @param replacedNames those replaced at the load version; null in format version 1 or 2
  */
 record MetadataSnapshot(
-    MetadataState state, List<StoredEntry> entries, CommitHistory.Contents history) {
+    MetadataState state,
+    List<StoredEntry> entries,
+    CommitHistory.Contents history,
+    @Nullable List<ReplacedNames.Name> replacedNames) {
   private static final RecordFile<MetadataSnapshot> FORMAT =
       new RecordFile<>(0x43484d53, 3, MetadataSnapshot.class);
 
@@ -45,7 +50,8 @@ record MetadataSnapshot(
     }
   }
 
-  static MetadataSnapshot createSnapshot(MetadataState state, CommitHistory.Contents history) {
+  static MetadataSnapshot createSnapshot(
+      MetadataState state, CommitHistory.Contents history, ReplacedNames replacedNames) {
     List<StoredEntry> entries =
         IntStream.range(PartitionEntry.REPLICATED_PARTITION_INDEX, state.catalog().partitionCount())
             .mapToObj(state.manifest()::getEntry)
@@ -54,7 +60,11 @@ record MetadataSnapshot(
     Manifest emptyManifest =
         new Manifest(
             state.getLoadVersion(), List.of(), PartitionEntry.EMPTY, state.manifest().splitRows());
-    return new MetadataSnapshot(state.withManifest(emptyManifest), entries, history);
+    return new MetadataSnapshot(
+        state.withManifest(emptyManifest),
+        entries,
+        history,
+        replacedNames.listNames(state.getLoadVersion()));
   }
 
   static MetadataSnapshot readFile(Path file) throws IOException {

@@ -9,11 +9,13 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PriorityClaim;
+import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.Command.UploadChunk;
@@ -85,6 +87,16 @@ public final class MetadataStore {
     return history.findBatch(batchId);
   }
 
+  /** Returns the id of a committed batch that {@code exclusion} names. */
+  public synchronized Optional<String> findExcludedId(BatchExclusion exclusion) {
+    return history.findExcludedId(exclusion, 0);
+  }
+
+  /** Returns the record of a statement as of the batch with {@code loadVersion}. */
+  public synchronized StatementRecord getStatement(long statementHash, long loadVersion) {
+    return history.getStatement(statementHash, loadVersion);
+  }
+
   public synchronized Map<String, CommittedBatch> listRecentBatches(int maxCount) {
     long visibleVersion = state.getVisibleVersion();
     return Maps.filterValues(
@@ -103,9 +115,11 @@ public final class MetadataStore {
                     : List.of());
   }
 
-  /** Returns the names that another table, or none, has had since {@code loadVersion}. */
-  public Set<String> listReplacedNames(long loadVersion) {
-    return replacedNames.listNames(loadVersion);
+  /**
+   * Returns the names whose table, or one of its columns, was replaced since {@code loadVersion}.
+   */
+  public synchronized Set<String> listReplacedNames(long loadVersion) {
+    return replacedNames.listTableNames(loadVersion, state.catalog());
   }
 
   /** Returns ranges that cover each primary key that a batch has written to a table. */
@@ -135,7 +149,7 @@ public final class MetadataStore {
   }
 
   public synchronized void writeSnapshot(Path file) throws IOException {
-    MetadataSnapshot.createSnapshot(state, history.getContents()).writeFile(file);
+    MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames).writeFile(file);
   }
 
   /** A state, and its encoding with the batch ids, for {@link Command.RestoreBackup}. */
@@ -143,7 +157,9 @@ public final class MetadataStore {
 
   public synchronized EncodedSnapshot encodeSnapshot() {
     return new EncodedSnapshot(
-        state, Cbor.encodeValue(MetadataSnapshot.createSnapshot(state, history.getContents())));
+        state,
+        Cbor.encodeValue(
+            MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames)));
   }
 
   /** Returns whether the tables, views and rows are those of another cluster's encoded snapshot. */
@@ -175,6 +191,9 @@ public final class MetadataStore {
     MetadataSnapshot snapshot = MetadataSnapshot.readFile(file);
     history = new CommitHistory(snapshot.history(), snapshot.state().catalog());
     publishState(snapshot.restoreState());
+    if (snapshot.replacedNames() != null) {
+      snapshot.replacedNames().forEach(name -> replacedNames.addName(name, state.getLoadVersion()));
+    }
   }
 
   private void publishState(MetadataState nextState) {
@@ -312,7 +331,8 @@ public final class MetadataStore {
                 Map.of(),
                 history.getContents().catalogNotices(),
                 List.of(),
-                backup.history().writtenKeys()),
+                backup.history().writtenKeys(),
+                backup.history().statements()),
             backup.state().catalog());
     return result;
   }

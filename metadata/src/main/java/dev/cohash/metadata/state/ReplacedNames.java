@@ -3,20 +3,31 @@ package dev.cohash.metadata.state;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The names of the tables that were recently dropped or renamed. A query of an earlier load version
- * would read another table under such a name. Snapshots omit them, like {@link RecentManifests}.
+ * The names of the tables and columns that were recently dropped or renamed. A query of an earlier
+ * load version would read another table or column under such a name. A snapshot has those of its
+ * own version, the only one that {@link RecentManifests} has after it.
  */
 final class ReplacedNames {
-  /** The last load version at which each name had its earlier table, in ascending order. */
-  private final SequencedMap<String, Long> lastVersionsByName = new LinkedHashMap<>();
+  /**
+   * The name of a table, or of a column.
+   *
+   * @param tableId the table of the column, or null
+   */
+  record Name(String text, @Nullable Integer tableId) {}
 
-  @SuppressWarnings("ReferenceEquality") // An unchanged catalog is the same instance.
+  /** The last load version at which each name had its earlier meaning, in ascending order. */
+  private final SequencedMap<Name, Long> lastVersionsByName = new LinkedHashMap<>();
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged catalog or table is the same instance.
   synchronized void recordChange(Catalog before, Catalog after, long previousLoadVersion) {
     if (before == after) {
       return;
@@ -25,16 +36,49 @@ final class ReplacedNames {
     for (Table table : before.tables()) {
       Table successor = tablesById.get(table.id());
       if (successor == null || !successor.name().equals(table.name())) {
-        lastVersionsByName.putLast(table.name(), previousLoadVersion);
+        addName(new Name(table.name(), null), previousLoadVersion);
+      }
+      if (successor != null && successor != table) {
+        recordColumnChanges(table, successor, previousLoadVersion);
       }
     }
-    while (lastVersionsByName.size() > CatalogEditor.MAX_RELATION_COUNT) {
+  }
+
+  synchronized void addName(Name name, long lastVersion) {
+    lastVersionsByName.putLast(name, lastVersion);
+    if (lastVersionsByName.size() > CatalogEditor.MAX_RELATION_COUNT) {
       lastVersionsByName.pollFirstEntry();
     }
   }
 
-  synchronized Set<String> listNames(long loadVersion) {
-    return Set.copyOf(
+  synchronized List<Name> listNames(long loadVersion) {
+    return List.copyOf(
         Maps.filterValues(lastVersionsByName, version -> version >= loadVersion).keySet());
+  }
+
+  /** Returns the replaced table names, and those of the tables that use a replaced column name. */
+  Set<String> listTableNames(long loadVersion, Catalog catalog) {
+    Map<Integer, Table> tablesById = Maps.uniqueIndex(catalog.tables(), Table::id);
+    Set<String> tableNames = new HashSet<>();
+    for (Name name : listNames(loadVersion)) {
+      Table table = tablesById.get(name.tableId());
+      if (name.tableId() == null) {
+        tableNames.add(name.text());
+      } else if (table != null && table.findColumnIndex(name.text()).isPresent()) {
+        tableNames.add(table.name());
+      }
+    }
+    return tableNames;
+  }
+
+  private void recordColumnChanges(Table table, Table successor, long previousLoadVersion) {
+    for (int index : table.listColumnIndexes()) {
+      String columnName = table.columns().get(index).name();
+      // The catalog of a snapshot from another log need not have the column.
+      if (index >= successor.columns().size()
+          || !successor.columns().get(index).name().equals(columnName)) {
+        addName(new Name(columnName, table.id()), previousLoadVersion);
+      }
+    }
   }
 }

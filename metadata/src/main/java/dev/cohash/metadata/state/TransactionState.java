@@ -110,7 +110,7 @@ public record TransactionState(
           && lastWriteVersions.getOrDefault(table.id(), 0L) > removalVersion) {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE,
-            "could not serialize access: a concurrent batch wrote table \"%s\" after this transaction had begun to remove its rows or a column"
+            "could not serialize access: a concurrent batch wrote table \"%s\" after this transaction had begun to remove its rows, or to alter and read it"
                 .formatted(table.name()),
             "Nothing was stored. Repeat the transaction.");
       }

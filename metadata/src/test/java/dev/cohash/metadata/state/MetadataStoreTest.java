@@ -17,18 +17,21 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommitResult.Committed;
 import dev.cohash.metadata.commit.CommitResult.Conflict;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -314,10 +317,81 @@ class MetadataStoreTest {
   }
 
   @Test
+  void excludedBatchAfterTheCheckedVersionIsAConflict() {
+    BatchExclusion exclusion = new BatchExclusion(1, "day_", List.of("a", "b"));
+    commitBatch(createCommit(new BatchIdentity("day_old", "rows"), 0, createInsert(1)));
+    commitBatch(createCommit(new BatchIdentity("day_a", "rows"), 1, createInsert(2)));
+
+    assertThat(commitBatch(createExcludingCommit("day_b", exclusion, 3)))
+        .isEqualTo(new Committed(3));
+    assertThat(store.findExcludedId(exclusion)).isEmpty();
+    commitBatch(createCommit(new BatchIdentity("day_c", "rows"), 3, createInsert(4)));
+    assertThat(commitBatch(createExcludingCommit("day_d", exclusion, 5)))
+        .isEqualTo(new Conflict(4));
+    assertThat(store.findExcludedId(exclusion)).contains("day_c");
+  }
+
+  private BatchCommit createExcludingCommit(String batchId, BatchExclusion exclusion, long key) {
+    return createCommit(
+        new BatchIdentity(batchId, "rows", exclusion, List.of()), 0, createInsert(key));
+  }
+
+  @Test
+  void remembersStatementsByVersionAcrossSnapshots(@TempDir Path directory) throws IOException {
+    StatementRecord first = new StatementRecord(7, List.of(DataType.TIMESTAMP), false);
+    StatementRecord second = new StatementRecord(7, List.of(), true);
+    commitStatements(first);
+    commitStatements();
+    commitStatements(second);
+    Path file = directory.resolve("snapshot");
+    store.writeSnapshot(file);
+    store = new MetadataStore();
+    store.loadSnapshot(file);
+
+    assertThat(store.getStatement(7, 0)).isEqualTo(StatementRecord.createEmpty(7));
+    assertThat(store.getStatement(7, 2)).isEqualTo(first);
+    assertThat(store.getStatement(7, 3)).isEqualTo(second);
+
+    commitStatements(
+        new StatementRecord(
+            8, Collections.nCopies(StatementHistory.MAX_ITEM_COUNT - 2, DataType.TEXT), false));
+    assertThat(store.getStatement(7, 2)).isEqualTo(StatementRecord.createEmpty(7));
+    assertThat(store.getStatement(7, 3)).isEqualTo(second);
+  }
+
+  private void commitStatements(StatementRecord... statements) {
+    long version = store.getState().getLoadVersion();
+    commitBatch(
+        createCommit(
+            new BatchIdentity("batch-" + version, "rows", null, List.of(statements)),
+            version,
+            createInsert(version)));
+  }
+
+  @Test
+  void remembersReplacedNamesOfItsVersionAcrossSnapshots(@TempDir Path directory)
+      throws IOException {
+    String columnName = store.getState().catalog().getTable(TABLE_ID).columns().getFirst().name();
+    changeCatalog(new CatalogChange.RenameColumn(TABLE_ID, 0, "previous"));
+    assertThat(store.listReplacedNames(0)).isEmpty();
+    changeCatalog(
+        new CatalogChange.AddColumn(TABLE_ID, new Column(columnName, DataType.TEXT, true), false));
+    changeCatalog(new CatalogChange.RenameTable(TABLE_ID, "clients"));
+    Path file = directory.resolve("snapshot");
+    store.writeSnapshot(file);
+    store = new MetadataStore();
+    store.loadSnapshot(file);
+
+    assertThat(store.listReplacedNames(0)).containsExactlyInAnyOrder("customers", "clients");
+    assertThat(store.listReplacedNames(1)).isEmpty();
+  }
+
+  @Test
   void assumesAnyKeyInASnapshotWithoutWrittenKeys() {
     CommitHistory history =
         new CommitHistory(
-            new CommitHistory.Contents(Map.of(), Map.of(), Map.of(), Map.of(), List.of(), null),
+            new CommitHistory.Contents(
+                Map.of(), Map.of(), Map.of(), Map.of(), List.of(), null, null),
             store.getState().catalog());
 
     assertThat(history.getWrittenKeys(TABLE_ID)).isEqualTo(KeyRanges.ALL);

@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -169,6 +170,25 @@ class BatchLoaderTest {
     assertThat(countOrders()).isEqualTo(2);
     runLoad(directory.resolve("b"), "--duplicates=load");
     assertThat(countOrders()).isEqualTo(3);
+  }
+
+  /** The outcome is the same in every order; the long files make the commands overlap. */
+  @Test
+  void concurrentCommandsLoadADirectoryAndItsCopiesOnce() throws Exception {
+    List<CompletableFuture<CommandResult>> loads = new ArrayList<>();
+    for (String name : List.of("a", "b", "c")) {
+      writeFile(name + "/day/orders.csv", "customer_id,note\n" + ",x\n".repeat(100_000));
+    }
+    for (String name : List.of("a", "b", "c")) {
+      loads.add(
+          CompletableFuture.supplyAsync(
+              () -> runLoad(directory.resolve(name), "--duplicates=skip"),
+              Thread::startVirtualThread));
+    }
+
+    assertThat(loads.stream().map(CompletableFuture::join))
+        .allSatisfy(result -> assertThat(result.exitCode()).as(result.errorOutput()).isZero());
+    assertThat(countOrders()).isEqualTo(100_000);
   }
 
   @Test

@@ -88,6 +88,11 @@ class AtomicCommitTest {
         "40001 | INSERT INTO stage VALUES (2, 'new') | ALTER TABLE stage DROP note",
         "40001 | ALTER TABLE stage DROP note | ALTER TABLE stage RENAME note TO kept",
         "40001 | CREATE TABLE IF NOT EXISTS t (a integer); TRUNCATE t | CREATE TABLE t (a integer)",
+        "40001 | ALTER TABLE stage RENAME TO kept; CREATE TABLE stage AS TABLE kept | INSERT INTO stage VALUES (2, 'new')",
+        "40001 | CREATE TABLE t AS TABLE stage; ALTER TABLE stage RENAME TO kept | INSERT INTO stage VALUES (2, 'new')",
+        "40001 | ALTER TABLE stage RENAME TO kept; TABLE kept | INSERT INTO stage VALUES (2, 'new')",
+        "40001 | ALTER TABLE stage RENAME note TO kept; ALTER TABLE stage ADD note text; UPDATE stage SET note = kept | INSERT INTO stage VALUES (2, 'new')",
+        "40001 | ALTER TABLE stage ALTER note SET DEFAULT 'none'; UPDATE stage SET note = 'none' WHERE note IS NULL | INSERT INTO stage VALUES (2)",
         "42P07 | CREATE TABLE t (a integer) | CREATE TABLE t (b text)"
       })
   void storesNothingIfAConcurrentTransactionInvalidatesAChange(
@@ -110,6 +115,20 @@ class AtomicCommitTest {
     execute(connection, "COMMIT");
 
     assertThat(listTables()).containsExactly("customers", "late", "orders");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE stage; ALTER TABLE stage RENAME note TO kept",
+        "ALTER TABLE stage ADD copied text; UPDATE stage SET copied = note"
+      })
+  void altersATableBesideAnInsertionThatHasASerialOrder(String change) throws SQLException {
+    execute(connection, "BEGIN; " + change);
+    execute(other, "INSERT INTO stage VALUES (2, 'new')");
+    execute(connection, "COMMIT");
+
+    assertThat(readRows(other, "stage")).hasSize(2);
   }
 
   @Test
@@ -264,7 +283,9 @@ class AtomicCommitTest {
   @ValueSource(
       strings = {
         "DROP TABLE stage; CREATE TABLE stage (id integer)",
-        "ALTER TABLE stage RENAME TO previous; CREATE TABLE stage AS SELECT 2 AS id"
+        "ALTER TABLE stage RENAME TO previous; CREATE TABLE stage AS SELECT 2 AS id",
+        "ALTER TABLE stage ADD copied text; UPDATE stage SET copied = note; ALTER TABLE stage DROP note; ALTER TABLE stage RENAME copied TO note",
+        "ALTER TABLE stage RENAME id TO t; ALTER TABLE stage RENAME note TO id; ALTER TABLE stage RENAME t TO note"
       })
   void refusesAReplacedTableAtAnEarlierVersion(String replacement) throws SQLException {
     execute(
@@ -275,7 +296,8 @@ class AtomicCommitTest {
 
     assertThat(readRows(connection, "customers")).hasSize(2);
     assertSqlState(
-        "22023", () -> readRows(connection, "customers WHERE id IN (SELECT id FROM stage)"));
+        "22023",
+        () -> readRows(connection, "customers WHERE id IN (SELECT id::integer FROM stage)"));
   }
 
   @ParameterizedTest
