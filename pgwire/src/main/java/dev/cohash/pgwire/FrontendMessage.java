@@ -16,6 +16,13 @@ final class FrontendMessage {
     this.body = ByteBuffer.wrap(body);
   }
 
+  /** Returns the same message at the same position, for reading ahead. */
+  FrontendMessage duplicateMessage() {
+    FrontendMessage copy = new FrontendMessage(type, body.array());
+    copy.body.position(body.position());
+    return copy;
+  }
+
   char getType() {
     return type;
   }

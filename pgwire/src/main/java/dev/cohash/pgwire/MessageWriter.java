@@ -36,9 +36,12 @@ final class MessageWriter {
     }
   }
 
+  /** An idle connection keeps no buffer of a longer message. */
+  private static final int MAX_RETAINED_BYTES = 16 << 10;
+
   private final DataOutputStream output;
-  private final ByteArrayOutputStream bodyBytes = new ByteArrayOutputStream();
-  private final DataOutputStream body = new DataOutputStream(bodyBytes);
+  private ByteArrayOutputStream bodyBytes = new ByteArrayOutputStream();
+  private DataOutputStream body = new DataOutputStream(bodyBytes);
 
   MessageWriter(OutputStream output) {
     this.output = new DataOutputStream(new BufferedOutputStream(output));
@@ -190,6 +193,11 @@ final class MessageWriter {
     output.writeByte(type);
     output.writeInt(Integer.BYTES + bodyBytes.size());
     bodyBytes.writeTo(output);
-    bodyBytes.reset();
+    if (bodyBytes.size() > MAX_RETAINED_BYTES) {
+      bodyBytes = new ByteArrayOutputStream();
+      body = new DataOutputStream(bodyBytes);
+    } else {
+      bodyBytes.reset();
+    }
   }
 }

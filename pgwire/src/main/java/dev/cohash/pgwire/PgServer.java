@@ -1,6 +1,8 @@
 package dev.cohash.pgwire;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ public final class PgServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
   private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration PROGRESS_CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** The stack of a thread that runs statements. It is only reserved; deep plans recurse. */
@@ -41,6 +45,7 @@ public final class PgServer implements AutoCloseable {
   private final SessionFactory sessionFactory;
   private final @Nullable SSLContext tlsContext;
   private final int maxSessionCount;
+  private final ThreadFactory connectionThreads;
   private final ScramAuthenticator authenticator;
   private final ServerSocket serverSocket = new ServerSocket();
   private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
@@ -49,8 +54,12 @@ public final class PgServer implements AutoCloseable {
           Thread.ofPlatform().name("pgwire-progress").daemon().factory());
 
   private PgServer(
-      SessionFactory sessionFactory, @Nullable SSLContext tlsContext, int maxSessionCount)
+      SessionFactory sessionFactory,
+      @Nullable SSLContext tlsContext,
+      int maxSessionCount,
+      ThreadFactory connectionThreads)
       throws IOException {
+    this.connectionThreads = connectionThreads;
     this.sessionFactory = sessionFactory;
     this.tlsContext = tlsContext;
     this.maxSessionCount = maxSessionCount;
@@ -64,16 +73,28 @@ public final class PgServer implements AutoCloseable {
       @Nullable SSLContext tlsContext,
       int maxSessionCount)
       throws IOException {
-    PgServer server = new PgServer(sessionFactory, tlsContext, maxSessionCount);
+    return start(
+        address,
+        sessionFactory,
+        tlsContext,
+        maxSessionCount,
+        Thread.ofPlatform().daemon().stackSize(STACK_BYTES).factory());
+  }
+
+  static PgServer start(
+      InetSocketAddress address,
+      SessionFactory sessionFactory,
+      @Nullable SSLContext tlsContext,
+      int maxSessionCount,
+      ThreadFactory connectionThreads)
+      throws IOException {
+    PgServer server = new PgServer(sessionFactory, tlsContext, maxSessionCount, connectionThreads);
     server.serverSocket.setReuseAddress(true);
     server.serverSocket.bind(address, maxSessionCount);
     Thread.ofPlatform().name("pgwire-accept").daemon().start(server::acceptConnections);
     var _ =
         server.progressChecker.scheduleWithFixedDelay(
-            () -> server.connections.forEach(ClientConnection::checkProgress),
-            0,
-            PROGRESS_CHECK_INTERVAL.toMillis(),
-            TimeUnit.MILLISECONDS);
+            server::checkConnections, 0, PROGRESS_CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     return server;
   }
 
@@ -88,6 +109,17 @@ public final class PgServer implements AutoCloseable {
     connections.forEach(ClientConnection::closeSocket);
   }
 
+  /** An error must not escape, since it would cancel all later checks. */
+  private void checkConnections() {
+    for (ClientConnection connection : connections) {
+      try {
+        connection.checkProgress();
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LOG.warn("Checking a connection failed", e);
+      }
+    }
+  }
+
   private void acceptConnections() {
     while (!serverSocket.isClosed()) {
       try {
@@ -97,17 +129,32 @@ public final class PgServer implements AutoCloseable {
           continue;
         }
         ClientConnection connection = new ClientConnection(socket, WRITE_TIMEOUT);
-        connections.add(connection);
-        Thread.ofPlatform()
-            .name("pgwire-" + socket.getPort())
-            .daemon()
-            .stackSize(STACK_BYTES)
-            .start(() -> serveConnection(socket, connection));
-      } catch (IOException e) {
+        startConnection(socket, connection);
+      } catch (IOException | OutOfMemoryError e) {
         if (!serverSocket.isClosed()) {
           LOG.warn("Accepting a connection failed", e);
+          // Without a free file descriptor or thread, the next attempt would fail at once.
+          Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
         }
       }
+    }
+  }
+
+  private void startConnection(Socket socket, ClientConnection connection) throws IOException {
+    connections.add(connection);
+    try {
+      Thread thread = connectionThreads.newThread(() -> serveConnection(socket, connection));
+      thread.setName("pgwire-" + socket.getPort());
+      thread.start();
+    } catch (OutOfMemoryError e) {
+      connections.remove(connection);
+      try (socket) {
+        sendFatalError(
+            socket.getOutputStream(),
+            new SqlException(
+                SqlState.INSUFFICIENT_RESOURCES, "could not start a thread for the connection"));
+      }
+      throw e;
     }
   }
 

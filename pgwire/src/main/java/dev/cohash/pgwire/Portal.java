@@ -25,6 +25,9 @@ final class Portal {
   /** Null for an empty query, and for a cursor. */
   final @Nullable ClientStatement statement;
 
+  /** The name that {@link #statement} had at Bind. It may since be closed or redefined. */
+  final String statementName;
+
   final List<@Nullable Object> parameters;
   final ValueFormats resultFormats;
   StatementResult.@Nullable Rows result;
@@ -46,17 +49,19 @@ final class Portal {
 
   Portal(
       @Nullable ClientStatement statement,
+      String statementName,
       List<@Nullable Object> parameters,
       ValueFormats resultFormats,
       int savepointCount) {
     this.statement = statement;
+    this.statementName = statementName;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
     this.savepointCount = savepointCount;
   }
 
   Portal(StatementResult.DeclareCursor cursor, int savepointCount) {
-    this(null, List.of(), ValueFormats.ALL_TEXT, savepointCount);
+    this(null, PreparedObjects.UNNAMED, List.of(), ValueFormats.ALL_TEXT, savepointCount);
     result = cursor.rows();
     isScrollable = cursor.isScrollable();
     lifetime = cursor.isHoldable() ? Lifetime.HOLDABLE : Lifetime.TRANSACTION;

@@ -55,6 +55,10 @@ final class PreparedObjects<T> {
     return getEntry(name).object();
   }
 
+  long getByteCount(String name) {
+    return getEntry(name).byteCount();
+  }
+
   Optional<T> findObject(String name) {
     return Optional.ofNullable(entries.get(name)).map(Entry::object);
   }
@@ -68,6 +72,11 @@ final class PreparedObjects<T> {
       memory.releaseBytes(-byteCount);
     }
     entries.put(name, new Entry<>(entry.object(), entry.byteCount() + byteCount));
+  }
+
+  /** Raises the memory that an object holds to at least {@code byteCount}. */
+  void growObject(String name, long byteCount) {
+    resizeObject(name, Math.max(0, byteCount - getByteCount(name)));
   }
 
   List<T> listObjects() {

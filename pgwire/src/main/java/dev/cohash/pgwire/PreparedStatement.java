@@ -7,6 +7,7 @@ import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
+import dev.cohash.common.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 record PreparedStatement(@Nullable ClientStatement statement, List<Integer> declaredOids) {
   private static final int UNKNOWN_OID = 705;
+  private static final int TYPICAL_BINARY_ELEMENT_BYTES = 8;
+  private static final int BOXED_ELEMENT_BYTES = 48;
 
   /** Reads the rest of a Parse message, after the statement name. */
   static PreparedStatement parseStatement(
@@ -61,6 +64,30 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
                     ? declaredOids.get(index)
                     : PgType.getTypeOid(types.get(index)))
         .toList();
+  }
+
+  /** Returns about the heap that the array elements of a Bind message take once they are boxed. */
+  long estimateElementBytes(FrontendMessage message, long receiptNanos) {
+    FrontendMessage copy = message.duplicateMessage();
+    ValueFormats formats = ValueFormats.readFormats(copy);
+    List<DataType> types = getParameterTypes(receiptNanos);
+    if (copy.readUnsignedShort() != types.size()) {
+      return 0; // readParameters reports it.
+    }
+    formats.checkValueCount(types.size());
+    long elementCount = 0;
+    for (int index = 0; index < types.size(); index++) {
+      ByteBuffer bytes = copy.readValue();
+      if (bytes != null && types.get(index).kind() == TypeKind.ARRAY) {
+        elementCount +=
+            formats.isBinary(index)
+                ? bytes.limit() / TYPICAL_BINARY_ELEMENT_BYTES
+                : IntStream.range(0, bytes.limit())
+                    .filter(offset -> bytes.get(offset) == ',')
+                    .count();
+      }
+    }
+    return elementCount * BOXED_ELEMENT_BYTES;
   }
 
   /** Reads the parameter formats and values of a Bind message. */

@@ -37,6 +37,8 @@ final class QueryProtocol {
   /** A syntax tree, or the boxed values of a Bind, take about this much for each byte received. */
   private static final long RETAINED_BYTES_PER_BYTE = 16;
 
+  private static final long DESCRIBED_COLUMN_BYTES = 64;
+
   private final ClientSession session;
   private final StatementWatcher watcher;
   private final ClientMemory.Account memory;
@@ -196,18 +198,35 @@ final class QueryProtocol {
 
   private void bindPortal(FrontendMessage message) throws IOException {
     String portalName = message.readString();
-    PreparedStatement prepared = statements.getObject(message.readString());
+    String statementName = message.readString();
+    PreparedStatement prepared = statements.getObject(statementName);
     checkTransactionStatus(prepared.statement());
     if (portalName.isEmpty()) {
       portals.removeObject(portalName);
     }
-    List<@Nullable Object> parameters =
-        watchStep(() -> prepared.readParameters(message, session.getInputSettings(), startClock()));
+    // A portal retains its statement, also after that is closed.
+    long byteCount =
+        estimateRetainedBytes(message)
+            + statements.getByteCount(statementName)
+            + watchStep(() -> prepared.estimateElementBytes(message, startClock()));
+    List<@Nullable Object> parameters;
+    memory.reserveBytes(byteCount);
+    try {
+      parameters =
+          watchStep(
+              () -> prepared.readParameters(message, session.getInputSettings(), startClock()));
+    } finally {
+      memory.releaseBytes(byteCount);
+    }
     portals.addObject(
         portalName,
         new Portal(
-            prepared.statement(), parameters, ValueFormats.readFormats(message), savepointCount),
-        estimateRetainedBytes(message));
+            prepared.statement(),
+            statementName,
+            parameters,
+            ValueFormats.readFormats(message),
+            savepointCount),
+        byteCount);
     writer.writeSignal(Signal.BIND_COMPLETE);
   }
 
@@ -215,15 +234,27 @@ final class QueryProtocol {
     if (kind == 'S') {
       PreparedStatement prepared = statements.getObject(name);
       writer.writeParameterDescription(watchStep(() -> prepared.getParameterOids(startClock())));
-      writeDescription(describeResult(prepared.statement(), null), ValueFormats.ALL_TEXT);
+      Optional<List<ResultColumn>> columns = describeResult(prepared.statement(), null);
+      statements.growObject(name, estimateDescriptionBytes(columns));
+      writeDescription(columns, ValueFormats.ALL_TEXT);
     } else {
       Portal portal = portals.getObject(name);
-      writeDescription(
+      Optional<List<ResultColumn>> columns =
           portal.result == null
               ? describeResult(portal.statement, portal.parameters)
-              : describeCursor(portal),
-          portal.resultFormats);
+              : describeCursor(portal);
+      if (portal.statement != null && statements.findObject(portal.statementName).isPresent()) {
+        statements.growObject(portal.statementName, estimateDescriptionBytes(columns));
+      }
+      writeDescription(columns, portal.resultFormats);
     }
+  }
+
+  /** A statement retains its description, which a view can make much longer than its text. */
+  private static long estimateDescriptionBytes(Optional<List<ResultColumn>> columns) {
+    return columns.orElse(List.of()).stream()
+        .mapToLong(column -> DESCRIBED_COLUMN_BYTES + 2L * column.name().length())
+        .sum();
   }
 
   private Optional<List<ResultColumn>> describeResult(
@@ -392,7 +423,9 @@ final class QueryProtocol {
         portals.addObject(
             cursor.name(),
             new Portal(cursor, savepointCount),
-            cursor.rows().rows().estimateHeapBytes());
+            cursor.rows().rows().estimateHeapBytes()
+                + 2L * cursor.name().length()
+                + estimateDescriptionBytes(Optional.of(cursor.rows().columns())));
         yield "DECLARE CURSOR";
       }
       case StatementResult.FetchRows _ ->

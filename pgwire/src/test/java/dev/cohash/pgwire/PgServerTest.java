@@ -20,6 +20,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
@@ -115,6 +117,30 @@ class PgServerTest {
       } catch (SqlException e) {
         assertThat(e.getSqlState()).isNotEqualTo(SqlState.INTERNAL_ERROR);
       }
+    }
+  }
+
+  @Test
+  void acceptsConnectionsAfterAFailedThreadStart() throws IOException {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    ThreadFactory threads =
+        task -> {
+          if (isFirst.getAndSet(false)) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          return new Thread(task);
+        };
+    InetAddress address = InetAddress.getLoopbackAddress();
+    try (PgServer server =
+            PgServer.start(
+                new InetSocketAddress(address, 0), new FakeDatabase(1 << 30), null, 10, threads);
+        Socket refused = new Socket(address, server.getPort());
+        Socket accepted = new Socket(address, server.getPort())) {
+      refused.setSoTimeout(60_000);
+      accepted.setSoTimeout(60_000);
+      assertThat(new String(refused.getInputStream().readAllBytes(), UTF_8)).contains("C53000");
+      accepted.getOutputStream().write(ByteBuffer.allocate(4).putInt(Integer.MAX_VALUE).array());
+      assertThat(new String(accepted.getInputStream().readAllBytes(), UTF_8)).contains("C54000");
     }
   }
 

@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A failure that is reported to the client with a SQLSTATE. */
 public class SqlException extends RuntimeException {
+  /** A message may quote a value of any length, and each row of a chunk may have an error. */
+  private static final int MAX_TEXT_LENGTH = 8_192;
+
   private final SqlState sqlState;
   private final @Nullable String hint;
 
@@ -17,9 +20,9 @@ public class SqlException extends RuntimeException {
 
   public SqlException(
       SqlState sqlState, String message, @Nullable String hint, @Nullable Throwable cause) {
-    super(message, cause);
+    super(abbreviateText(message), cause);
     this.sqlState = sqlState;
-    this.hint = hint;
+    this.hint = hint == null ? null : abbreviateText(hint);
   }
 
   public SqlState getSqlState() {
@@ -33,5 +36,16 @@ public class SqlException extends RuntimeException {
   @Override
   public String getMessage() {
     return String.valueOf(super.getMessage());
+  }
+
+  /** Omits the middle, since the explanation may precede or follow a quoted value. */
+  private static String abbreviateText(String text) {
+    if (text.length() <= MAX_TEXT_LENGTH) {
+      return text;
+    }
+    int keptCount = MAX_TEXT_LENGTH / 4;
+    return text.substring(0, text.offsetByCodePoints(0, keptCount - 1))
+        + "..."
+        + text.substring(text.offsetByCodePoints(text.length(), 1 - keptCount));
   }
 }

@@ -174,6 +174,15 @@ final class SlowStatementTest {
     assertThat(queryColumn(connection, "SELECT " + expression)).containsExactly(expected);
   }
 
+  @Test
+  void errorQuotesOnlyTheEndsOfALongValue() {
+    assertSqlState("22P02", () -> execute(connection, "SELECT (repeat('a', 999999) || 'z')::int"))
+        .hasMessageContaining("a...a")
+        .hasMessageContaining("az\"")
+        .message()
+        .hasSizeLessThan(10_000);
+  }
+
   private void assertTimesOut(String sql) throws SQLException {
     execute(connection, "SET cohash.deadline = '200ms'");
     assertSqlState("53000", () -> execute(connection, sql));
