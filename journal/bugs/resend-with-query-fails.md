@@ -1,21 +1,11 @@
-# A query in a resend fails on a table that the batch renamed
+# A query in a resend failed on a table that the batch had renamed
 
-Found by a model, testing independently.
-
-## How it showed
-
-`INSERT INTO staging; SELECT count(*) FROM staging; ALTER TABLE staging RENAME TO sales` got `42P01` in every resend.
-
-## Cause
-
-A resend [skips a write that fails](resend-table-replacement.md), but a query must return rows, and the catalog of the first
-attempt is not kept.
-
-## What remains
-
-The query still fails. Its error now says that the batch has committed, and not to load it under another id. Any result that it
-returned instead would be invented.
-
-## Test
-
-`resend_with_query_fails.py` shows the failure; `ResendTest` checks the message.
+- **Found by** a model, testing independently.
+- **Symptom.** `INSERT INTO staging; SELECT count(*) FROM staging; ALTER TABLE staging RENAME TO sales` got `42P01` in every resend.
+- **Cause.** A resend [skipped a write that failed](resend-table-replacement.md), but not a query.
+- **Fix.** A resend also skips a query whose error can come from changed tables or rows. It sends a WARNING and no result set, since any rows would be invented.
+  A query that failed in the first attempt too, inside a savepoint, is [recorded](resend-with-untyped-parameter.md) and fails again, so that the client takes the same branch.
+  The transaction can then commit under no other id.
+- **What remains.** A program that needs the rows cannot get them: the table may be gone, and storing results would put user data in the log, beyond `PURGE`.
+  `COPY TO` and `DECLARE` fail with a message that the batch has committed, since an empty export would pass for a true one.
+- **Tests.** The script `resend_with_query_fails.py`, and `ResendTest`.

@@ -4,14 +4,19 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.CommittedBatch;
+import dev.cohash.metadata.commit.StatementRecord;
+import dev.cohash.pgwire.Notice;
+import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +25,14 @@ import org.jspecify.annotations.Nullable;
  * catalog, and whether their batch id has already committed.
  */
 final class BatchAttempt {
+  /** The SQLSTATE classes of the errors that changed rows or tables can cause in a query. */
+  private static final List<String> STATE_ERROR_CLASSES = List.of("0A", "21", "22", "42");
+
   private final MetadataService metadata;
   private final SessionSettings settings;
   private final TemporaryTables temporaryTables;
+  private final Consumer<Notice> noticeListener;
+  private final StatementRecorder recorder;
   private long requestHash;
 
   /** The temporary tables from before the transaction that its writes may read. */
@@ -32,10 +42,15 @@ final class BatchAttempt {
   private @Nullable String resentBatchId;
 
   BatchAttempt(
-      MetadataService metadata, SessionSettings settings, TemporaryTables temporaryTables) {
+      MetadataService metadata,
+      SessionSettings settings,
+      TemporaryTables temporaryTables,
+      Consumer<Notice> noticeListener) {
     this.metadata = metadata;
     this.settings = settings;
     this.temporaryTables = temporaryTables;
+    this.noticeListener = noticeListener;
+    recorder = new StatementRecorder(metadata);
   }
 
   void addStatement(ParsedStatement statement, List<@Nullable Object> parameters) {
@@ -63,15 +78,18 @@ final class BatchAttempt {
 
   /** Returns the batch that has committed under the transaction's id, which is then a resend. */
   Optional<CommittedBatch> findFirstAttempt() {
-    String batchId = settings.getBatchId();
-    Optional<CommittedBatch> firstAttempt =
-        batchId == null || settings.isCheckOnly()
-            ? Optional.empty()
-            : metadata.findKnownBatch(batchId);
+    Optional<CommittedBatch> firstAttempt = findCommittedBatch();
     if (firstAttempt.isPresent() && resentBatchId == null) {
-      resentBatchId = batchId;
+      resentBatchId = settings.getBatchId();
     }
     return firstAttempt;
+  }
+
+  private Optional<CommittedBatch> findCommittedBatch() {
+    String batchId = settings.getBatchId();
+    return batchId == null || settings.isCheckOnly()
+        ? Optional.empty()
+        : metadata.findKnownBatch(batchId);
   }
 
   /** Returns whether the transaction is a resend, and fails if its batch id has changed since. */
@@ -86,22 +104,60 @@ final class BatchAttempt {
     return resentBatchId != null;
   }
 
-  /** Runs a step of a query. In a resend, a missing table or column is reported with its cause. */
-  <T> T runQuery(Supplier<T> step) {
-    try {
-      return step.get();
-    } catch (SqlException e) {
-      if (resentBatchId == null
-          || (e.getSqlState() != SqlState.UNDEFINED_TABLE
-              && e.getSqlState() != SqlState.UNDEFINED_COLUMN)) {
-        throw e;
-      }
-      throw new SqlException(
-          e.getSqlState(),
-          "%s (batch \"%s\" has already committed)".formatted(e.getMessage(), resentBatchId),
-          "The query reads the tables as that batch left them. Do not load it under another id.",
-          e);
+  boolean hasBatchId() {
+    return settings.getBatchId() != null;
+  }
+
+  /** Records, for a resend, the types that were inferred for a statement that is executed. */
+  void recordExecution(long statementHash, List<DataType> inferredTypes) {
+    recorder.addExecution(new StatementRecord(statementHash, inferredTypes, false));
+  }
+
+  List<StatementRecord> listChangedStatements() {
+    return recorder.listChangedRecords();
+  }
+
+  /** Returns the record of a statement in the first attempt, if the transaction is a resend. */
+  Optional<StatementRecord> findFirstExecution(long statementHash) {
+    return findCommittedBatch()
+        .map(batch -> metadata.getStatement(statementHash, batch.loadVersion()));
+  }
+
+  /**
+   * Returns if a query that failed with {@code failure} is skipped, and otherwise throws. A resend
+   * skips one that succeeded in the first attempt, whose tables no longer exist as they were.
+   */
+  void skipOrFailQuery(ParsedStatement parsed, Supplier<Long> statementHash, SqlException failure) {
+    SqlState sqlState = failure.getSqlState();
+    if (!hasBatchId()
+        || sqlState == SqlState.INSUFFICIENT_PRIVILEGE
+        || STATE_ERROR_CLASSES.stream().noneMatch(sqlState.getCode()::startsWith)) {
+      throw failure;
     }
+    if (findFirstExecution(statementHash.get()).map(StatementRecord::hasFailed).orElse(true)) {
+      recorder.addExecution(new StatementRecord(statementHash.get(), List.of(), true));
+      throw failure;
+    }
+    resentBatchId = resentBatchId == null ? settings.getBatchId() : resentBatchId;
+    // An export or a cursor without rows would pass for a true result.
+    if (!parsed.returnsRows()) {
+      throw new SqlException(
+          sqlState,
+          "%s (batch \"%s\" has already committed)".formatted(failure.getMessage(), resentBatchId),
+          "The query reads the tables as that batch left them. Do not load it under another id.",
+          failure);
+    }
+  }
+
+  /** Returns the result of a query that {@link #skipOrFailQuery} has skipped. It has no columns. */
+  StatementResult reportSkippedQuery(SqlException failure) {
+    noticeListener.accept(
+        new Notice(
+            Notice.Severity.WARNING,
+            SqlState.WARNING,
+            "the query was skipped and has no result, because batch \"%s\" has committed and its tables have changed since: %s"
+                .formatted(resentBatchId, failure.getMessage())));
+    return new StatementResult.Command("SELECT 0");
   }
 
   /** Returns an action that forgets all later statements. */
@@ -118,6 +174,7 @@ final class BatchAttempt {
     requestHash = 0;
     temporaryNames = Set.of();
     resentBatchId = null;
+    recorder.endTransaction();
   }
 
   private long extendHash(String text) {

@@ -17,6 +17,7 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
@@ -270,7 +271,11 @@ public final class Session implements ClientSession {
     private final ParsedStatement parsed;
     private final List<@Nullable DataType> declaredTypes;
     private final boolean inStatementList;
+    private final Supplier<Long> statementHash;
     private @Nullable List<DataType> parameterTypes;
+
+    /** Whether {@code parameterTypes} were chosen for a resend, and not from the tables. */
+    private boolean hasResendTypes;
 
     /** The column types that the client was told, by which it decodes the rows. */
     private @Nullable List<ResultColumn> describedColumns;
@@ -280,6 +285,8 @@ public final class Session implements ClientSession {
       this.parsed = parsed;
       this.declaredTypes = declaredTypes;
       this.inStatementList = inStatementList;
+      statementHash =
+          Suppliers.memoize(() -> StatementRecorder.hashStatement(parsed.sql(), declaredTypes));
     }
 
     @Override
@@ -303,19 +310,36 @@ public final class Session implements ClientSession {
         parameterTypes =
             parsed.parameterCount() == 0 && declaredTypes.isEmpty()
                 ? List.of()
-                : transaction.getAttempt().runQuery(() -> inferParameterTypes(receiptNanos));
+                : resolveParameterTypes(receiptNanos);
       }
       return parameterTypes;
     }
 
-    private List<DataType> inferParameterTypes(long receiptNanos) {
+    /** A resend decodes its parameters as the first attempt did, whatever the tables are now. */
+    private List<DataType> resolveParameterTypes(long receiptNanos) {
+      // The state includes the first attempt only after a read.
+      queryRunner.beginStatement(parsed.sql(), receiptNanos);
+      StateRead _ = readState(parsed, receiptNanos);
+      List<DataType> firstTypes =
+          transaction
+              .getAttempt()
+              .findFirstExecution(statementHash.get())
+              .map(StatementRecord::parameterTypes)
+              .orElse(List.of());
+      if (!firstTypes.isEmpty()) {
+        hasResendTypes = true;
+        return firstTypes;
+      }
       try {
         return describeStatement(receiptNanos).parameterTypes();
       } catch (SqlException e) {
-        if (!ResendGuard.isTransactionalWrite(parsed)
+        if (parsed.category() == ParsedStatement.Category.QUERY) {
+          transaction.getAttempt().skipOrFailQuery(parsed, statementHash, e);
+        } else if (!ResendGuard.isTransactionalWrite(parsed)
             || !ResendGuard.skipsFailure(transaction, e)) {
           throw e;
         }
+        hasResendTypes = true;
         return IntStream.range(0, Math.max(parsed.parameterCount(), declaredTypes.size()))
             .mapToObj(
                 index ->
@@ -326,12 +350,42 @@ public final class Session implements ClientSession {
       }
     }
 
+    /** Outside a resend, a value of an outdated type could be rounded before it is stored. */
+    private void checkResendTypes(long receiptNanos) {
+      if (hasResendTypes
+          && transaction.getAttempt().findFirstExecution(statementHash.get()).isEmpty()) {
+        if (!resolveParameterTypes(receiptNanos).equals(parameterTypes)) {
+          throw new ResultChangedException();
+        }
+        hasResendTypes = false;
+      }
+    }
+
+    private void recordExecution() {
+      if (transaction.getAttempt().hasBatchId()) {
+        transaction
+            .getAttempt()
+            .recordExecution(
+                statementHash.get(),
+                parameterTypes == null || parameterTypes.equals(declaredTypes)
+                    ? List.of()
+                    : parameterTypes);
+      }
+    }
+
     @Override
     public Optional<List<ResultColumn>> describeResult(
         @Nullable List<@Nullable Object> parameters, long receiptNanos) {
-      return parsed.returnsRows()
-          ? transaction.getAttempt().runQuery(() -> describeQuery(parameters, receiptNanos))
-          : Optional.empty();
+      if (!parsed.returnsRows()) {
+        return Optional.empty();
+      }
+      try {
+        return describeQuery(parameters, receiptNanos);
+      } catch (SqlException e) {
+        transaction.getAttempt().skipOrFailQuery(parsed, statementHash, e);
+        describedColumns = List.of();
+        return Optional.empty();
+      }
     }
 
     private Optional<List<ResultColumn>> describeQuery(
@@ -363,10 +417,15 @@ public final class Session implements ClientSession {
       activity.recordStatement(
           parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
       StateRead committedRead = readState(parsed, receiptNanos);
+      checkResendTypes(receiptNanos);
+      recordExecution();
       if (parsed.category() == ParsedStatement.Category.QUERY) {
-        return transaction
-            .getAttempt()
-            .runQuery(() -> executeQuery(parameters, receiptNanos, committedRead));
+        try {
+          return executeQuery(parameters, receiptNanos, committedRead);
+        } catch (SqlException e) {
+          transaction.getAttempt().skipOrFailQuery(parsed, statementHash, e);
+          return transaction.getAttempt().reportSkippedQuery(e);
+        }
       }
       if (!ResendGuard.isTransactionalWrite(parsed)) {
         StatementResult result = executeStatement(parameters, receiptNanos, committedRead);

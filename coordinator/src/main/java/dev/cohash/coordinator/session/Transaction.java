@@ -96,7 +96,7 @@ final class Transaction {
     this.noticeListener = noticeListener;
     this.writeListener = writeListener;
     schemaChanges = new SchemaChanges(services.metadata());
-    attempt = new BatchAttempt(services.metadata(), settings, temporaryTables);
+    attempt = new BatchAttempt(services.metadata(), settings, temporaryTables, noticeListener);
   }
 
   TransactionStatus getStatus() {
@@ -403,7 +403,7 @@ final class Transaction {
             attempt.checkResend(),
             changes,
             settings.getBatchExclusion(),
-            List.of());
+            attempt.listChangedStatements());
     if (settings.isCheckOnly() && !request.isResend()) {
       getBatch().checkKeys(request);
       sendWarning(

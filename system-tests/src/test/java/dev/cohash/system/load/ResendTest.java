@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGStatement;
 
 /** A batch that is resent under its id gets a NOTICE and changes nothing, whatever it contains. */
 class ResendTest {
@@ -159,12 +161,123 @@ class ResendTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE stage; TRUNCATE stage; TABLE stage; ALTER TABLE stage RENAME TO published",
+        "SAVEPOINT s; SELECT price FROM stage; RELEASE s; ALTER TABLE stage DROP price",
+        "SELECT 1 / count(*) FROM stage; TRUNCATE stage",
+        "SELECT price + 1 FROM stage; ALTER TABLE stage DROP price; ALTER TABLE stage ADD price uuid"
+      })
+  void skipsAQueryThatOnlyTheFirstAttemptCouldRun(String sql) throws SQLException {
+    assertThat(sendBatch(sql)).isFalse();
+    Map<String, String> expectedTables = readTables();
+
+    assertThat(sendBatch(sql)).isTrue();
+    assertThat(readTables()).isEqualTo(expectedTables);
+  }
+
   @Test
-  void saysThatTheBatchHasCommittedIfAQueryOfItsResendFails() throws SQLException {
-    String sql = "TRUNCATE stage; TABLE stage; ALTER TABLE stage RENAME TO published";
+  void skippedQueryHasAWarningAndNoResult() throws SQLException {
+    assertThat(sendBatch("TABLE stage; DROP TABLE stage")).isFalse();
+
+    beginBatch(connection);
+    try (Statement statement = connection.createStatement()) {
+      assertThat(statement.execute("TABLE stage")).isFalse();
+      assertThat(statement.getWarnings().getMessage()).contains("the query was skipped");
+    }
+    assertSqlState(
+        "25001",
+        () -> execute(connection, "SET LOCAL cohash.batch_id = 'new'; TRUNCATE prices; COMMIT"));
+    assertSqlState("42P01", () -> execute(connection, "TABLE stage"));
+  }
+
+  @Test
+  void repeatsTheFailureOfAQueryThatFailedInTheFirstAttempt() throws SQLException {
+    for (boolean expected : new boolean[] {false, true}) {
+      beginBatch(connection);
+      execute(connection, "SAVEPOINT s");
+      assertSqlState("42P01", () -> execute(connection, "TABLE absent"));
+      execute(connection, "ROLLBACK TO s; TRUNCATE stage");
+      assertThat(commitBatch(connection)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void saysThatTheBatchHasCommittedIfACursorOfItsResendFails() throws SQLException {
+    String sql = "DECLARE c CURSOR FOR TABLE stage; ALTER TABLE stage RENAME TO published";
     assertThat(sendBatch(sql)).isFalse();
 
     assertSqlState("42P01", () -> sendBatch(sql)).hasMessageContaining("has already committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "CREATE TABLE stage (id uuid, price boolean)"})
+  void decodesParametersAsTheFirstAttemptDid(String laterSql) throws SQLException {
+    assertThat(sendUntypedParameters("007")).isFalse();
+    execute(connection, laterSql);
+
+    assertThat(sendUntypedParameters("7")).isTrue();
+    assertSqlState("23505", () -> sendUntypedParameters("8"));
+  }
+
+  @Test
+  void refusesTheParameterTypesOfAResendInALaterTransaction() throws SQLException {
+    String sql = "INSERT INTO stage VALUES (5, ?)";
+    execute(connection, "ALTER TABLE stage DROP price; ALTER TABLE stage ADD price real");
+    beginBatch(connection);
+    executeUntyped(sql, "0.5");
+    assertThat(commitBatch(connection)).isFalse();
+    execute(connection, "DROP TABLE stage; CREATE TABLE stage (id integer, price float8)");
+
+    try (Connection other = cluster.openConnection();
+        PreparedStatement insert = other.prepareStatement(sql)) {
+      insert.unwrap(PGStatement.class).setPrepareThreshold(1);
+      beginBatch(other);
+      insert.setObject(1, "0.5", Types.OTHER);
+      insert.execute();
+      assertThat(commitBatch(other)).isTrue();
+      // The driver prepares the statement again after the error.
+      insert.setObject(1, "0.1234567890123", Types.OTHER);
+      insert.execute();
+    }
+    assertThat(queryColumn(connection, "SELECT price FROM stage"))
+        .containsExactly("0.1234567890123");
+  }
+
+  @Test
+  void excludedBatchFailsTheCommit() throws SQLException {
+    try (Connection other = cluster.openConnection()) {
+      execute(
+          other,
+          """
+          BEGIN; SET LOCAL cohash.batch_id = 'copy'; INSERT INTO stage VALUES (3, 30);
+          SET LOCAL cohash.batch_exclusion = '0 batch-%d'"""
+              .formatted(batchCount));
+      assertThat(sendBatch("INSERT INTO stage VALUES (4, 40)")).isFalse();
+
+      assertSqlState("23P01", () -> commitBatch(other));
+      assertSqlState("25P01", () -> execute(other, "SET cohash.batch_exclusion = '0 a'"));
+      assertSqlState(
+          "22023", () -> execute(other, "BEGIN; SET LOCAL cohash.batch_exclusion = 'a'"));
+    }
+    assertThat(queryColumn(connection, "SELECT id FROM stage ORDER BY 1"))
+        .containsExactly("2", "4");
+  }
+
+  private boolean sendUntypedParameters(String value) throws SQLException {
+    beginBatch(connection);
+    executeUntyped("INSERT INTO stage VALUES (?, 1)", value);
+    executeUntyped("SELECT count(*) FROM stage WHERE id = ?", value);
+    execute(connection, "INSERT INTO prices TABLE stage; DROP TABLE stage");
+    return commitBatch(connection);
+  }
+
+  private void executeUntyped(String sql, String value) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setObject(1, value, Types.OTHER);
+      statement.execute();
+    }
   }
 
   private boolean publishRows(String data, int id) throws SQLException, IOException {
