@@ -6,6 +6,7 @@ import dev.cohash.cli.client.TerminalText;
 import dev.cohash.cli.load.LoadCommand;
 import dev.cohash.cli.shell.SqlCommand;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.memory.OutOfMemoryHandler;
 import dev.cohash.demo.GenerateCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -57,6 +58,9 @@ public final class Main {
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
+    if (named.contains(CoordinatorCommand.class) || named.contains(NodeCommand.class)) {
+      OutOfMemoryHandler.installHandler();
+    }
     CommandLine commandLine = named.isEmpty() ? createCommandLine() : createCommandLine(named);
     commandLine.setOut(openStandardOutput());
     int exitCode = commandLine.execute(arguments);

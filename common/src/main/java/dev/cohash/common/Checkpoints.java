@@ -1,6 +1,8 @@
 package dev.cohash.common;
 
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.memory.OutOfMemoryHandler;
+import dev.cohash.common.memory.QueryComputation;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -83,7 +85,7 @@ public final class Checkpoints {
   public static void passCheckpoint() {
     if (CURRENT_SCOPE.isBound()) {
       Scope scope = CURRENT_SCOPE.get();
-      if (scope.checkedTickCount != TICK_COUNT.get()) {
+      if (scope.checkedTickCount != TICK_COUNT.get() || QueryComputation.isHeapUnderPressure()) {
         runCheck(scope);
       }
     }
@@ -93,6 +95,7 @@ public final class Checkpoints {
     scope.checkedTickCount = TICK_COUNT.get();
     scheduleTick();
     try {
+      QueryComputation.checkHeap();
       scope.check.run();
     } catch (SqlException reason) {
       // A class whose initializer fails stays unusable until the process ends.
@@ -110,7 +113,10 @@ public final class Checkpoints {
   private static void scheduleTick() {
     if (!IS_TICK_SCHEDULED.get() && IS_TICK_SCHEDULED.compareAndSet(false, true)) {
       var _ =
-          TIMER.schedule(Checkpoints::advanceTick, TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+          OutOfMemoryHandler.runSharedUpdate(
+              () ->
+                  TIMER.schedule(
+                      Checkpoints::advanceTick, TICK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS));
     }
   }
 

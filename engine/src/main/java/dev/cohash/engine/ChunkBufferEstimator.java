@@ -3,7 +3,6 @@ package dev.cohash.engine;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Variable;
 
 /**
  * Estimates the buffers in which the operators of one execution hold a chunk of each column. They
@@ -31,10 +30,7 @@ final class ChunkBufferEstimator {
     long columnCount =
         switch (node) {
           case PlanNode.Scan _, PlanNode.Filter _, PlanNode.Join _ -> node.getOutputs().size();
-          case PlanNode.Project project ->
-              project.assignments().stream()
-                  .filter(assignment -> !(assignment.expression() instanceof Variable))
-                  .count();
+
           default -> 0;
         };
     return columnCount

@@ -4,6 +4,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.rewrite.ColumnPruner;
 import dev.cohash.storage.partition.PartitionSnapshot;
@@ -20,7 +21,10 @@ public final class Engine {
         PartitionSnapshot.createEmpty(PartitionEntry.REPLICATED_PARTITION_INDEX);
     SharedState shared = new SharedState(Map.of(), inputs, noTables, context);
     try (ExecutionLimits limits = shared.getLimits()) {
-      return limits.runWithCheckpoints(() -> shared.getRows(ColumnPruner.prunePlan(plan)));
+      return limits.runWithCheckpoints(
+          () ->
+              new BufferMemory(limits)
+                  .runExecution(() -> shared.getRows(ColumnPruner.prunePlan(plan))));
     }
   }
 

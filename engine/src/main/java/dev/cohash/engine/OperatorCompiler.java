@@ -1,6 +1,7 @@
 package dev.cohash.engine;
 
 import com.google.common.math.LongMath;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
@@ -83,6 +84,7 @@ final class OperatorCompiler {
   }
 
   Operator compilePlan(PlanNode node) {
+    QueryComputation.checkHeap();
     if (!(scope instanceof Scope.Execution)
         && !node.getInputs().isEmpty()
         && !shared.readsPartition(node)) {

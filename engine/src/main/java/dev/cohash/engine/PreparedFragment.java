@@ -2,6 +2,7 @@ package dev.cohash.engine;
 
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.operator.BatchOperator;
@@ -46,8 +47,11 @@ public final class PreparedFragment {
     // The result passes to the caller, so later executions are not charged for it.
     try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
       Batch rows =
-          BatchOperator.collectRows(
-              execution.root, new RowAppender(Layouts.getTypes(plan.getOutputs()), limits));
+          execution.buffers.runExecution(
+              () ->
+                  BatchOperator.collectRows(
+                      execution.root,
+                      new RowAppender(Layouts.getTypes(plan.getOutputs()), limits)));
       units.completeUnits();
       idleExecutions.add(execution);
       return rows;
@@ -56,6 +60,7 @@ public final class PreparedFragment {
 
   /** An operator tree with its buffers. One that has failed is not reused. */
   private final class Execution {
+    private final BufferMemory buffers = new BufferMemory(shared.getLimits());
     private final Operator root;
     private UnitSequence units;
 
@@ -65,7 +70,8 @@ public final class PreparedFragment {
         long poolBytes = shared.getContext().memory().getPool().getCapacityBytes();
         shared.getLimits().reserveBytes(ChunkBufferEstimator.estimateChargedBytes(plan, poolBytes));
       }
-      root = new OperatorCompiler(shared, () -> units).compilePlan(plan);
+      root =
+          buffers.runExecution(() -> new OperatorCompiler(shared, () -> units).compilePlan(plan));
     }
   }
 }

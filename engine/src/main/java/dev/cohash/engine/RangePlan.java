@@ -14,6 +14,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.HashRange;
 import dev.cohash.common.vector.SplitBatches;
+import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.rewrite.ColumnPruner;
@@ -126,7 +127,8 @@ public record RangePlan(
             Maps.uniqueIndex(owner.tables(), Table::id), List.of(merged), replicated, context);
     try (ExecutionLimits limits = shared.getLimits()) {
       limits.reserveBytes(merged.estimateHeapBytes());
-      return limits.runWithCheckpoints(() -> shared.getRows(owner.plan()));
+      return limits.runWithCheckpoints(
+          () -> new BufferMemory(limits).runExecution(() -> shared.getRows(owner.plan())));
     }
   }
 

@@ -90,7 +90,6 @@ public final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+UseCompactObjectHeaders",
-                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 // The next option exists only on Linux.
                 "-XX:+IgnoreUnrecognizedVMOptions",

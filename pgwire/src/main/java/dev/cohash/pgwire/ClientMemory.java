@@ -89,7 +89,7 @@ public final class ClientMemory {
 
     /** Reserves the memory of {@code rows}, and returns its size. */
     public long reserveRows(Batch rows) {
-      long byteCount = rows.estimateHeapBytes();
+      long byteCount = rows.estimateSendBytes();
       reserveBytes(byteCount);
       return byteCount;
     }

@@ -314,14 +314,14 @@ final class QueryProtocol {
     }
     if (!isSuspended && !portal.isScrollable) {
       // The portal may last as long as its transaction, and needs its rows no more.
-      portals.resizeObject(name, -result.rows().estimateHeapBytes());
+      portals.resizeObject(name, -result.rows().estimateSendBytes());
       portal.result =
           new StatementResult.Rows(
               result.commandName(),
               result.columns(),
               Batch.fromRows(result.rows().types(), List.of()));
       portal.position = 1;
-      portals.resizeObject(name, portal.result.rows().estimateHeapBytes());
+      portals.resizeObject(name, portal.result.rows().estimateSendBytes());
     }
   }
 
@@ -346,7 +346,7 @@ final class QueryProtocol {
     portal.hasStarted = true;
     StatementResult result = executeStatement(requireNonNull(portal.statement), portal.parameters);
     if (result instanceof StatementResult.Rows rows) {
-      portals.resizeObject(name, rows.rows().estimateHeapBytes());
+      portals.resizeObject(name, rows.rows().estimateSendBytes());
       portal.result = rows;
     }
     return result;
@@ -423,7 +423,7 @@ final class QueryProtocol {
         portals.addObject(
             cursor.name(),
             new Portal(cursor, savepointCount),
-            cursor.rows().rows().estimateHeapBytes()
+            cursor.rows().rows().estimateSendBytes()
                 + 2L * cursor.name().length()
                 + estimateDescriptionBytes(Optional.of(cursor.rows().columns())));
         yield "DECLARE CURSOR";

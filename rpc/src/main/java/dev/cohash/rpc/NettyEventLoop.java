@@ -1,5 +1,6 @@
 package dev.cohash.rpc;
 
+import dev.cohash.common.memory.OutOfMemoryHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
@@ -19,7 +20,8 @@ record NettyEventLoop(EventExecutor executor) implements EventLoop {
   public void execute(Runnable task) {
     if (!executor.isShuttingDown()) {
       try {
-        executor.execute(task);
+        // The caller may be a query, and the queue outlives it.
+        OutOfMemoryHandler.runSharedAction(() -> executor.execute(task));
       } catch (RejectedExecutionException exception) {
         // The shutdown may have begun after the check.
         if (!executor.isShuttingDown()) {

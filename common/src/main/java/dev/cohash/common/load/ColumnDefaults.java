@@ -1,6 +1,7 @@
 package dev.cohash.common.load;
 
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,12 @@ public record ColumnDefaults(Map<Integer, Object> values) {
         (columnIndex, value) -> {
           Batch row =
               Batch.fromRows(List.of(rows.types().get(columnIndex)), List.of(List.of(value)));
-          columns.set(columnIndex, row.selectRows(new int[rows.rowCount()]).columns().getFirst());
+          int[] firstRows = new int[rows.rowCount()];
+          columns.set(
+              columnIndex,
+              row.columns().getFirst() instanceof TextVector text
+                  ? new TextVector(firstRows, null, text.dictionary())
+                  : row.selectRows(firstRows).columns().getFirst());
         });
     return new Batch(rows.types(), columns, rows.rowCount());
   }

@@ -60,14 +60,20 @@ public abstract class ArrayAllocator {
         : Arrays.copyOf(array, reserveGrowth(array.length, length, BOXED_VALUE_BYTES));
   }
 
-  private int reserveGrowth(int length, long requiredLength, int elementBytes) {
+  /** Returns {@code requiredLength}, or fails with SQLSTATE 54000 if no array is that long. */
+  public static int checkLength(long requiredLength) {
     if (requiredLength > MAX_ARRAY_LENGTH) {
       throw MemoryPool.createLimitError(
           "query needs an array of %d elements; the limit is %d"
               .formatted(requiredLength, MAX_ARRAY_LENGTH));
     }
+    return (int) requiredLength;
+  }
+
+  private int reserveGrowth(int length, long requiredLength, int elementBytes) {
     int newLength =
-        Math.clamp(Math.max(requiredLength, 2L * length), MIN_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
+        Math.clamp(
+            Math.max(checkLength(requiredLength), 2L * length), MIN_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
     reserveBytes((long) (newLength - length) * elementBytes);
     return newLength;
   }

@@ -89,9 +89,10 @@ public final class MemoryPool {
           return false;
         }
         if (!isClosed) {
+          // First, since it allocates and so may fail.
+          holders.add(this);
           heldBytes += byteCount;
           reservedBytes += byteCount;
-          holders.add(this);
         }
         return true;
       }
@@ -111,7 +112,7 @@ public final class MemoryPool {
                   .formatted(heldBytes + byteCount, capacityBytes));
         }
         if (pollCount % MAX_POLL_COUNT == 0) {
-          revokeLargest(byteCount).run();
+          OutOfMemoryHandler.runSharedAction(revokeLargest(byteCount));
         }
         checkRevocation();
         checkpoint.run();
@@ -185,9 +186,21 @@ public final class MemoryPool {
                 .filter(other -> !other.isRevoked && other.heldBytes > heldBytes + requestedBytes)
                 .max(Comparator.comparingLong(Reservation::getReservedBytes))
                 .orElse(this);
-        boolean wasRevoked = largest.isRevoked;
-        largest.isRevoked = true;
-        return wasRevoked ? () -> {} : largest.revocationListener;
+        return largest.markRevoked();
+      }
+    }
+
+    /** Fails the owner at its next check, whatever it holds. */
+    void revokeMemory() {
+      OutOfMemoryHandler.runSharedAction(markRevoked());
+    }
+
+    /** Returns the listener to run. */
+    private Runnable markRevoked() {
+      synchronized (holders) {
+        boolean wasRevoked = isRevoked;
+        isRevoked = true;
+        return wasRevoked ? () -> {} : revocationListener;
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.cohash.common.query;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.QueryComputation;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -34,7 +35,8 @@ public final class QueryThreads {
    */
   public static <T> CompletableFuture<T> startTask(Supplier<T> task) {
     try {
-      return CompletableFuture.supplyAsync(Checkpoints.inheritCheck(task), THREADS);
+      return CompletableFuture.supplyAsync(
+          QueryComputation.inheritQuery(Checkpoints.inheritCheck(task)), THREADS);
     } catch (OutOfMemoryError error) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

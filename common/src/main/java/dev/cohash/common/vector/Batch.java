@@ -8,10 +8,10 @@ import dev.cohash.common.codec.EncodedBy;
 import dev.cohash.common.codec.TypeCodec;
 import dev.cohash.common.codec.WireReader;
 import dev.cohash.common.codec.WireWriter;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,9 +40,13 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
     if (batches.size() == 1) {
       return batches.getFirst();
     }
-    BatchBuilder builder = new BatchBuilder(types);
-    batches.forEach(batch -> builder.appendRows(batch, 0, batch.rowCount));
-    return builder.build();
+    return QueryComputation.runCharged(
+        () -> batches.stream().mapToLong(Batch::countExpandedBytes).sum(),
+        () -> {
+          BatchBuilder builder = new BatchBuilder(types);
+          batches.forEach(batch -> builder.appendRows(batch, 0, batch.rowCount));
+          return builder.build();
+        });
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -71,11 +75,33 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
         }
         case ObjectVector objects ->
             arrayBytes.computeIfAbsent(
-                objects.values(),
-                _ -> Arrays.stream(objects.values()).mapToLong(Batch::estimateValueBytes).sum());
+                objects.values(), _ -> estimateObjectBytes(objects.values()));
       }
     }
     return arrayBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Rows may share large arrays, so this stops once the sum exceeds the heap. */
+  private static long estimateObjectBytes(@Nullable Object[] values) {
+    long maxBytes = Runtime.getRuntime().maxMemory();
+    long byteCount = 0;
+    for (int index = 0; index < values.length && byteCount <= maxBytes; index++) {
+      byteCount += estimateValueBytes(values[index]);
+    }
+    return byteCount;
+  }
+
+  /** Returns about the heap of the batch, and of formatting its widest row for a client. */
+  public long estimateSendBytes() {
+    long heapBytes = estimateHeapBytes();
+    return heapBytes > Runtime.getRuntime().maxMemory()
+        ? heapBytes
+        : heapBytes + FormattedRows.estimateFormattingBytes(this);
+  }
+
+  /** Returns about the size of a copy in which no rows share their text or arrays. */
+  public long countExpandedBytes() {
+    return BatchCodec.countDecodedBytes(this);
   }
 
   /** Returns about the heap of a boxed value, with its elements. */

@@ -3,6 +3,8 @@ package dev.cohash.common.vector;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.TypeKind;
@@ -13,6 +15,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +59,24 @@ final class BatchCodec {
   }
 
   static byte[] encodeBatch(Batch batch) {
+    return chargeCopy(batch, () -> writeBatch(batch));
+  }
+
+  static byte[] encodePackedBatch(Batch batch) {
+    return chargeCopy(batch, () -> writePackedBatch(batch));
+  }
+
+  /** Runs {@code copy}, which expands the text and arrays that the rows of {@code batch} share. */
+  static <T> T chargeCopy(Batch batch, Supplier<T> copy) {
+    return QueryComputation.runCharged(() -> countDecodedBytes(batch), copy);
+  }
+
+  private static byte[] writeBatch(Batch batch) {
     int columnCount = batch.columns().size();
     BatchCodec codec =
-        new BatchCodec(ByteBuffer.allocate(8 + columnCount * (32 + batch.rowCount() * 8)));
+        new BatchCodec(
+            ByteBuffer.allocate(
+                ArrayAllocator.checkLength(8 + columnCount * (32 + batch.rowCount() * 8L))));
     codec.buffer.putInt(batch.rowCount()).putInt(columnCount);
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
       DataType type = batch.types().get(columnIndex);
@@ -68,10 +86,11 @@ final class BatchCodec {
     return Arrays.copyOf(codec.buffer.array(), codec.buffer.position());
   }
 
-  static byte[] encodePackedBatch(Batch batch) {
+  /** For a caller that has charged the copy. */
+  static byte[] writePackedBatch(Batch batch) {
     int rowCount = batch.rowCount();
     if (rowCount < MIN_PACKED_ROW_COUNT) {
-      return encodeBatch(batch);
+      return writeBatch(batch);
     }
     BatchCodec codec = new BatchCodec(ByteBuffer.allocate(20));
     codec.buffer.putInt(PACKED_BATCH).putLong(0).putInt(rowCount).putInt(batch.columns().size());
@@ -112,7 +131,7 @@ final class BatchCodec {
     return byteCount;
   }
 
-  /** Counts text once per row, as a copy of the rows needs it. */
+  /** Counts text and arrays once per row, as a copy of the rows needs them. */
   private static long countDecodedBytes(Vector vector, int rowCount) {
     long byteCount = (long) rowCount * Long.BYTES;
     for (int rowIndex = 0; vector instanceof TextVector text && rowIndex < rowCount; rowIndex++) {
@@ -121,7 +140,36 @@ final class BatchCodec {
         byteCount += text.dictionary().getEnd(code) - text.dictionary().getStart(code);
       }
     }
+    return vector instanceof ObjectVector objects && objects.findUnboxed() == null
+        ? byteCount + countObjectBytes(objects, rowCount)
+        : byteCount;
+  }
+
+  /** Stops early once no array can hold the result. */
+  private static long countObjectBytes(ObjectVector objects, int rowCount) {
+    long byteCount = 0;
+    for (int rowIndex = 0; rowIndex < rowCount && byteCount <= Integer.MAX_VALUE; rowIndex++) {
+      byteCount += objects.isNull(rowIndex) ? 0 : countVariableBytes(objects.values()[rowIndex]);
+    }
     return byteCount;
+  }
+
+  private static long countVariableBytes(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case BigDecimal decimal -> decimal.precision() / 2;
+      case List<?> elements -> {
+        long byteCount = (long) elements.size() * Long.BYTES;
+        for (Object element : elements) {
+          if (element instanceof Long || element instanceof Double) {
+            break;
+          }
+          byteCount += countVariableBytes(element);
+        }
+        yield byteCount;
+      }
+      case null, default -> 0;
+    };
   }
 
   static Batch decodeBatch(byte[] bytes) {
@@ -135,6 +183,7 @@ final class BatchCodec {
     List<DataType> types = new ArrayList<>();
     List<Vector> columns = new ArrayList<>();
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
+      QueryComputation.checkHeap();
       types.add(codec.readType());
       columns.add(codec.readVector(types.getLast(), rowCount));
     }
@@ -217,6 +266,9 @@ final class BatchCodec {
       case OBJECT -> {
         @Nullable Object[] values = new Object[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+          if (QueryComputation.isHeapUnderPressure()) {
+            QueryComputation.checkHeap();
+          }
           values[rowIndex] = nulls != null && nulls[rowIndex] ? null : readObject(type);
         }
         yield new ObjectVector(values, nulls);
@@ -232,7 +284,9 @@ final class BatchCodec {
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       if (!text.isNull(rowIndex)) {
         int code = text.codes()[rowIndex];
-        offset = Math.addExact(offset, dictionary.getEnd(code) - dictionary.getStart(code));
+        offset =
+            ArrayAllocator.checkLength(
+                (long) offset + dictionary.getEnd(code) - dictionary.getStart(code));
       }
       buffer.putInt(offset);
     }
@@ -320,7 +374,9 @@ final class BatchCodec {
 
   private ByteBuffer reserveBytes(long byteCount) {
     if (buffer.remaining() < byteCount) {
-      int capacity = Math.toIntExact(buffer.position() + byteCount + buffer.capacity() / 2);
+      QueryComputation.checkHeap();
+      int capacity =
+          ArrayAllocator.checkLength(buffer.position() + byteCount + buffer.capacity() / 2);
       buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN).put(buffer.flip());
     }
     return buffer;

@@ -1,6 +1,7 @@
 package dev.cohash.common.vector;
 
 import com.google.common.math.IntMath;
+import dev.cohash.common.memory.ArrayAllocator;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -43,7 +44,9 @@ public final class SplitBatches {
     List<byte[]> pieces = encodePieces(rows, keyIndexes, pieceCount);
     int offset = HEADER_BYTES + Integer.BYTES * (pieceCount + 1);
     byte[] bytes =
-        new byte[Math.toIntExact(offset + pieces.stream().mapToLong(piece -> piece.length).sum())];
+        new byte
+            [ArrayAllocator.checkLength(
+                offset + pieces.stream().mapToLong(piece -> piece.length).sum())];
     ByteBuffer output = wrapBytes(bytes);
     output.putInt(SPLIT_BATCH).putLong(pieces.stream().mapToLong(Batch::getDecodedByteCount).sum());
     output.putInt(pieceCount).putInt(offset);
@@ -62,8 +65,11 @@ public final class SplitBatches {
   /** Returns a packed batch for each of {@code pieceCount} ranges. */
   public static List<byte[]> encodePieces(Batch rows, List<Integer> keyIndexes, int pieceCount) {
     int[] pieceIndexes = HashRange.findIndexes(rows.selectColumns(keyIndexes), pieceCount);
-    return new RowPartitioner(pieceIndexes, pieceCount)
-        .partitionRows(rows).stream().map(Batch::toPackedBytes).toList();
+    return BatchCodec.chargeCopy(
+        rows,
+        () ->
+            new RowPartitioner(pieceIndexes, pieceCount)
+                .partitionRows(rows).stream().map(BatchCodec::writePackedBatch).toList());
   }
 
   /** Returns the rows in {@code range} of a result of {@link #encodeRows}, in either form. */

@@ -3,6 +3,7 @@ package dev.cohash.common.vector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import java.util.Arrays;
@@ -77,7 +78,7 @@ public final class VectorBuilder {
   public void appendText(byte[] bytes, int start, int end) {
     reserveRows(1);
     int offset = textOffsets[rowCount];
-    int nextOffset = Math.addExact(offset, end - start);
+    int nextOffset = ArrayAllocator.checkLength((long) offset + end - start);
     if (nextOffset > textBytes.length) {
       textBytes = Arrays.copyOf(textBytes, Math.max(nextOffset, textBytes.length * 2));
     }

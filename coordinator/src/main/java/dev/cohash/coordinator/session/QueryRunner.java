@@ -4,6 +4,7 @@ import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -178,7 +179,7 @@ final class QueryRunner {
    * @param isQuery whether {@code cohash.deadline} applies, and not only its maximum
    */
   <T> T runBindingStep(BooleanSupplier isQuery, long receiptNanos, Supplier<T> step) {
-    return Checkpoints.runWithCheck(
+    return runPlanningStep(
         () -> {
           checkCancellation();
           if (System.nanoTime() - receiptNanos > MIN_BINDING_TIME.toNanos()
@@ -242,9 +243,13 @@ final class QueryRunner {
                     .checkPlan(query.root()));
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid = writeOverlay.apply(query, state.catalog());
-    return Checkpoints.runWithCheck(
+    return runPlanningStep(
         check,
         () -> Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check));
+  }
+
+  private static <T> T runPlanningStep(Runnable check, Supplier<T> step) {
+    return QueryComputation.runComputation(() -> Checkpoints.runWithCheck(check, step));
   }
 
   /** After a discard, a row may reference one that another partition has lost or deleted. */
@@ -346,10 +351,9 @@ final class QueryRunner {
       // On a timeout, closing the query stops its plan at the next checkpoint.
       return PlanThreads.runUntil(
           QueryBudget.fromDeadline(deadlineNanos),
-          () -> Checkpoints.runWithCheck(query::checkCancellation, executor::computeAnswer),
+          () -> query.runComputation(executor::computeAnswer),
           () ->
-              Checkpoints.runWithCheck(
-                  query::checkCancellation,
+              query.runComputation(
                   () -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT)));
     } catch (TimeoutException e) {
       throw new SqlException(

@@ -44,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the bound statements of one session. */
 final class StatementExecutor {
+  private static final int MAX_EFFECT_RESULT_BYTES = 2 << 20;
+
   private static final List<ResultColumn> EXPLAIN_COLUMNS = createTextColumns("QUERY PLAN");
 
   /**
@@ -142,7 +144,7 @@ final class StatementExecutor {
       case Statement.SignalSessions signal ->
           signalSender.sendSignals(
               signal,
-              queryRunner.runExactQuery(signal.plan(), execution.read()).rows(),
+              runQueryWithEffects(signal.plan(), execution).rows(),
               execution.resolveRole().createViewer());
       case Statement.Explain explain ->
           createTextRows(
@@ -470,8 +472,21 @@ final class StatementExecutor {
     return new Command("SET");
   }
 
+  /** Runs a query whose rows the session boxes and copies, to replace some of their values. */
+  private Answer runQueryWithEffects(QueryPlan plan, Execution execution) {
+    Answer answer = queryRunner.runExactQuery(plan, execution.read());
+    long byteCount = answer.rows().countExpandedBytes();
+    if (byteCount > MAX_EFFECT_RESULT_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a query that changes settings or signals sessions returns %d bytes; the limit is %d"
+              .formatted(byteCount, MAX_EFFECT_RESULT_BYTES));
+    }
+    return answer;
+  }
+
   private StatementResult setFromQuery(Statement.SetFromQuery statement, Execution execution) {
-    Answer answer = queryRunner.runExactQuery(statement.plan(), execution.read());
+    Answer answer = runQueryWithEffects(statement.plan(), execution);
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (List<@Nullable Object> selected : answer.rows().toRows()) {
       List<@Nullable Object> row = new ArrayList<>(selected);

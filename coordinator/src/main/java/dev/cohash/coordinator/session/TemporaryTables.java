@@ -133,6 +133,7 @@ final class TemporaryTables {
     Contents contents = requireNonNull(tables.get(name));
     checkLimit(
         (long) contents.rows().rowCount() + newRows.rowCount(), MAX_ROW_COUNT, "rows in a table");
+    checkLimit(newRows.countExpandedBytes(), MAX_SESSION_BYTES, "bytes in a session");
     // A vector takes 8 bytes per value, and the encoded form accounts for the texts.
     int byteCount =
         reserveBytes(

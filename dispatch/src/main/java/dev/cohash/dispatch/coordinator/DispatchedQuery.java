@@ -3,10 +3,12 @@ package dev.cohash.dispatch.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -59,6 +61,9 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final ForkJoinPool MERGE_THREADS =
       new ForkJoinPool(ForkJoinPool.getCommonPoolParallelism());
 
+  /** A full pool must fail no light query. */
+  private static final long UNCHARGED_FRAGMENT_BYTES = 256 << 10;
+
   private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
   /** A few buckets with more bytes have too many groups to estimate, so they are not merged. */
@@ -109,7 +114,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
-    return runRound(new Round(fragment, encoded, deadlineNanos), List.of(), null);
+    // The fragment, and its copy in the message that is being sent.
+    long chargedBytes = Math.max(0, 2L * encoded.length - UNCHARGED_FRAGMENT_BYTES);
+    context.memory().reserveAllocatedBytes(chargedBytes, this::checkCancellation);
+    return runRound(new Round(fragment, encoded, deadlineNanos), List.of(), null)
+        .whenComplete((_, _) -> context.memory().releaseBytes(chargedBytes));
   }
 
   private CompletableFuture<FragmentResult> runRound(
@@ -198,7 +207,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         .reserveAllocatedBytes(
             encodedRows.stream().mapToLong(Batch::getDecodedByteCount).sum(),
             new ExecutionLimits(context.cancellation(), context.memory())::checkCancellation);
-    return encodedRows.stream().map(Batch::fromBytes).toList();
+    return QueryComputation.runComputation(
+        context.memory(), () -> encodedRows.stream().map(Batch::fromBytes).toList());
   }
 
   @Override
@@ -224,8 +234,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     eventLoop.execute(() -> rounds.failQuery(createCancellation()));
   }
 
-  /** Fails with SQLSTATE 57014 once the query is canceled or closed. */
-  public void checkCancellation() {
+  /** Runs a part of this query, which fails once the query is canceled or needs too much memory. */
+  public <T> T runComputation(Supplier<T> computation) {
+    return QueryComputation.runComputation(
+        context.memory(), () -> Checkpoints.runWithCheck(this::checkCancellation, computation));
+  }
+
+  private void checkCancellation() {
     if (isCanceled) {
       throw createCancellation();
     }

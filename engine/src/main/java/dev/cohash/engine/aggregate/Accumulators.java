@@ -1,5 +1,6 @@
 package dev.cohash.engine.aggregate;
 
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -31,6 +32,7 @@ final class Accumulators {
 
   static Accumulator createAccumulator(
       AggregateCall call, DistinctScope distinctScope, ExecutionLimits limits) {
+    QueryComputation.checkHeap();
     DataType outputType = call.output().type();
     if (readsFirstRow(call)) {
       return new FirstValueAccumulator(outputType, limits);

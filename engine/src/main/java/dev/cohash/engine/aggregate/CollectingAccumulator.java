@@ -21,10 +21,15 @@ final class CollectingAccumulator implements Accumulator {
   private final TupleAdapter adapter;
   private final RowAppender tuples;
   private final RowSorter sorter;
+  private final ExecutionLimits limits;
+
+  /** The size of the largest result so far, which the next one replaces. */
+  private long reservedResultBytes;
 
   /** {@code inputTypes} describes the arguments of {@code call}, followed by its sort keys. */
   CollectingAccumulator(AggregateCall call, List<DataType> inputTypes, ExecutionLimits limits) {
     this.call = call;
+    this.limits = limits;
     adapter = new TupleAdapter(inputTypes);
     tuples = new RowAppender(adapter.getTupleTypes(), limits);
     sorter = new RowSorter(limits);
@@ -41,6 +46,11 @@ final class CollectingAccumulator implements Accumulator {
     int[] order = sorter.sortRows(getSortColumns(rows.columns()), rows.rowCount());
     long[] groups = ((LongVector) rows.columns().getFirst()).values();
     GroupReducer reducer = new GroupReducer(call, rows, order);
+    long addedBytes = reducer.estimateArrayBytes() - reservedResultBytes;
+    if (addedBytes > 0) {
+      limits.reserveBytes(addedBytes);
+      reservedResultBytes += addedBytes;
+    }
     VectorBuilder results = new VectorBuilder(call.output().type());
     int end = 0;
     for (int group = 0; group < groupCount; group++) {

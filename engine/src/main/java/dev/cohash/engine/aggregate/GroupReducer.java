@@ -5,9 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.vector.TextVector;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.scalar.DateTimeArithmetic;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +26,15 @@ final class GroupReducer {
   private static final int FRACTION_COLUMN = 2;
   private static final int WEIGHT_COLUMN = 3;
 
+  private static final long BOXED_NUMBER_BYTES = 16;
+  private static final long STRING_BYTES = 44;
+
   private final AggregateCall call;
   private final Batch tuples;
   private final int[] order;
+
+  /** By dictionary code, so that the elements of all arrays share each distinct string. */
+  private @Nullable String[] texts = {};
 
   /** {@code tuples} are (group, arguments...), and {@code order} sorts them. */
   GroupReducer(AggregateCall call, Batch tuples, int[] order) {
@@ -46,17 +58,51 @@ final class GroupReducer {
         }
         yield getValue(start);
       }
-      case ARRAY_AGG -> {
-        List<@Nullable Object> elements = new ArrayList<>(end - start);
-        for (int position = start; position < end; position++) {
-          elements.add(getValue(position));
-        }
-        yield elements;
-      }
+      case ARRAY_AGG -> collectElements(start, end);
       case PERCENTILE_CONT -> computePercentile(start, end, true);
       case PERCENTILE_DISC -> computePercentile(start, end, false);
       case COUNT, SUM, REPRODUCIBLE_SUM, MIN, MAX, BIT_OR, COUNTER_SUM ->
           throw new IllegalArgumentException(call.function() + " does not collect rows");
+    };
+  }
+
+  private List<@Nullable Object> collectElements(int start, int end) {
+    List<@Nullable Object> elements = new ArrayList<>(end - start);
+    TextVector text = tuples.columns().get(VALUE_COLUMN) instanceof TextVector found ? found : null;
+    for (int position = start; position < end; position++) {
+      int row = order[position];
+      elements.add(text == null || text.isNull(row) ? getValue(position) : getText(text, row));
+    }
+    return elements;
+  }
+
+  private String getText(TextVector text, int row) {
+    if (texts.length == 0) {
+      texts = new String[text.dictionary().getEntryCount()];
+    }
+    int code = text.codes()[row];
+    String value = texts[code];
+    if (value == null) {
+      value = text.dictionary().getString(code);
+      texts[code] = value;
+    }
+    return value;
+  }
+
+  /** Returns about the heap of the arrays of all groups. */
+  long estimateArrayBytes() {
+    if (call.function() != AggregateFunction.ARRAY_AGG) {
+      return 0;
+    }
+    Vector values = tuples.columns().get(VALUE_COLUMN);
+    long byteCount = (long) tuples.rowCount() * Integer.BYTES;
+    return switch (values) {
+      case TextVector(_, _, TextDictionary dictionary) ->
+          byteCount
+              + dictionary.getStart(dictionary.getEntryCount())
+              + dictionary.getEntryCount() * STRING_BYTES;
+      case LongVector _, DoubleVector _ -> byteCount + tuples.rowCount() * BOXED_NUMBER_BYTES;
+      case ObjectVector _ -> byteCount;
     };
   }
 

@@ -7,6 +7,8 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.engine.column.BufferMemory;
+import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.ExpandOperator;
@@ -24,6 +26,11 @@ import java.util.function.Function;
  * calls that its set does not make NULL, so a row costs what it would in separate queries.
  */
 public final class GroupingSetAggregation extends ForwardingOperator {
+  /**
+   * The row indexes and packed keys of a chunk, in the table, the calls and the output of a set.
+   */
+  private static final long SET_BUFFER_BYTES = 32L * Chunks.CHUNK_SIZE;
+
   private final ExpandOperator input;
   private final List<HashAggregation> sets = new ArrayList<>();
   private final Operator results;
@@ -52,6 +59,7 @@ public final class GroupingSetAggregation extends ForwardingOperator {
     PlanNode.Expand expand = (PlanNode.Expand) aggregate.input();
     List<Operator> outputs = new ArrayList<>();
     for (List<Expression> projection : expand.projections()) {
+      BufferMemory.reserveBytes(SET_BUFFER_BYTES);
       PlanNode.Aggregate set =
           reduceAggregate(aggregate, column -> projection.get(expand.outputs().indexOf(column)));
       HashAggregation aggregation = new HashAggregation(input, set, distinctScope, limits);

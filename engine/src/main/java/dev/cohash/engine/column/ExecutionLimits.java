@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.memory.QueryComputation;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,6 +35,7 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
   }
 
   public void checkCancellation() {
+    QueryComputation.checkHeap();
     memory.checkRevocation();
     if (cancellation.getAsBoolean()) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement during execution");
@@ -42,7 +44,8 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
 
   /** Runs {@code computation}, whose {@link Checkpoints} enforce these limits. */
   public <T> T runWithCheckpoints(Supplier<T> computation) {
-    return Checkpoints.runWithCheck(this::checkCancellation, computation);
+    return QueryComputation.runComputation(
+        memory, () -> Checkpoints.runWithCheck(this::checkCancellation, computation));
   }
 
   public long getAvailableBytes() {
@@ -51,6 +54,7 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
 
   @Override
   public void reserveBytes(long byteCount) {
+    QueryComputation.checkHeap();
     memory.reserveBytes(byteCount, this::checkCancellation);
     reservedBytes.addAndGet(byteCount);
   }

@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
@@ -206,6 +207,7 @@ public final class GatherBuffer {
   }
 
   private static int getCapacity(int rowCount) {
+    QueryComputation.checkHeap();
     return Math.max(rowCount, Math.clamp(4L * rowCount, MIN_CAPACITY, Chunks.CHUNK_SIZE));
   }
 

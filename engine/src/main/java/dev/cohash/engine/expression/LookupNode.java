@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.graph.Buffers;
@@ -94,7 +95,8 @@ abstract class LookupNode extends Node {
   final LookupTable buildTable(Vector[] domain, int keyCount) {
     Node node = compileFunction(0);
     node.cursor.bindRows(index -> domain[index], keyCount + 1);
-    return new LookupTable(node.evaluateRows(), keyCount, node.getErrors());
+    Vector results = BufferMemory.runWithTemporaryBuffers(node::evaluateRows);
+    return new LookupTable(results, keyCount, node.getErrors());
   }
 
   /** Returns the probe of the current batch, in which a NULL key has the index of its entry. */

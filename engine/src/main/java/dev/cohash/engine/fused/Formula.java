@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param nullFlag is 1 for a NULL row and otherwise 0; null if no row is NULL
  */
 public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
+  /** Terms are compiled recursively, and a long OR or CASE is a chain of them. */
+  private static final int MAX_DEPTH = 256;
+
   public static Formula createBoolean(Term flag, boolean isInverted, @Nullable Term nullFlag) {
     return new Formula(isInverted ? invertFlag(flag) : flag, nullFlag, 0, 1);
   }
@@ -48,6 +51,10 @@ public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
     return flag.operation == Operation.INVERT_FLAG
         ? flag.operands.getFirst()
         : applyOperation(Operation.INVERT_FLAG, flag);
+  }
+
+  public boolean canCompile() {
+    return Math.max(value.depth, getNullFlagOrZero().depth) <= MAX_DEPTH;
   }
 
   /** Returns this formula for a consumer that reads no NULL row. */

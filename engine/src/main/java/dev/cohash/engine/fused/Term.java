@@ -17,6 +17,9 @@ public final class Term {
   final @Nullable Supplier<?> array;
   final @Nullable LongSupplier parameter;
 
+  /** The length of the longest path to a term without operands. */
+  final int depth;
+
   private Term(
       Operation operation,
       List<Term> operands,
@@ -26,6 +29,11 @@ public final class Term {
     this.operands = operands;
     this.array = array;
     this.parameter = parameter;
+    int operandDepth = -1;
+    for (Term operand : operands) {
+      operandDepth = Math.max(operandDepth, operand.depth);
+    }
+    depth = operandDepth + 1;
   }
 
   /** Reads the array that {@code array} returns before each run of a loop. */

@@ -5,6 +5,7 @@ import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.ExpressionCompiler;
@@ -137,12 +138,14 @@ final class RangeIndex {
     LongVector codes =
         condition == null
             ? null
-            : RangeCondition.evaluateCodes(
-                ExpressionCompiler.compileProjection(
-                    List.of(condition.right()), join.right().getOutputs()),
-                rows.columns()::get,
-                rows.rowCount(),
-                new long[rows.rowCount()]);
+            : BufferMemory.runWithTemporaryBuffers(
+                () ->
+                    RangeCondition.evaluateCodes(
+                        ExpressionCompiler.compileProjection(
+                            List.of(condition.right()), join.right().getOutputs()),
+                        rows.columns()::get,
+                        rows.rowCount(),
+                        new long[rows.rowCount()]));
     return codes == null
         ? null
         : new LongVector(Arrays.copyOf(codes.values(), rows.rowCount()), codes.nulls());

@@ -3,6 +3,7 @@ package dev.cohash.engine.scan;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
@@ -323,6 +324,7 @@ final class ScanChunk {
 
     private Vector getWholeValues() {
       if (wholeValues == null) {
+        QueryComputation.checkHeap();
         wholeValues =
             ordinals == null
                 ? reader.readRange(table, start, rows.getWholeRowCount())

@@ -6,9 +6,9 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.memory.OutOfMemoryHandler;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -112,18 +113,16 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   public CompletableFuture<byte[]> mergeResults(
       Task task, List<byte[]> results, BooleanSupplier cancellation) {
     long byteCount = results.stream().mapToLong(Batch::getDecodedByteCount).sum();
-    return submitComputation(
-        () -> {
-          try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
-            new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
-            OptimizedFragment fragment = fragments.getUnchecked(task);
-            Batch merged =
-                Engine.combineResults(
-                    fragment.decodeMergeFragment(),
-                    results.stream().map(Batch::fromBytes).toList(),
-                    ExecutionContext.createSerial(cancellation, memory));
-            return SplitBatches.encodeRows(merged, fragment.rangeKeyIndexes());
-          }
+    return submitMerge(
+        memory -> {
+          new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
+          OptimizedFragment fragment = fragments.getUnchecked(task);
+          Batch merged =
+              Engine.combineResults(
+                  fragment.decodeMergeFragment(),
+                  results.stream().map(Batch::fromBytes).toList(),
+                  ExecutionContext.createSerial(cancellation, memory));
+          return SplitBatches.encodeRows(merged, fragment.rangeKeyIndexes());
         },
         byteCount < MAX_SMALL_MERGE_BYTES ? smallMergeWorker : mergeWorkers);
   }
@@ -131,39 +130,35 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   @Override
   public CompletableFuture<GroupSample> mergeSamples(
       Task task, List<byte[]> results, List<GroupSample> samples) {
-    return submitComputation(
-        () -> {
-          try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
-            return new GroupSampler(
-                    fragments.getUnchecked(task).decodeMergeFragment(),
-                    GroupSampler.DEFAULT_BYTE_COUNT,
-                    ExecutionContext.createSerial(() -> false, memory))
-                .mergeSamples(results, samples);
-          }
+    return submitMerge(
+        memory -> {
+          return new GroupSampler(
+                  fragments.getUnchecked(task).decodeMergeFragment(),
+                  GroupSampler.DEFAULT_BYTE_COUNT,
+                  ExecutionContext.createSerial(() -> false, memory))
+              .mergeSamples(results, samples);
         },
         smallMergeWorker);
   }
 
   @Override
   public CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge) {
-    return submitComputation(
-        () -> {
-          try (MemoryPool.Reservation memory = getMemoryPool().openReservation()) {
-            ExecutionContext context =
-                ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
-            worker.startUnit();
-            RangePlan plan = RangePlan.fromBytes(merge.plan());
-            Batch merged =
-                plan.mergeRange(merge.range(), merge.results(), merge.mergedParts(), context);
-            Replica replicated = merge.replicated();
-            Batch rows =
-                replicated == null
-                    ? merged
-                    : store.readSnapshots(
-                        () -> plan.finishRange(merged, getSnapshot(replicated), context));
-            worker.finishStep().join();
-            return rows.toPackedBytes();
-          }
+    return submitMerge(
+        memory -> {
+          ExecutionContext context =
+              ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
+          OutOfMemoryHandler.runSharedUpdate(worker::startUnit);
+          RangePlan plan = RangePlan.fromBytes(merge.plan());
+          Batch merged =
+              plan.mergeRange(merge.range(), merge.results(), merge.mergedParts(), context);
+          Replica replicated = merge.replicated();
+          Batch rows =
+              replicated == null
+                  ? merged
+                  : store.readSnapshots(
+                      () -> plan.finishRange(merged, getSnapshot(replicated), context));
+          OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
+          return rows.toPackedBytes();
         },
         workers);
   }
@@ -185,7 +180,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   /** Waits while another worker has the core; returns whether the execution is canceled. */
   private static boolean passCheckpoint(Worker worker) {
-    worker.passCheckpoint().join();
+    OutOfMemoryHandler.runSharedUpdate(worker::passCheckpoint).join();
     return worker.isCanceled();
   }
 
@@ -194,27 +189,27 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   private static <T> CompletableFuture<T> submitComputation(
-      Supplier<T> computation, ExecutorService executor) {
+      MemoryPool.Reservation memory, Supplier<T> computation, ExecutorService executor) {
     return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return computation.get();
-          } catch (OutOfMemoryError error) {
-            String message =
-                "concurrent queries exhausted a data node's heap of %d bytes"
-                    .formatted(Runtime.getRuntime().maxMemory());
-            throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, null, error);
-          }
-        },
-        executor);
+        () -> QueryComputation.runComputation(memory, computation), executor);
+  }
+
+  /** Gives {@code merge} a reservation of its own. */
+  private <T> CompletableFuture<T> submitMerge(
+      Function<MemoryPool.Reservation, T> merge, ExecutorService executor) {
+    MemoryPool.Reservation memory = getMemoryPool().openReservation();
+    return submitComputation(memory, () -> merge.apply(memory), executor)
+        .whenComplete((_, _) -> memory.close());
   }
 
   private final class EngineTask implements PreparedTask {
+    private final MemoryPool.Reservation memory;
     private final Supplier<OptimizedFragment> fragment;
     private final Supplier<PreparedFragment> prepared;
     private final Supplier<PreparedFragment> deferred;
 
     EngineTask(Task task, PartitionSnapshot replicated, ExecutionContext context) {
+      memory = context.memory();
       fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
       prepared =
           Suppliers.memoize(() -> Engine.prepareFragment(fragment.get(), replicated, context));
@@ -236,6 +231,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           new ScheduledUnitSource(
               worker, partitionIndex -> getSnapshot(requireNonNull(replicas.get(partitionIndex))));
       return submitComputation(
+          memory,
           () ->
               SplitBatches.encodeRows(
                   ScopedValue.where(CURRENT_WORKER, worker)

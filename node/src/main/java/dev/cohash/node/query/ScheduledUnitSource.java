@@ -1,5 +1,6 @@
 package dev.cohash.node.query;
 
+import dev.cohash.common.memory.OutOfMemoryHandler;
 import dev.cohash.dispatch.scheduler.Step;
 import dev.cohash.dispatch.scheduler.Worker;
 import dev.cohash.engine.operator.UnitSource;
@@ -22,7 +23,7 @@ final class ScheduledUnitSource implements UnitSource {
   @Override
   public @Nullable PartitionSnapshot nextUnit() {
     finishStep();
-    Step step = worker.startUnit();
+    Step step = OutOfMemoryHandler.runSharedUpdate(worker::startUnit);
     if (step == null) {
       return null;
     }
@@ -39,7 +40,7 @@ final class ScheduledUnitSource implements UnitSource {
       return bucketIndex;
     }
     finishStep();
-    Step step = worker.continueUnit();
+    Step step = OutOfMemoryHandler.runSharedUpdate(worker::continueUnit);
     isInStep = step != null;
     return step == null ? NO_BUCKET : step.bucketIndex();
   }
@@ -47,7 +48,7 @@ final class ScheduledUnitSource implements UnitSource {
   private void finishStep() {
     if (isInStep) {
       isInStep = false;
-      worker.finishStep().join();
+      OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
     }
   }
 }

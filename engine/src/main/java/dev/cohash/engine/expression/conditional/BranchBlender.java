@@ -6,6 +6,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.column.Chunks;
@@ -53,6 +54,14 @@ final class BranchBlender {
     if (codes != null) {
       return codes;
     }
+    long textBytes = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      if (results[(int) branches[rowIndex]] instanceof TextVector text && !text.isNull(rowIndex)) {
+        int code = text.codes()[rowIndex];
+        textBytes += text.dictionary().getEnd(code) - text.dictionary().getStart(code);
+      }
+    }
+    buffers.reserveResultBytes(textBytes);
     VectorBuilder builder = new VectorBuilder(type);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       builder.appendRow(requireNonNull(results[(int) branches[rowIndex]]), rowIndex);

@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression.graph;
 
+import dev.cohash.engine.column.BufferMemory;
 import org.jspecify.annotations.Nullable;
 
 /** Arrays that are allocated on first use and reused for later batches, with stale contents. */
@@ -13,31 +14,32 @@ public final class Buffers {
   private double[] doubles = NO_DOUBLES;
   private int[] ints = NO_INTS;
   private boolean[] flags = NO_FLAGS;
+  private long maxResultBytes;
 
   public long[] getLongs(int rowCount) {
     if (longs.length < rowCount) {
-      longs = new long[getCapacity(rowCount)];
+      longs = new long[reserveGrowth(longs.length, rowCount, Long.BYTES)];
     }
     return longs;
   }
 
   public double[] getDoubles(int rowCount) {
     if (doubles.length < rowCount) {
-      doubles = new double[getCapacity(rowCount)];
+      doubles = new double[reserveGrowth(doubles.length, rowCount, Double.BYTES)];
     }
     return doubles;
   }
 
   public int[] getInts(int rowCount) {
     if (ints.length < rowCount) {
-      ints = new int[getCapacity(rowCount)];
+      ints = new int[reserveGrowth(ints.length, rowCount, Integer.BYTES)];
     }
     return ints;
   }
 
   public boolean[] getFlags(int rowCount) {
     if (flags.length < rowCount) {
-      flags = new boolean[getCapacity(rowCount)];
+      flags = new boolean[reserveGrowth(flags.length, rowCount, 1)];
     }
     return flags;
   }
@@ -55,6 +57,20 @@ public final class Buffers {
       merged[rowIndex] = left[rowIndex] | right[rowIndex];
     }
     return merged;
+  }
+
+  /** Charges a result that is allocated anew for each batch, and is kept until the next one. */
+  public void reserveResultBytes(long byteCount) {
+    if (byteCount > maxResultBytes) {
+      BufferMemory.reserveBytes(byteCount - maxResultBytes);
+      maxResultBytes = byteCount;
+    }
+  }
+
+  private static int reserveGrowth(int length, int rowCount, int elementBytes) {
+    int capacity = getCapacity(rowCount);
+    BufferMemory.reserveBytes((long) (capacity - length) * elementBytes);
+    return capacity;
   }
 
   /** Returns the least power of two that holds {@code rowCount}, so that growth is amortized. */

@@ -57,6 +57,7 @@ public class CallNode extends Node {
       }
       builder.appendValue(value);
     }
+    buffers.reserveResultBytes(characterCount + (long) rowCount * Long.BYTES);
     return builder.build();
   }
 

@@ -44,10 +44,16 @@ public final class FormulaGraph {
   public @Nullable Formula findFormula(Node node) {
     Optional<Formula> formula = formulas.get(node);
     if (formula == null) {
-      formula = Optional.ofNullable(node.deriveFormula(this)).or(() -> readInput(node));
+      formula = Optional.ofNullable(deriveFormula(node)).or(() -> readInput(node));
       formulas.put(node, formula);
     }
     return formula.orElse(null);
+  }
+
+  /** Returns null if {@code node} must be interpreted. */
+  @Nullable Formula deriveFormula(Node node) {
+    Formula formula = node.deriveFormula(this);
+    return formula != null && formula.canCompile() ? formula : null;
   }
 
   /** Invalidates all formulas, so that later batches evaluate no input for them. */

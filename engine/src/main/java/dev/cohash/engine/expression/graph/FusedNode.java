@@ -101,7 +101,7 @@ public final class FusedNode extends Node {
       graph = new FormulaGraph(cursor, List.of(root));
     }
     if (graph != null && graph.refreshFormulas()) {
-      formula = root.deriveFormula(graph);
+      formula = graph.deriveFormula(root);
       valueLoop = null;
       nullLoop = null;
       offsetLoop = null;

@@ -98,6 +98,7 @@ final class ArrayFunctions {
     DataType elementType = requireNonNull(arguments.getType(0).elementType());
     StringJoiner output = new StringJoiner(arguments.getText(1));
     for (Object element : arguments.getArray(0)) {
+      TextLimit.checkLength(output.length());
       if (element != null) {
         output.add(TextFormat.formatValue(elementType, element, ZoneOffset.UTC));
       } else if (arguments.getCount() > 2 && arguments.getNullable(2) != null) {

@@ -38,6 +38,7 @@ public final class SubstringNode extends Node {
       TextLimit.checkLength(totalSize);
       offsets[row + 1] = (int) totalSize;
     }
+    buffers.reserveResultBytes(offsets[rowCount]);
     byte[] bytes = new byte[offsets[rowCount]];
     int[] codes = buffers.getInts(rowCount);
     for (int row = 0; row < rowCount; row++) {
