@@ -16,7 +16,9 @@
 - **Replaced script.** `k5_k6_damage_enters_exact_answer.py` looked for its second value in the data files at once. A node that finds the first damage has
   deleted them and not yet copied them again, so the script ended as "not tested". `undetected_damage_enters_exact_answer.py` adds one `cluster wait`.
 - **Cost.** A disputed partition is missing for all its tables, and is scanned every 20 s or with a tenth of a core. Every query computes
-  a CRC-32C of the bytes that it reads. The page checksums take 12 bytes of heap for each page of the streams in use.
+  a CRC-32C of the bytes that it reads. The page checksums take 12 bytes of heap for each page of the streams in use. The pricing mix takes 10% more CPU than
+  on bb043029, with all fixes up to e91486a1: its ratio to DuckDB fell from 3.92 (3.80 to 4.03) to 3.55 (3.39 to 3.58). Those are three alternating runs on an idle AMD EPYC of
+  `taskset -c 0-3 bin/cohash bench depth --lines 20000000 --batches 4 --partitions 1 --executions 1 --warm-up 4 --rounds 1`.
 
 ## Wrong guesses
 
