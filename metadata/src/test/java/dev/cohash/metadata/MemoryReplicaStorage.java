@@ -330,6 +330,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   public void setDistributionKeys(DistributionKeys keys) {}
 
   @Override
+  public void setLeasedVersions(Set<Long> loadVersions) {}
+
+  @Override
   public Set<Integer> getTableIds() {
     return Set.of();
   }

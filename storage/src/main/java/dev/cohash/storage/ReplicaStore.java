@@ -11,6 +11,7 @@ import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.partition.PartitionVersion;
 import dev.cohash.storage.partition.ReplicaState;
 import dev.cohash.storage.replica.DisputedPartitions;
 import dev.cohash.storage.replica.PartitionExport;
@@ -227,21 +228,33 @@ public final class ReplicaStore implements AutoCloseable {
     stagingArea.dropBatch(stagingId);
   }
 
-  /** Returns the current version of a partition, for another store's {@link #beginImport}. */
+  /** Returns a partition with its recent versions, for another store's {@link #beginImport}. */
   public Optional<PartitionExport> exportPartition(int partitionIndex) {
-    return exportPartition(partitionIndex, replicas.getCurrent(partitionIndex).getContentId());
+    PartitionSnapshot snapshot = replicas.getCurrent(partitionIndex);
+    return createExport(snapshot, replicas.listOlderVersions(snapshot));
   }
 
-  /** Returns a version that {@link #findSnapshot} has, unless it is the empty one. */
+  /** Returns only a version that {@link #findSnapshot} has, unless it is the empty one. */
   public Optional<PartitionExport> exportPartition(int partitionIndex, long contentId) {
     return findSnapshot(partitionIndex, contentId)
-        .filter(_ -> contentId != 0)
-        .map(
-            snapshot ->
-                new PartitionExport(
-                    snapshot,
-                    Set.copyOf(replicas.getContext().droppedTableIds()),
-                    () -> maintenance.requestVerification(partitionIndex)));
+        .flatMap(snapshot -> createExport(snapshot, List.of()));
+  }
+
+  private Optional<PartitionExport> createExport(
+      PartitionSnapshot snapshot, List<PartitionVersion> olderVersions) {
+    return snapshot.getContentId() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new PartitionExport(
+                snapshot,
+                olderVersions,
+                Set.copyOf(replicas.getContext().droppedTableIds()),
+                () -> maintenance.requestVerification(snapshot.getPartitionIndex())));
+  }
+
+  /** Keeps the versions that are visible at {@code loadVersions}, until the next call. */
+  public void setLeasedVersions(Set<Long> loadVersions) {
+    replicas.setLeasedVersions(loadVersions);
   }
 
   public PartitionImport beginImport(int partitionIndex) {

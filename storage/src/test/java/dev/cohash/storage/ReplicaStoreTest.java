@@ -16,6 +16,7 @@ import dev.cohash.storage.key.KeyLookup;
 import dev.cohash.storage.partition.BucketPolicy;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.partition.StatisticsCodec;
+import dev.cohash.storage.replica.PartitionImport;
 import dev.cohash.storage.replica.ReplicaDigest;
 import dev.cohash.storage.staging.StagingWriter;
 import dev.cohash.storage.table.TableSnapshot;
@@ -90,7 +91,7 @@ class ReplicaStoreTest {
   }
 
   @Test
-  void keepsTheLast64VersionsThroughCompaction() {
+  void keepsTheLast64VersionsThroughCompactionAndACopy(@TempDir Path peerDirectory) {
     List<Long> contentIds = new ArrayList<>();
     List<ModelPartition> models = new ArrayList<>();
     for (int batchIndex = 0; batchIndex < 66; batchIndex++) {
@@ -101,13 +102,23 @@ class ReplicaStoreTest {
     }
     System.gc();
 
-    assertThat(store.findSnapshot(0, contentIds.getFirst())).isEmpty();
     assertThat(store.findSnapshot(1, contentIds.getLast())).isEmpty();
-    IntStream.of(1, 30, 64, 65)
-        .forEach(
-            index ->
-                assertMatchesModel(
-                    store.findSnapshot(0, contentIds.get(index)).orElseThrow(), models.get(index)));
+    try (ReplicaStore peer = new ReplicaStore(peerDirectory, new TestDisk());
+        PartitionImport copy = peer.beginImport(0)) {
+      copy.appendBytes(store.exportPartition(0).orElseThrow().readBytes(0, Integer.MAX_VALUE));
+      copy.finishImport();
+      peer.compactReplicas();
+      for (ReplicaStore holder : List.of(store, peer)) {
+        IntStream.of(1, 30, 64, 65)
+            .forEach(
+                index ->
+                    assertMatchesModel(
+                        holder.findSnapshot(0, contentIds.get(index)).orElseThrow(),
+                        models.get(index)));
+      }
+      peer.purgeReplicas(66);
+      assertThat(peer.findSnapshot(0, contentIds.get(64))).isEmpty();
+    }
   }
 
   @Test

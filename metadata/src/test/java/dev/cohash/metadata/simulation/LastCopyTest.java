@@ -7,9 +7,11 @@ import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
 import dev.cohash.metadata.repair.LossAssessor;
 import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.rpc.replication.VersionLease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,28 @@ class LastCopyTest {
 
     cluster.runUntil(() -> getReplicaIds().contains(formerId), TIMEOUT);
     cluster.runUntil(() -> countReplicas(expected) >= 2, TIMEOUT.plus(GRACE_PERIOD));
+  }
+
+  @Test
+  void formerReplicaStaysWhileAStatementUsesItsPlacement() {
+    loader.loadBatches(1);
+    int formerId = rebuildFirstReplica();
+    List<Integer> earlierIds = getReplicaIds();
+    VersionLease lease = new VersionLease(Set.of(1L), cluster.getState().placement().version());
+    cluster.startNode(formerId);
+
+    for (int renewalIndex = 0; renewalIndex < 60; renewalIndex++) {
+      for (int nodeId : earlierIds) {
+        cluster.nodes.get(formerId).sendMessage(cluster.nodes.get(nodeId).getLocalAddress(), lease);
+      }
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    int unassignedId =
+        earlierIds.stream().filter(id -> !getReplicaIds().contains(id)).findFirst().orElseThrow();
+    MemoryReplicaStorage disk = cluster.disks.get(unassignedId);
+    assertThat(disk.getContentIds()).containsKey(0);
+    cluster.runUntil(() -> !disk.getContentIds().containsKey(0), TIMEOUT);
   }
 
   @Test

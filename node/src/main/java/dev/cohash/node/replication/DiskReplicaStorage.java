@@ -194,6 +194,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
+  public void setLeasedVersions(Set<Long> loadVersions) {
+    store.setLeasedVersions(loadVersions);
+  }
+
+  @Override
   public void dropPartitions(Set<Integer> partitionIndexes) {
     store.dropPartitions(partitionIndexes);
   }

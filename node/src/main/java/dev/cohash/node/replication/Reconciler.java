@@ -77,7 +77,7 @@ final class Reconciler {
     storedVersion = context.storage().readVersion();
     assignment = NodeAssignment.createEmpty(storedVersion);
     pass = new CoalescedTask<>(() -> runPass().exceptionally(Reconciler::logFailure));
-    retirement = new ReplicaRetirement(context, refreshRequester);
+    retirement = new ReplicaRetirement(context, new VersionLeases(context), refreshRequester);
     copier = new PartitionCopier(context, backupSource, this::getAssignment, pass::requestRun);
   }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed check is repeated.
 final class ReplicaRetirement {
-  /** A replica that moved away stays this long, for queries that use the previous placement. */
+  /** A replica that moved away stays this long, and while a query uses an earlier placement. */
   private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
 
   /** The pause between two checks, and how long the outcome of one is valid. */
@@ -31,12 +31,18 @@ final class ReplicaRetirement {
   private static final int REQUIRED_COPY_COUNT = 2;
 
   private final ReplicationContext context;
+  private final VersionLeases leases;
   private final Runnable refreshRequester;
+
+  /** For each unassigned replica, the first placement in which this node saw it so. */
+  private final Map<Integer, Long> unassignedPlacementVersions = new HashMap<>();
+
   private final Map<Integer, Long> nextCheckNanos = new HashMap<>();
   private final Map<Integer, Long> confirmationExpiryNanos = new HashMap<>();
 
   /** {@code refreshRequester} fetches the assignment again, which causes a pass. */
-  ReplicaRetirement(ReplicationContext context, Runnable refreshRequester) {
+  ReplicaRetirement(ReplicationContext context, VersionLeases leases, Runnable refreshRequester) {
+    this.leases = leases;
     this.context = context;
     this.refreshRequester = refreshRequester;
   }
@@ -52,13 +58,17 @@ final class ReplicaRetirement {
   Set<Integer> findRetiredPartitions(NodeAssignment assignment) {
     Set<Integer> unassignedIndexes = new TreeSet<>(findUnassignedReplicas(assignment).keySet());
     long nowNanos = context.getEventLoop().getTimeNanos();
+    unassignedPlacementVersions.keySet().retainAll(unassignedIndexes);
     nextCheckNanos.keySet().retainAll(unassignedIndexes);
     confirmationExpiryNanos.keySet().retainAll(unassignedIndexes);
     confirmationExpiryNanos.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
     for (int index : unassignedIndexes) {
       long checkNanos =
           nextCheckNanos.computeIfAbsent(index, _ -> nowNanos + RETIREMENT_DELAY.toNanos());
-      if (nowNanos - checkNanos >= 0) {
+      long placementVersion =
+          unassignedPlacementVersions.computeIfAbsent(
+              index, _ -> assignment.version().placementVersion());
+      if (nowNanos - checkNanos >= 0 && !leases.hasEarlierPlacement(placementVersion)) {
         long expiryNanos = nowNanos + CHECK_INTERVAL.toNanos();
         nextCheckNanos.put(index, expiryNanos);
         countCopies(assignment, index)

@@ -96,6 +96,9 @@ public interface ReplicaStorage {
   /** Does not block. */
   void setDistributionKeys(DistributionKeys keys);
 
+  /** Keeps what queries read at {@code loadVersions}, until the next call. Does not block. */
+  void setLeasedVersions(Set<Long> loadVersions);
+
   Set<Integer> getTableIds();
 
   void dropTables(Set<Integer> tableIds);

@@ -18,9 +18,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One version of a partition as a byte sequence, which the importing store keeps as a data file.
- * Immutable; needs no closing. Compaction changes the bytes of a version, so read all pieces from
- * one instance.
+ * One version of a partition, and for a peer its older ones, as a byte sequence, which the
+ * importing store keeps as a data file. Immutable; needs no closing. Compaction changes the bytes
+ * of a version, so read all pieces from one instance.
  *
  * <pre>
  * export = header extent* manifest
@@ -30,26 +30,55 @@ public final class PartitionExport {
   /** Verifying more bytes that are not cached could outlast the request for the first piece. */
   private static final long MAX_INLINE_VERIFICATION_BYTES = 64 << 20;
 
+  /** Older versions may add this many bytes, or a quarter, which leaves the file 80% live. */
+  private static final long MIN_OLDER_VERSION_BYTES = 16 << 20;
+
   private final PartitionSnapshot snapshot;
   private final Runnable verificationRequester;
   private final List<MemorySegment> parts = new ArrayList<>();
 
-  /** {@code verificationRequester} has the replica verified in the background. */
+  /**
+   * Includes the first of {@code olderVersions} that fit. {@code verificationRequester} has the
+   * replica verified in the background.
+   */
   public PartitionExport(
-      PartitionSnapshot snapshot, Set<Integer> droppedTableIds, Runnable verificationRequester) {
+      PartitionSnapshot snapshot,
+      List<PartitionVersion> olderVersions,
+      Set<Integer> droppedTableIds,
+      Runnable verificationRequester) {
     this.verificationRequester = verificationRequester;
     this.snapshot = snapshot;
     parts.add(encodePart(FileFormat.DATA::writeHeader));
     Map<Extent, Extent> exportedExtents = new HashMap<>();
-    for (Extent extent : snapshot.getVersion().listExtents()) {
-      exportedExtents.put(extent, new Extent(extent.file(), getByteCount(), extent.length()));
-      parts.add(extent.getMemory());
+    List<PartitionVersion> versions = new ArrayList<>();
+    versions.add(addVersion(snapshot.getVersion(), exportedExtents));
+    long remainingByteCount = Math.max(MIN_OLDER_VERSION_BYTES, getByteCount() / 4);
+    for (PartitionVersion version : olderVersions) {
+      remainingByteCount -=
+          version.listExtents().stream()
+              .filter(extent -> !exportedExtents.containsKey(extent))
+              .mapToLong(Extent::length)
+              .sum();
+      if (remainingByteCount < 0) {
+        break;
+      }
+      versions.add(addVersion(version, exportedExtents));
     }
-    PartitionVersion version =
-        snapshot
-            .getVersion()
-            .replaceExtents(extent -> exportedExtents.getOrDefault(extent, extent));
-    parts.add(encodePart(new StoreManifest(droppedTableIds, List.of(version))::writeManifest));
+    parts.add(encodePart(new StoreManifest(droppedTableIds, versions)::writeManifest));
+  }
+
+  /** Adds the extents that no added version has, and returns the version with their new offsets. */
+  private PartitionVersion addVersion(
+      PartitionVersion version, Map<Extent, Extent> exportedExtents) {
+    long offset = getByteCount();
+    for (Extent extent : version.listExtents()) {
+      if (exportedExtents.putIfAbsent(extent, new Extent(extent.file(), offset, extent.length()))
+          == null) {
+        parts.add(extent.getMemory());
+        offset += extent.length();
+      }
+    }
+    return version.replaceExtents(extent -> exportedExtents.getOrDefault(extent, extent));
   }
 
   public ReplicaState getState() {

@@ -74,7 +74,8 @@ public final class PartitionImport implements AutoCloseable {
     snapshot.verifyChecksums();
     replicas.dropTables(droppedTableSelector.apply(snapshot, manifest.droppedTableIds()));
 
-    replicas.publishImport(writer, file, snapshot);
+    replicas.publishImport(
+        writer, file, snapshot, manifest.versions().subList(1, manifest.versions().size()));
     replicas.saveManifest();
     return version.state();
   }

@@ -57,6 +57,7 @@ public final class ReplicaSet {
   private final Quarantine quarantine;
   private volatile List<PartitionVersion> durableVersions;
   private volatile boolean isManifestMissing;
+  private volatile Set<Long> leasedVersions = Set.of();
 
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
   private final Set<DataFile> newFiles = new HashSet<>();
@@ -227,20 +228,50 @@ public final class ReplicaSet {
             replicas.put(version.partitionIndex(), new Replica(snapshot, List.of()));
           } else {
             replicas.computeIfPresent(
-                version.partitionIndex(), (_, replica) -> replica.replaceCurrent(snapshot));
+                version.partitionIndex(), (_, replica) -> replaceCurrent(replica, snapshot));
           }
         });
   }
 
-  /** Makes {@code snapshot}, all of which is in {@code finishedFile}, current. */
-  void publishImport(DataFileWriter file, DataFile finishedFile, PartitionSnapshot snapshot) {
+  /** Makes {@code snapshot} current. It and {@code olderVersions} are in {@code finishedFile}. */
+  void publishImport(
+      DataFileWriter file,
+      DataFile finishedFile,
+      PartitionSnapshot snapshot,
+      List<PartitionVersion> olderVersions) {
     synchronized (updateLock) {
       keepFile(file, finishedFile);
-      replicas.merge(
+      replicas.compute(
           snapshot.getPartitionIndex(),
-          new Replica(snapshot, List.of()),
-          (replica, _) -> replica.replaceCurrent(snapshot));
+          (_, replica) ->
+              (replica == null
+                      ? new Replica(snapshot, List.of())
+                      : replaceCurrent(replica, snapshot))
+                  .addVersions(olderVersions, System.nanoTime()));
     }
+  }
+
+  private Replica replaceCurrent(Replica replica, PartitionSnapshot snapshot) {
+    long nowNanos = System.nanoTime();
+    return replica
+        .replaceCurrent(snapshot, nowNanos)
+        .removeExpiredVersions(leasedVersions, nowNanos);
+  }
+
+  /** Keeps the versions that are visible at {@code loadVersions}, until the next call. */
+  public void setLeasedVersions(Set<Long> loadVersions) {
+    leasedVersions = loadVersions;
+  }
+
+  /** Returns the retained versions that precede {@code snapshot}, newest first. */
+  public List<PartitionVersion> listOlderVersions(PartitionSnapshot snapshot) {
+    Replica replica = replicas.get(snapshot.getPartitionIndex());
+    long loadVersion = snapshot.getVersion().state().loadVersion();
+    return replica == null
+        ? List.of()
+        : replica.listOlderVersions().stream()
+            .filter(version -> version.state().loadVersion() < loadVersion)
+            .toList();
   }
 
   public void dropPartitions(Set<Integer> partitionIndexes) {
@@ -315,7 +346,8 @@ public final class ReplicaSet {
 
   /** Forgets expired versions, and frees the disk space of deleted files if it has grown large. */
   public void releaseOldVersions() {
-    replicas.replaceAll((_, replica) -> replica.removeExpiredVersions());
+    replicas.replaceAll(
+        (_, replica) -> replica.removeExpiredVersions(leasedVersions, System.nanoTime()));
     boolean needsUnmapping;
     synchronized (saveLock) {
       needsUnmapping = directory.needsUnmapping();
@@ -368,7 +400,7 @@ public final class ReplicaSet {
       PartitionSnapshot durable = new PartitionSnapshot(durableVersion, context, current);
       replicas.computeIfPresent(
           partitionIndex,
-          (_, replica) -> replica.replaceCurrent(durable).removeVersions(this::hasNewFile));
+          (_, replica) -> replaceCurrent(replica, durable).removeVersions(this::hasNewFile));
     } catch (CorruptDataException exception) {
       LOGGER.error("Dropping the replica of partition {}", partitionIndex, exception);
       replicas.remove(partitionIndex);
