@@ -72,7 +72,7 @@ final class BatchSender {
     PGConnection driver = connection.unwrap(PGConnection.class);
     try (Statement statement = connection.createStatement()) {
       statement.execute(
-          "BEGIN; SET LOCAL cohash.check_only = off; SET LOCAL cohash.batch_id = '%s'; SET LOCAL TimeZone = '%s'; SET LOCAL DateStyle = 'ISO, %s'"
+          "BEGIN; SET LOCAL client_min_messages = notice; SET LOCAL cohash.check_only = off; SET LOCAL cohash.batch_id = '%s'; SET LOCAL TimeZone = '%s'; SET LOCAL DateStyle = 'ISO, %s'"
               .formatted(
                   driver.escapeLiteral(plan.batchId()),
                   driver.escapeLiteral(options.getTimeZoneName()),

@@ -1,5 +1,8 @@
 package dev.cohash.cli.load;
 
+import java.io.InputStream;
+import java.io.BufferedInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import com.google.common.io.CountingInputStream;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
@@ -15,7 +18,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file, split by the same parser as the server's COPY. */
@@ -35,9 +37,7 @@ final class CsvSource implements RowSource {
     this.positionListener = positionListener;
     input = new CountingInputStream(Files.newInputStream(path));
     try {
-      reader =
-          CopyParser.openReader(
-              gzipped ? new GZIPInputStream(input, GZIP_BUFFER_BYTES) : input, options.encoding);
+      reader = CopyParser.openReader(gzipped ? openGzip(input) : input, options.encoding);
       match = findHeader(reader, table, options);
     } catch (IOException | RuntimeException e) {
       input.close();
@@ -114,10 +114,25 @@ final class CsvSource implements RowSource {
     reader.close();
   }
 
+  /** The JDK's stream would take a damaged header of a later member for the end of the file. */
+  private static InputStream openGzip(InputStream input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
+        .setDecompressConcatenated(true)
+        .get();
+  }
+
   private static FileHeader.Match findHeader(
       BufferedReader reader, Table table, FileOptions options) throws IOException {
     List<String> columnNames = table.columns().stream().map(Column::name).toList();
     if (options.noHeader) {
+      Character delimiter = FileHeader.findOtherDelimiter(reader, columnNames.size()).orElse(null);
+      if (delimiter != null) {
+        throw BadRows.createFormatError(
+            "--no-header reads fields between commas, but the first lines have %d fields between \"%s\""
+                .formatted(columnNames.size(), delimiter == '\t' ? "\\t" : delimiter),
+            "Add a header, which shows the delimiter.");
+      }
       return new FileHeader.Match(new FileHeader(0, ','), columnNames, List.of());
     }
     FileHeader.Match match = FileHeader.findBestMatch(reader, columnNames).orElse(null);

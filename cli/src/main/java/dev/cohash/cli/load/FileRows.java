@@ -178,12 +178,15 @@ final class FileRows {
 
   private boolean isRepeatedHeader(@Nullable String[] fields) {
     List<String> names = source.getFieldNames();
-    return fields.length > 1
-        && names.getLast().equals(fields[fields.length - 1])
-        && IntStream.range(1, fields.length)
-            .allMatch(index -> names.get(index).equals(fields[index]))
-        && fields[0] != null
-        && fields[0].endsWith(names.getFirst()); // It may have a byte order mark.
+    String firstField = fields[0];
+    if (firstField == null
+        || !IntStream.range(1, fields.length).allMatch(index -> names.get(index).equals(fields[index]))) {
+      return false;
+    }
+    // After a byte order mark, the quotes of the first name are part of the field.
+    String quotedName = '"' + names.getFirst().replace("\"", "\"\"") + '"';
+    return (fields.length > 1 || firstField.startsWith("\uFEFF"))
+        && (firstField.endsWith(names.getFirst()) || firstField.endsWith(quotedName));
   }
 
   private Column findColumn(String name, List<Column> earlierColumns) {

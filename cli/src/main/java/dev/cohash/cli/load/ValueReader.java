@@ -1,5 +1,7 @@
 package dev.cohash.cli.load;
 
+import java.util.List;
+import java.time.ZoneOffset;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import dev.cohash.common.catalog.Column;
@@ -25,6 +27,10 @@ final class ValueReader {
   private static final int ISO_DATE_CHARS = "2024-01-31".length();
   private static final int ISO_TIMESTAMP_CHARS = "2024-01-31 23:59:59".length();
   private static final Pattern SUBMICROSECOND_DIGITS = Pattern.compile("\\d\\d[.,]\\d{6}0*+[1-9]");
+
+  /** The usual spelling, which has no offset and so needs no second parse. */
+  private static final Pattern ISO_LOCAL_TIMESTAMP =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(?:\\.\\d*+)?");
 
   private final NumberReader numberReader;
   private final ZoneId timeZone;
@@ -63,8 +69,10 @@ final class ValueReader {
     }
     if (type.kind() == TypeKind.DATE && text.length() > ISO_DATE_CHARS) {
       return readDate(text, (LocalDate) value);
-    } else if (type.kind() == TypeKind.TIMESTAMP && hasZoneSyntax(text)) {
+    } else if (type.kind() == TypeKind.TIMESTAMP && !ISO_LOCAL_TIMESTAMP.matcher(text).matches()) {
       checkOffset(text, (LocalDateTime) value);
+    } else if (type.kind() == TypeKind.TIMESTAMPTZ && !timeZone.getRules().isFixedOffset()) {
+      checkLocalTime(text);
     } else if (value instanceof Double number) {
       numberReader.checkFloatingPoint(type, text, number);
     }
@@ -137,18 +145,30 @@ final class ValueReader {
     return timestamp.toLocalTime().equals(LocalTime.MIDNIGHT);
   }
 
-  /** Returns false for the usual spelling, which needs no second parse. */
-  private static boolean hasZoneSyntax(String text) {
-    return text.length() < ISO_TIMESTAMP_CHARS
-        || text.charAt(ISO_TIMESTAMP_CHARS - 3) != ':'
-        || !CharMatcher.anyOf(".0123456789").matchesAllOf(text.substring(ISO_TIMESTAMP_CHARS - 2));
+  /** Refuses a time without an offset that the zone repeats or skips, as when its clocks change. */
+  private void checkLocalTime(String text) {
+    LocalDateTime localTime = (LocalDateTime) parseValue(DataType.TIMESTAMP, text);
+    List<ZoneOffset> offsets = timeZone.getRules().getValidOffsets(localTime);
+    if (offsets.size() != 1 && !hasOffset(text)) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the time %s in %s".formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", timeZone),
+          "Write the value with its offset, or use a timestamp column.");
+    }
+  }
+
+  private boolean hasOffset(String text) {
+    return TextFormat.parseValue(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC, dateOrder)
+        .equals(TextFormat.parseValue(DataType.TIMESTAMPTZ, text, ZoneOffset.ofHours(1), dateOrder));
   }
 
   private void checkOffset(String text, LocalDateTime value) {
     Object assumed =
         parseValue(
             DataType.TIMESTAMPTZ, TextFormat.formatValue(DataType.TIMESTAMP, value, timeZone));
-    if (!parseValue(DataType.TIMESTAMPTZ, text).equals(assumed)) {
+    Instant instant = (Instant) parseValue(DataType.TIMESTAMPTZ, text);
+    // The first test accepts a skipped time without an offset, and the second a repeated one with.
+    if (!instant.equals(assumed) && !LocalDateTime.ofInstant(instant, timeZone).equals(value)) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
           "a timestamp column would lose the offset, which is not that of " + timeZone,

@@ -69,6 +69,25 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
   }
 
   /**
+   * Returns a delimiter other than the comma that divides each line near the top into {@code
+   * fieldCount} fields. Leaves the position of {@code reader} unchanged.
+   */
+  public static Optional<Character> findOtherDelimiter(BufferedReader reader, int fieldCount)
+      throws IOException {
+    String text = peekText(reader);
+    // The last line may be incomplete.
+    int lineCount = Math.max(1, (int) text.lines().count() - (text.length() < MAX_SEARCH_CHARS ? 0 : 1));
+    List<String> lines =
+        text.lines().limit(Math.min(lineCount, MAX_TITLE_LINES)).filter(line -> !line.isBlank()).toList();
+    return Lists.charactersOf(COMMON_DELIMITERS).stream()
+        .filter(delimiter -> delimiter != ',' && fieldCount > 1 && !lines.isEmpty())
+        .filter(
+            delimiter ->
+                lines.stream().allMatch(line -> splitLine(line, delimiter).size() == fieldCount))
+        .findFirst();
+  }
+
+  /**
    * Returns whether {@code fields}, of a line above the header, may be values of {@code types}. A
    * single text is taken for a title, and so is a word in place of a number or date, unless another
    * is valid and most fields are filled.

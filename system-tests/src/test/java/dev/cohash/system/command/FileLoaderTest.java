@@ -7,6 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.io.ByteArrayOutputStream;
+import com.google.common.primitives.Bytes;
+import java.nio.charset.StandardCharsets;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -114,6 +117,9 @@ class FileLoaderTest {
         arguments("id,day\n1,45323\n", "spreadsheet's day number"),
         arguments("id,day\n1,2024-02-01 18:00\n", "would lose the time of day"),
         arguments("id,changed_at\n1,2024-02-01 18:00:00-05\n", "would lose the offset"),
+        arguments("id,changed_at\n1,20240131T2359+01:00\n", "would lose the offset"),
+        arguments("id,changed_at\n1,2024-1-3 9:05-05:00\n", "would lose the offset"),
+        arguments("\uFEFF\"name\",id\na,1\n\uFEFF\"name\",id\nb,2\n", "line 3 repeats the header"),
         arguments("id,name,prize\n1,a,2\n", "\"prize\" is not one of the columns"),
         arguments("id,name,Name\n1,a,b\n", "names column \"name\" twice"),
         arguments("name,price\na,2\n", "lacks the required columns [id]"),
@@ -144,6 +150,63 @@ class FileLoaderTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("prices.csv", expectedMessage);
     assertThat(listRows()).isEmpty();
+  }
+
+  @Test
+  void refusesAFileWithoutAHeaderThatFitsAnotherDelimiter() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (name text, price numeric(8,2))");
+
+    assertThat(loadText("Apfel;1,50\nBirne;12,25\n", "--no-header").errorOutput())
+        .contains("2 fields between \";\"");
+    assertLoaded(loadText("a;b,1\nc,2\n", "--no-header"));
+    assertLoaded(loadText("\"d;e\",3\n", "--no-header"));
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY price"))
+        .containsExactly("a;b", "c", "d;e");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "timestamptz, Europe/Paris, 2024-10-27 02:30, occurs twice",
+    "timestamptz, Europe/London, 2024-10-27 01:30, occurs twice",
+    "timestamptz, Europe/Paris, 2024-03-31 02:30, does not exist",
+    "timestamptz, Europe/Paris, 2024-10-27 02:30+02, committed",
+    "timestamptz, Europe/Paris, 2024-03-31 02:30Z, committed",
+    "timestamptz, Europe/Paris, 2024-10-27 03:00, committed",
+    "timestamp, Europe/Paris, 2024-10-27 02:30+02, committed",
+    "timestamp, Europe/Paris, 2024-03-31 02:30, committed"
+  })
+  void needsTheOffsetOfATimeThatTheZoneRepeatsOrSkips(
+      String type, String zone, String value, String expectedMessage) throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (sold_at %s)".formatted(type));
+
+    CommandResult result = loadText("sold_at\n" + value, "--time-zone=" + zone);
+
+    assertThat(result.output() + result.errorOutput()).contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, 2", "1, 0, 0", "0, 1, 0", "0, 5, 0"})
+  void refusesAGzipFileWithADamagedLaterMember(int flippedBits, int keptByteCount, int expectedCount)
+      throws Exception {
+    byte[] secondMember = compressText("2\n");
+    secondMember[0] = (byte) (secondMember[0] ^ flippedBits);
+    Path file = directory.resolve("prices.csv.gz");
+    Files.write(
+        file,
+        Bytes.concat(
+            compressText("id\n1\n"),
+            keptByteCount == 0 ? secondMember : Arrays.copyOf(secondMember, keptByteCount)));
+
+    assertThat(runLoad(file).exitCode()).isEqualTo(expectedCount == 0 ? 1 : 0);
+    assertThat(listRows()).hasSize(expectedCount);
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   @Test
