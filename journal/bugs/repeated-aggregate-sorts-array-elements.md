@@ -7,4 +7,4 @@
 - **Tests.** `RepeatedSubplanTest`, and the script `repeated_aggregate_sorts_array_elements.py`.
 - **Cost.** More sort keys in such a query. Not measured.
 - **Remains.** The elements of two source rows of one group interleave if the rows are equal in every column that the query uses.
-  The position is not carried through `UNION ALL` or a grouping.
+  A grouping has no position; its order is unspecified in PostgreSQL too. The first fix also lost the position in a `UNION ALL`, which now keeps it, after the index of the input.

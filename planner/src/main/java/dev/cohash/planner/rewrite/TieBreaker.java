@@ -85,7 +85,7 @@ public final class TieBreaker {
         || !OrderDependence.readsTable(node)) {
       return node;
     }
-    PlanNode input = SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn);
+    PlanNode input = SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn, context);
     return switch (node) {
       case PlanNode.Window window ->
           new PlanNode.Window(

@@ -166,7 +166,16 @@ final class RepeatedSubplanTest {
               FROM products, unnest(words) word) w GROUP BY id""",
         """
         SELECT id, string_agg(word, ' ') AS name
-        FROM (SELECT id, word FROM products, unnest(words) word LIMIT 3) w GROUP BY id"""
+        FROM (SELECT id, word FROM products, unnest(words) word LIMIT 3) w GROUP BY id""",
+        """
+        SELECT id, string_agg(word, ' ') AS name
+        FROM (SELECT id, word FROM products, unnest(words[1:2]) word
+              UNION ALL SELECT id, words[3] FROM products) w GROUP BY id""",
+        """
+        SELECT id, string_agg(word, ' ') AS name
+        FROM (SELECT id, unnest(words[1:1]) AS word FROM products
+              UNION ALL SELECT id, unnest(words[4:]) FROM products
+              UNION ALL SELECT id, unnest(words[2:3]) FROM products LIMIT 3) w GROUP BY id"""
       })
   void keepsElementOrderInEachOccurrence(String subquery) throws SQLException {
     String sql =
