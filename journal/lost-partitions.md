@@ -58,7 +58,7 @@ deletion reaches, and a row references a deleted one. The planner and the loader
 | **Keep every key, once** | `KeyRepair` deletes a row only if another has its key, and moves the remaining descendants to that one. |
 
 The repair is a second batch, since it also writes to healthy partitions and reads the reverted ones through their ordinary replicas. A priority claim holds other
-batches back from before the discard. If the coordinator fails in between, `ACCEPT` does the repair; an upsert before that may replace the outdated copy, and is then removed with it.
+batches back from before the discard. If the coordinator fails in between, the next batch or `ACCEPT` does the repair.
 
 Rows with a dangling foreign key are not deleted: the lost batch may have given them another reference, or the referenced row may be the lost one. Validating
 the keys would take a scan of every referencing table in all partitions. So a cluster with any recorded loss plans without them, at the cost of join elimination

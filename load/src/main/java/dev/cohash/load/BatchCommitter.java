@@ -110,6 +110,13 @@ final class BatchCommitter {
           return repeat.get();
         }
         checkExclusion();
+        if (PartitionRepairer.isRepairDue(context.metadata())) {
+          priority.releaseClaim();
+          try (PartitionRepairer repairer = new PartitionRepairer(context)) {
+            repairer.completeRepair();
+          }
+          continue;
+        }
         ClusterState state = applyOverlay(committedState);
         if (staged != null && lostSplitRace(staged, state)) {
           countsStoredRows = false;

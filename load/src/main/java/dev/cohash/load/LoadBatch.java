@@ -44,6 +44,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,7 +140,7 @@ public final class LoadBatch implements AutoCloseable {
     }
     digestedStatementCount++;
     if (skipsConflicts(table, onConflict)) {
-      return keyCheck.appendNewRows(table, pages);
+      return appendNewRows(table, pages);
     }
     for (SpooledPage page : pages) {
       rows.addPage(page);
@@ -261,8 +265,8 @@ public final class LoadBatch implements AutoCloseable {
             request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())),
             request.exclusion(),
             request.statements());
-    return new BatchCommitter(context, getContents(), overlay, completeRequest, digest)
-        .commitBatch();
+    return runKeyCheck(
+        new BatchCommitter(context, getContents(), overlay, completeRequest, digest)::commitBatch);
   }
 
   /** Commits the rows alone, for the bootstrap role. {@code batchId} may be null. */
@@ -352,7 +356,7 @@ public final class LoadBatch implements AutoCloseable {
       for (PageSizes.Range range : PageSizes.divideRows(page.rows(), BatchRows.PAGE_ROW_COUNT)) {
         pages.add(new SpooledPage(page.selectRows(range.listRowIndexes()), spool));
       }
-      return keyCheck.appendNewRows(page.table(), pages);
+      return appendNewRows(page.table(), pages);
     }
     // Past the limits no statement can read the table, and the commit rejects a repeated key.
     if (page.onConflict() == ConflictAction.REPLACE
@@ -366,9 +370,47 @@ public final class LoadBatch implements AutoCloseable {
 
   /** The commit no longer checks that the keys of superseded insertions are new. */
   private void supersedeRows(Table table, Batch keys, boolean areKeysRewritten) {
-    keyCheck
-        .supersedeRows(table, keys, areKeysRewritten)
+    runKeyCheck(() -> keyCheck.supersedeRows(table, keys, areKeysRewritten))
         .ifPresent(checkedVersion -> readVersions.merge(table.id(), checkedVersion, Math::min));
+  }
+
+  private long appendNewRows(Table table, List<SpooledPage> pages) {
+    long appendedCount = keyCheck.appendNewRows(table, pages);
+    if (appendedCount < pages.stream().mapToLong(SpooledPage::getRowCount).sum()) {
+      awaitCheckedVersion();
+    }
+    return appendedCount;
+  }
+
+  private <T> T runKeyCheck(Supplier<T> check) {
+    try {
+      return check.get();
+    } catch (SqlException e) {
+      if (e.getSqlState() == SqlState.UNIQUE_VIOLATION
+          || e.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION) {
+        awaitCheckedVersion();
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Key checks read withheld versions, and statements do not. A client that is told of a stored key
+   * must find its row with the next statement.
+   */
+  private void awaitCheckedVersion() {
+    CompletableFuture<Void> visibility = context.metadata().awaitLastKnownVersion();
+    BlockingQueue<Boolean> completions = new LinkedBlockingQueue<>();
+    var _ = visibility.whenComplete((_, _) -> completions.add(true));
+    while (!visibility.isDone()) {
+      var _ = context.awaitCompletions(completions);
+    }
+    if (visibility.isCompletedExceptionally()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "no quorum of coordinators has confirmed the version at which the keys were checked",
+          "Nothing was stored. Retry, or connect to another coordinator.");
+    }
   }
 
   private static boolean skipsConflicts(Table table, ConflictAction onConflict) {

@@ -2,7 +2,11 @@ package dev.cohash.load;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -19,19 +23,23 @@ import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.replication.DescribeReplica;
+import dev.cohash.rpc.replication.DescribeReplica.Description;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -47,8 +55,7 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
     try (PartitionRepairer repairer = new PartitionRepairer(context)) {
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
         ClusterState state = context.metadata().getLastKnownState();
-        Map<Integer, PartitionEntry> contents = findContents(state);
-        List<Integer> revertedIndexes = sortByRecency(state, contents);
+        Map<Integer, Description> contents = findContents(state);
         repairer.claimPriority();
         if (commitReplacement(state, contents)
             instanceof CommitResult.Committed(long loadVersion)) {
@@ -60,10 +67,19 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
                 "no node has the latest version of the replicated tables, so their lost batches are discarded too; reload them");
           }
           try {
-            notices.addAll(repairer.repairKeys(revertedIndexes));
+            // A partition that was just emptied has no rows to check.
+            notices.addAll(
+                repairer.repairKeys(
+                    losses ->
+                        sortByRecency(
+                            Maps.filterValues(
+                                losses,
+                                loss ->
+                                    loss.loadVersion() != loadVersion
+                                        || loss.survivorVersion() != null))));
           } catch (SqlException failure) {
             notices.add(
-                "the partitions are discarded, but their primary keys may repeat until ACCEPT PARTITIONS: "
+                "the partitions are discarded, but their primary keys may repeat until the next batch or ACCEPT PARTITIONS: "
                     + failure.getMessage());
           }
           return notices;
@@ -79,31 +95,50 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
     MetadataService metadata = context.metadata();
     long loadVersion = metadata.readState(PartitionRepairer.READ_TIMEOUT).state().getLoadVersion();
     Map<Integer, PartitionLoss> losses = metadata.getLosses();
-    List<String> notices = List.of();
+    List<String> notices = new ArrayList<>();
+    Set<Integer> acceptedIndexes = new LinkedHashSet<>(partitionIndexes);
+    Set<Integer> skippedIndexes = Set.of();
     // Otherwise the command fails.
     if (losses.keySet().containsAll(partitionIndexes)) {
-      // Updates after an unchecked acceptance may have moved outdated rows to any partition.
-      boolean checksAllPartitions =
-          losses.values().stream().anyMatch(loss -> loss.accepted() && !loss.isComplete());
-      List<Integer> checkedIndexes =
-          IntStream.range(0, metadata.getLastKnownState().catalog().partitionCount())
-              .filter(index -> checksAllPartitions || losses.containsKey(index))
-              .boxed()
-              .sorted(Comparator.comparing(losses::containsKey))
-              .toList();
       try (PartitionRepairer repairer = new PartitionRepairer(context)) {
-        notices = repairer.repairKeys(checkedIndexes);
+        notices.addAll(repairer.repairKeys(this::listPartitionsToCheck));
+        skippedIndexes = repairer.getSkippedIndexes();
+      }
+      if (skippedIndexes.isEmpty()) {
+        // The check also covers the partitions whose acceptance was waiting for it.
+        acceptedIndexes.addAll(
+            Maps.filterValues(losses, loss -> Objects.equals(loss.keysChecked(), false)).keySet());
+      } else {
+        notices.add(
+            "the partitions stay incomplete, because their primary keys cannot be compared with those of the lost partitions %s; discard and accept those too, or recover them and repeat this statement"
+                .formatted(new TreeSet<>(skippedIndexes)));
+        // A partition that is complete stays so, and one of format 1 or 2 needs the wider check.
+        acceptedIndexes.removeAll(Maps.filterValues(losses, PartitionLoss::accepted).keySet());
       }
     }
-    metadata.acceptLosses(partitionIndexes, loadVersion);
+    metadata.acceptLosses(List.copyOf(acceptedIndexes), loadVersion, skippedIndexes.isEmpty());
     return notices;
   }
 
+  /** Updates after an acceptance in format 1 or 2 may have moved outdated rows to any partition. */
+  private List<Integer> listPartitionsToCheck(Map<Integer, PartitionLoss> losses) {
+    List<Integer> revertedIndexes = sortByRecency(losses);
+    if (losses.values().stream().noneMatch(loss -> loss.accepted() && loss.keysChecked() == null)) {
+      return revertedIndexes;
+    }
+    Set<Integer> allIndexes =
+        ContiguousSet.closedOpen(
+            0, context.metadata().getLastKnownState().catalog().partitionCount());
+    return ImmutableList.copyOf(
+        Iterables.concat(
+            Sets.difference(allIndexes, Set.copyOf(revertedIndexes)), revertedIndexes));
+  }
+
   /** Returns the newest intact content of a partition, unless its latest may be recovered. */
-  static Optional<PartitionEntry> findSurvivorIfLost(MetadataService metadata, int index) {
+  static Optional<Description> findSurvivorIfLost(MetadataService metadata, int index) {
     try {
       return Optional.of(
-          metadata.findSurvivingContent(List.of(index)).getOrDefault(index, PartitionEntry.EMPTY));
+          metadata.findSurvivingContent(List.of(index)).getOrDefault(index, Description.ABSENT));
     } catch (SqlException e) {
       if (e.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
         throw e;
@@ -116,22 +151,23 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
    * Returns the content to which each partition returns. If the replicated tables are lost, they
    * are included, and a partition that is unavailable only for that reason keeps its content.
    */
-  private Map<Integer, PartitionEntry> findContents(ClusterState state) {
+  private Map<Integer, Description> findContents(ClusterState state) {
     MetadataService metadata = context.metadata();
-    Map<Integer, PartitionEntry> contents = new TreeMap<>();
-    Optional<PartitionEntry> replicated = findSurvivorIfLost(metadata, REPLICATED_PARTITION_INDEX);
+    Map<Integer, Description> contents = new TreeMap<>();
+    Optional<Description> replicated = findSurvivorIfLost(metadata, REPLICATED_PARTITION_INDEX);
     if (replicated.isPresent()) {
       contents.put(REPLICATED_PARTITION_INDEX, replicated.get());
       for (int index : partitionIndexes) {
-        if (index < state.catalog().partitionCount()
-            && findStoredVersion(state, index, state.manifest().getEntry(index)).isPresent()) {
-          contents.put(index, state.manifest().getEntry(index));
+        if (index < state.catalog().partitionCount()) {
+          PartitionEntry entry = state.manifest().getEntry(index);
+          findStoredVersion(state, index, entry)
+              .ifPresent(version -> contents.put(index, new Description(entry, version)));
         }
       }
     }
     List<Integer> lostIndexes =
         partitionIndexes.stream().filter(index -> !contents.containsKey(index)).toList();
-    lostIndexes.forEach(index -> contents.put(index, PartitionEntry.EMPTY));
+    lostIndexes.forEach(index -> contents.put(index, Description.ABSENT));
     contents.putAll(metadata.findSurvivingContent(lostIndexes));
     // One assessment can err while nodes start, or while they apply and release a delta.
     context.checkCancellation();
@@ -141,21 +177,18 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
   }
 
   /**
-   * Returns the partitions that keep any content, the newest content first. Those of earlier
-   * discards count as the newest, and are included since their check omitted the partitions that
-   * were still lost.
+   * Returns the incomplete partitions, the newest content first. Those of earlier discards count as
+   * newer, since they have taken batches since; their check omitted the partitions that were still
+   * lost. An emptied partition has only rows that were loaded after its discard.
    */
-  private List<Integer> sortByRecency(ClusterState state, Map<Integer, PartitionEntry> contents) {
-    Map<Integer, Long> versions =
-        new TreeMap<>(Maps.transformValues(context.metadata().getLosses(), _ -> Long.MAX_VALUE));
-    contents.forEach(
-        (index, entry) -> {
-          if (index != REPLICATED_PARTITION_INDEX && entry.contentId() != 0) {
-            versions.put(index, findStoredVersion(state, index, entry).orElse(0));
-          }
-        });
-    return versions.entrySet().stream()
-        .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
+  static List<Integer> sortByRecency(Map<Integer, PartitionLoss> losses) {
+    Comparator<PartitionLoss> order =
+        Comparator.comparingLong(PartitionLoss::loadVersion)
+            .thenComparing(
+                PartitionLoss::survivorVersion, Comparator.nullsFirst(Comparator.reverseOrder()));
+    return losses.entrySet().stream()
+        .filter(entry -> !entry.getValue().isComplete())
+        .sorted(Map.Entry.comparingByValue(order))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -168,18 +201,17 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
             nodeId ->
                 context
                     .sendRequest(nodeId, new DescribeReplica(index))
-                    .exceptionally(_ -> DescribeReplica.Description.ABSENT)
+                    .exceptionally(_ -> Description.ABSENT)
                     .join())
         .filter(replica -> replica.entry().contentId() == entry.contentId())
-        .mapToLong(DescribeReplica.Description::loadVersion)
+        .mapToLong(Description::loadVersion)
         .findFirst();
   }
 
-  private CommitResult commitReplacement(
-      ClusterState state, Map<Integer, PartitionEntry> contents) {
+  private CommitResult commitReplacement(ClusterState state, Map<Integer, Description> contents) {
     MetadataService metadata = context.metadata();
-    Map<Integer, PartitionEntry> survivors =
-        new TreeMap<>(Maps.filterValues(contents, entry -> entry.contentId() != 0));
+    Map<Integer, Description> survivors =
+        new TreeMap<>(Maps.filterValues(contents, content -> content.entry().contentId() != 0));
     long stagingId = metadata.beginBatch();
     try (SpoolFile spool = new SpoolFile(context.spoolDirectory())) {
       Map<Integer, Batch> splitRows = collectSplitRows(state);
@@ -197,7 +229,10 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
       }
       DeltaStager stager = new DeltaStager(context, stagingId, deltas, spool);
       List<PartitionDelta> staged =
-          new RemovalMeasurement(context, state.replaceEntries(survivors), stagingId)
+          new RemovalMeasurement(
+                  context,
+                  state.replaceEntries(Maps.transformValues(survivors, Description::entry)),
+                  stagingId)
               .subtractRemovedRows(
                   stager.stageDeltas(),
                   Maps.filterValues(deltas, DeltaBuilder.PartitionDeltas::removesRows).keySet());

@@ -14,6 +14,8 @@ import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.cluster.PartitionLoss;
+import dev.cohash.metadata.cluster.PartitionLoss.PendingRepair;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.CommitResult;
@@ -22,12 +24,14 @@ import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +47,7 @@ final class PartitionRepairer implements AutoCloseable {
   private final MetadataService metadata;
   private final CommitPriority priority;
   private Duration attemptDuration = MIN_ATTEMPT_DURATION;
+  private Set<Integer> skippedIndexes = Set.of();
 
   PartitionRepairer(LoadContext context) {
     this.context = context;
@@ -55,14 +60,40 @@ final class PartitionRepairer implements AutoCloseable {
     priority.claimPriority(listTableWrites(metadata.getLastKnownState()), attemptDuration);
   }
 
-  /** Returns the notices. {@code revertedIndexes} is as in {@link KeyRepair}. */
-  List<String> repairKeys(List<Integer> revertedIndexes) {
+  /**
+   * Returns whether a batch must first repair the keys, because a discard has not, or has skipped
+   * partitions that are available now. Its key checks would find only one of two rows with a key.
+   */
+  static boolean isRepairDue(MetadataService metadata) {
+    Collection<PartitionLoss> losses = metadata.getLosses().values();
+    return losses.stream().anyMatch(loss -> loss.pendingRepair() == PendingRepair.ALL_PARTITIONS)
+        || (losses.stream().anyMatch(loss -> loss.pendingRepair() != null)
+            && metadata.checkHealth().unavailablePartitionIndexes().isEmpty());
+  }
+
+  /** Repairs the keys, unless a discard or another batch that has priority does so meanwhile. */
+  void completeRepair() {
+    claimPriority();
+    ClusterState state = metadata.getLastKnownState();
+    priority.awaitEarlierClaims(listTableWrites(state), state.catalog());
+    if (isRepairDue(metadata)) {
+      List<String> _ = repairKeys(PartitionDiscarder::sortByRecency);
+    }
+  }
+
+  /**
+   * Returns the notices.
+   *
+   * @param indexSelector maps the losses to the {@code revertedIndexes} of {@link KeyRepair}, which
+   *     include each partition with a pending repair
+   */
+  List<String> repairKeys(Function<Map<Integer, PartitionLoss>, List<Integer>> indexSelector) {
     String problem = "batches conflicted with it, or a partition was unavailable";
     for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
       claimPriority();
       Stopwatch stopwatch = Stopwatch.createStarted();
       try {
-        Optional<List<String>> notices = commitChanges(revertedIndexes);
+        Optional<List<String>> notices = commitChanges(indexSelector);
         if (notices.isPresent()) {
           notices.get().forEach(LoggerFactory.getLogger(PartitionRepairer.class)::warn);
           return notices.get();
@@ -78,27 +109,37 @@ final class PartitionRepairer implements AutoCloseable {
         "Pause the loads, and run ACCEPT PARTITIONS when the partitions are available.");
   }
 
+  /** Returns the partitions whose keys the last repair could not compare, as they were lost. */
+  Set<Integer> getSkippedIndexes() {
+    return skippedIndexes;
+  }
+
   @Override
   public void close() {
     priority.releaseClaim();
   }
 
   /** Returns the notices, or empty if the attempt must be repeated. */
-  private Optional<List<String>> commitChanges(List<Integer> revertedIndexes) {
+  private Optional<List<String>> commitChanges(
+      Function<Map<Integer, PartitionLoss>, List<Integer>> indexSelector) {
     StateRead read = metadata.readState(READ_TIMEOUT);
     metadata.checkLinearizable(read);
     ClusterState state = read.state();
+    List<Integer> revertedIndexes = indexSelector.apply(metadata.getLosses());
     try (SpoolFile spool = new SpoolFile(context.spoolDirectory());
         ScratchMemory memory = new ScratchMemory(context.spoolDirectory());
         DeltaBuilder builder = new DeltaBuilder(context, state.catalog(), 0)) {
+      skippedIndexes = findLostPartitions();
       List<String> notices =
-          new KeyRepair(context, state, revertedIndexes, findLostPartitions(), builder, memory)
+          new KeyRepair(context, state, revertedIndexes, skippedIndexes, builder, memory)
               .routeChanges();
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas = builder.encodeDeltas(spool);
-      return deltas.isEmpty()
-              || (awaitAvailability(deltas.keySet()) && commitDeltas(state, deltas, spool))
-          ? Optional.of(notices)
-          : Optional.empty();
+      if (!deltas.isEmpty()
+          && !(awaitAvailability(deltas.keySet()) && commitDeltas(state, deltas, spool))) {
+        return Optional.empty();
+      }
+      metadata.recordKeyRepair(state.getLoadVersion(), skippedIndexes.isEmpty());
+      return Optional.of(notices);
     }
   }
 

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -177,6 +178,36 @@ class LoadBatchTest {
 
     assertThat(cluster.readRows(customers))
         .containsExactlyInAnyOrder(List.of(0L, 0L), List.of(1L, expectedValue), List.of(2L, 9L));
+  }
+
+  /**
+   * The large batch is withheld from queries for a moment. A slow machine can only hide a failure.
+   */
+  @ParameterizedTest
+  @CsvSource({"IGNORE", "ERROR"})
+  void reportsAStoredKeyOnlyOnceQueriesSeeIt(ConflictAction action) {
+    MetadataService metadata = cluster.getMetadata();
+    long nextVersion = metadata.getLastKnownState().getLoadVersion() + 1;
+    CompletableFuture<Void> largeBatch =
+        CompletableFuture.runAsync(
+            () ->
+                commitBatch(batch -> insertRows(batch, customers, createRows(0, 300_000, _ -> 0L))),
+            Thread::startVirtualThread);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> metadata.getLastKnownState().getLoadVersion() >= nextVersion);
+
+    try (LoadBatch batch = cluster.openBatch(() -> false)) {
+      writeRows(batch, customers, createRows(0, 1, _ -> 1L), action);
+      if (action == ConflictAction.ERROR) {
+        assertSqlState(SqlState.UNIQUE_VIOLATION, () -> batch.commitBatch(null));
+      }
+      assertThat(metadata.readVisibleState(Duration.ofMinutes(1)).state().getLoadVersion())
+          .isEqualTo(nextVersion);
+    } finally {
+      largeBatch.join();
+    }
   }
 
   @Test

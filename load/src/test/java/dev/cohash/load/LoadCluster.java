@@ -84,12 +84,37 @@ final class LoadCluster implements AutoCloseable {
 
   /** Starts the nodes that are not running, and returns when all replicas are current. */
   void startNodes() {
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      nodes.computeIfAbsent(nodeId, this::startNode);
-    }
+    startStoppedNodes();
     await()
         .atMost(TIMEOUT)
         .until(() -> metadata.checkHealth().healthyPartitionCount() == PARTITION_COUNT);
+  }
+
+  void startStoppedNodes() {
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      nodes.computeIfAbsent(nodeId, this::startNode);
+    }
+  }
+
+  /** Returns when no node keeps a delta, which could restore a lost replica. */
+  void awaitReleasedDeltas() {
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                nodes.values().stream()
+                    .allMatch(
+                        node ->
+                            node.replication()
+                                    .checkSettled(
+                                        metadata.getRevision(),
+                                        metadata.getLastKnownState().getLoadVersion())
+                                    .join()
+                                && node.store().listStagingIds().isEmpty()));
+  }
+
+  LoadService getLoader() {
+    return loader;
   }
 
   void stopNode(int nodeId) {

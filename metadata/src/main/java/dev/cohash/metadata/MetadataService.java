@@ -6,7 +6,6 @@ import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
-import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.backup.MaintenanceContext;
 import dev.cohash.metadata.backup.PurgeRunner;
 import dev.cohash.metadata.cluster.ClusterHealth;
@@ -41,6 +40,7 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.replication.DescribeReplica;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
@@ -159,6 +159,14 @@ public final class MetadataService implements AutoCloseable {
     Futures.awaitResult(publisher.publishVersion(loadVersion));
   }
 
+  /** Completes once queries see the last known load version. Fails if no quorum confirms that. */
+  public CompletableFuture<Void> awaitLastKnownVersion() {
+    MetadataState state = store.getState();
+    return state.visibleVersion() == null
+        ? CompletableFuture.completedFuture(null)
+        : publisher.awaitVisibility(state.getLoadVersion());
+  }
+
   /** Returns the last known state without blocking. Its placement may be unassigned. */
   public ClusterState getLastKnownState() {
     return store.getState().toClusterState();
@@ -205,6 +213,7 @@ public final class MetadataService implements AutoCloseable {
   public void checkLinearizable(StateRead read) {
     if (!read.linearizable()) {
       store.getState().checkNoRollback();
+      consensus.checkNoRemoteRollback();
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "no quorum of coordinators has confirmed this coordinator's metadata",
@@ -331,7 +340,8 @@ public final class MetadataService implements AutoCloseable {
    * any. A former replica that has it first becomes a serving one. Fails with 55000 if the latest
    * version of one may still be recovered.
    */
-  public Map<Integer, PartitionEntry> findSurvivingContent(Collection<Integer> partitionIndexes) {
+  public Map<Integer, DescribeReplica.Description> findSurvivingContent(
+      Collection<Integer> partitionIndexes) {
     while (true) {
       checkWritable();
       LossAssessor assessor = new LossAssessor(transport, pollInventory());
@@ -342,8 +352,7 @@ public final class MetadataService implements AutoCloseable {
       }
       Optional<Command> reinstatement = assessor.planReinstatement(survivors);
       if (reinstatement.isEmpty()) {
-        return new TreeMap<>(
-            Maps.transformValues(survivors, survivor -> survivor.replica().entry()));
+        return new TreeMap<>(Maps.transformValues(survivors, LossAssessor.Survivor::replica));
       }
       submitCommand(reinstatement.get());
     }
@@ -358,19 +367,34 @@ public final class MetadataService implements AutoCloseable {
       long checkedVersion,
       List<PartitionDelta> deltas,
       long stagedRevision,
-      Map<Integer, PartitionEntry> survivors) {
+      Map<Integer, DescribeReplica.Description> survivors) {
     Command command =
-        new Command.DiscardPartitions(stagingId, checkedVersion, deltas, stagedRevision, survivors);
+        new Command.DiscardPartitions(
+            stagingId,
+            checkedVersion,
+            deltas,
+            stagedRevision,
+            new TreeMap<>(Maps.transformValues(survivors, DescribeReplica.Description::entry)),
+            new TreeMap<>(
+                Maps.transformValues(survivors, DescribeReplica.Description::loadVersion)));
     return ((CommandResult.CommitDecided) submitCommand(command)).result();
   }
 
-  /**
-   * Declares complete the partitions that were discarded up to {@code checkedVersion}, and whose
-   * keys the caller has made unique since.
-   */
-  public void acceptLosses(List<Integer> partitionIndexes, long checkedVersion) {
+  /** See {@link Command.RecordKeyRepair}. The last known losses include it afterwards. */
+  public void recordKeyRepair(long checkedVersion, boolean isComplete) {
+    submitCommand(new Command.RecordKeyRepair(checkedVersion, isComplete));
     checkWritable();
-    submitCommand(new Command.AcceptLosses(partitionIndexes, checkedVersion, true));
+  }
+
+  /**
+   * Accepts the losses of the partitions that were discarded up to {@code checkedVersion}. They are
+   * complete if {@code areKeysChecked}, which means that the caller has made their keys unique
+   * since.
+   */
+  public void acceptLosses(
+      List<Integer> partitionIndexes, long checkedVersion, boolean areKeysChecked) {
+    checkWritable();
+    submitCommand(new Command.AcceptLosses(partitionIndexes, checkedVersion, areKeysChecked));
   }
 
   /** Polls every node, waiting a second at most for the quorum, and two for the nodes. */

@@ -4,7 +4,9 @@ import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
 import static dev.cohash.metadata.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.raft.RatisSettings;
 import dev.cohash.rpc.ChannelSecurity;
@@ -217,6 +219,33 @@ class DivergedLogTest {
     IntStream.range(0, 3).forEach(cluster::startCoordinator);
     cluster.awaitReady();
     cluster.assertReplicas(0, "only on 1 and 2");
+  }
+
+  @Test
+  void intactCoordinatorReportsTheRollbackOfTheOthers() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    cluster.backUpCoordinator(0);
+    cluster.backUpCoordinator(1);
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+    cluster.awaitReady();
+    cluster.loadBatch(2, "acknowledged");
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    for (int index = 0; index < 2; index++) {
+      cluster.restoreCoordinator(index);
+      cluster.startCoordinator(index);
+    }
+    assertRollback(0);
+
+    cluster.startCoordinator(2);
+
+    MetadataService intact = cluster.getCoordinator(2);
+    waitUntil(() -> intact.getLastKnownState().placement().isAssigned());
+    waitUntil(
+        () ->
+            catchThrowable(() -> intact.checkLinearizable(intact.readState(Duration.ofSeconds(1))))
+                    instanceof SqlException error
+                && error.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
   }
 
   @Test

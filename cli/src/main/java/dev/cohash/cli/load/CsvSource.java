@@ -1,16 +1,15 @@
 package dev.cohash.cli.load;
 
-import java.io.InputStream;
-import java.io.BufferedInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import com.google.common.io.CountingInputStream;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.copy.FileHeader;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV file, split by the same parser as the server's COPY. */

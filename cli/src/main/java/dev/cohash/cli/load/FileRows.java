@@ -180,7 +180,8 @@ final class FileRows {
     List<String> names = source.getFieldNames();
     String firstField = fields[0];
     if (firstField == null
-        || !IntStream.range(1, fields.length).allMatch(index -> names.get(index).equals(fields[index]))) {
+        || !IntStream.range(1, fields.length)
+            .allMatch(index -> names.get(index).equals(fields[index]))) {
       return false;
     }
     // After a byte order mark, the quotes of the first name are part of the field.

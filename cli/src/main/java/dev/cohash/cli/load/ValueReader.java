@@ -1,7 +1,5 @@
 package dev.cohash.cli.load;
 
-import java.util.List;
-import java.time.ZoneOffset;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import dev.cohash.common.catalog.Column;
@@ -16,6 +14,8 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -152,14 +152,16 @@ final class ValueReader {
     if (offsets.size() != 1 && !hasOffset(text)) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "the time %s in %s".formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", timeZone),
+          "the time %s in %s"
+              .formatted(offsets.isEmpty() ? "does not exist" : "occurs twice", timeZone),
           "Write the value with its offset, or use a timestamp column.");
     }
   }
 
   private boolean hasOffset(String text) {
     return TextFormat.parseValue(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC, dateOrder)
-        .equals(TextFormat.parseValue(DataType.TIMESTAMPTZ, text, ZoneOffset.ofHours(1), dateOrder));
+        .equals(
+            TextFormat.parseValue(DataType.TIMESTAMPTZ, text, ZoneOffset.ofHours(1), dateOrder));
   }
 
   private void checkOffset(String text, LocalDateTime value) {

@@ -18,6 +18,7 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
+import dev.cohash.load.ValueLengthCheck;
 import dev.cohash.load.copy.CopyFormatter;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
@@ -308,10 +309,25 @@ final class StatementExecutor {
 
   private StatementResult updateRows(Statement.Update update, Execution execution) {
     beginWrite(AccessLevel.LOADER, "UPDATE", execution);
+    checkPinnedTarget(update.table(), execution);
     Statement.Insert upsert =
         new Statement.Insert(
             update.table(), update.source(), ColumnDefaults.NONE, ConflictAction.REPLACE);
     return new Command("UPDATE " + writeRows(upsert, execution));
+  }
+
+  /** At a pinned version, an UPDATE or DELETE would skip the rows that were committed since. */
+  private void checkPinnedTarget(Table table, Execution execution) {
+    long loadVersion = execution.read().state().getLoadVersion();
+    long pinnedVersion = settings.getPinnedLoadVersion().orElse(loadVersion);
+    if (pinnedVersion < loadVersion
+        && !metadata.listWrites(table.id(), pinnedVersion, loadVersion).isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "table \"%s\" cannot be changed at load version %d, because it has been written since"
+              .formatted(table.name(), pinnedVersion),
+          "Use RESET cohash.load_version to change the latest version.");
+    }
   }
 
   private StatementResult createTableAs(Statement.CreateTableAs create, Execution execution) {
@@ -348,6 +364,10 @@ final class StatementExecutor {
       digestQuery(insert, execution);
     }
     Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
+    // The first attempt of a resend may have been stored by a release without this limit.
+    if (transaction.getAttempt().findFirstAttempt().isEmpty()) {
+      ValueLengthCheck.checkRows(insert.table(), insert.source().root(), source.rows());
+    }
     return insert.source().readsUserTable()
         ? batch.insertQueryResult(
             insert.table(),
@@ -380,6 +400,7 @@ final class StatementExecutor {
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
     beginWrite(AccessLevel.LOADER, "DELETE", execution);
+    checkPinnedTarget(delete.table(), execution);
     LoadBatch batch = transaction.getBatch();
     batch.digestStatement(delete.table(), execution.text().get(), delete.keys());
     Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /** Reads the UTF-8 input of COPY FROM, and CSV files. */
 public final class CopyParser {
   /** In code points, without quotes and escapes. */
-  static final int MAX_FIELD_CHARS = 1 << 20;
+  public static final int MAX_FIELD_CHARS = 1 << 20;
 
   /** A line with only this text ends the data; psql sends it after data in a script. */
   static final String END_MARKER = "\\.";
@@ -146,9 +146,13 @@ public final class CopyParser {
     return reader;
   }
 
+  public static boolean exceedsFieldLimit(CharSequence value) {
+    return value.length() > MAX_FIELD_CHARS
+        && Character.codePointCount(value, 0, value.length()) > MAX_FIELD_CHARS;
+  }
+
   static void checkFieldLength(CharSequence value, long lineNumber) {
-    if (value.length() > MAX_FIELD_CHARS
-        && Character.codePointCount(value, 0, value.length()) > MAX_FIELD_CHARS) {
+    if (exceedsFieldLimit(value)) {
       throw createFieldLengthError(lineNumber);
     }
   }

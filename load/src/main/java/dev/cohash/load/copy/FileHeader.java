@@ -76,9 +76,13 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
       throws IOException {
     String text = peekText(reader);
     // The last line may be incomplete.
-    int lineCount = Math.max(1, (int) text.lines().count() - (text.length() < MAX_SEARCH_CHARS ? 0 : 1));
+    int lineCount =
+        Math.max(1, (int) text.lines().count() - (text.length() < MAX_SEARCH_CHARS ? 0 : 1));
     List<String> lines =
-        text.lines().limit(Math.min(lineCount, MAX_TITLE_LINES)).filter(line -> !line.isBlank()).toList();
+        text.lines()
+            .limit(Math.min(lineCount, MAX_TITLE_LINES))
+            .filter(line -> !line.isBlank())
+            .toList();
     return Lists.charactersOf(COMMON_DELIMITERS).stream()
         .filter(delimiter -> delimiter != ',' && fieldCount > 1 && !lines.isEmpty())
         .filter(

@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Address;
@@ -14,15 +15,18 @@ import dev.cohash.rpc.Transport;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable reads without a leader or a lease. Every committed command is in the log of a
  * majority, so a coordinator that has applied as far as each member of some majority has appended
  * is current, provided that it has applied the same commands. See journal/metadata.md for why
- * Ratis's ReadIndex is not used. Confined to the event loop.
+ * Ratis's ReadIndex is not used. Confined to the event loop, except {@link #findRollbackError}.
  */
 final class QuorumReader {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -35,17 +39,23 @@ final class QuorumReader {
    * @param clusterId 0 if the log has not created a cluster
    * @param lastCommand null if it has none with an id
    * @param isVerified whether the process has ruled out that its disk is an outdated backup
+   * @param rollback the evidence that the log lacks acknowledged commands, or null
    */
   record Position(
       long clusterId,
       LogStatus status,
       LogHistory.@Nullable CommandId lastCommand,
-      boolean isVerified) {}
+      boolean isVerified,
+      Command.@Nullable RecordRollback rollback) {}
 
   private final Transport transport;
   private final MetadataStore store;
   private final List<Address> addresses;
   private final Set<Read> pendingReads = new LinkedHashSet<>();
+
+  /** By coordinator index, from its last reply. A diverged log never receives these commands. */
+  private final Map<Integer, Command.RecordRollback> rollbacks = new ConcurrentHashMap<>();
+
   private long appliedIndex = -1;
 
   QuorumReader(Transport transport, List<Address> addresses, MetadataStore store) {
@@ -73,6 +83,32 @@ final class QuorumReader {
     return read.future;
   }
 
+  /** Returns the 55000 that explains a failed read, if another coordinator has lost metadata. */
+  Optional<SqlException> findRollbackError() {
+    return rollbacks.entrySet().stream()
+        .findFirst()
+        .map(
+            entry ->
+                new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "coordinator %d has lost metadata: node %d has seen %s, and this coordinator has %s"
+                        .formatted(
+                            entry.getKey(),
+                            entry.getValue().nodeId(),
+                            entry.getValue().version(),
+                            store.getState().getVersion()),
+                    "Restore the newest coordinator disk; see docs/operations.md."));
+  }
+
+  private void recordRollback(int coordinatorIndex, Position position) {
+    Command.RecordRollback rollback = position.rollback();
+    if (rollback != null && position.clusterId() == store.getState().getClusterId()) {
+      rollbacks.put(coordinatorIndex, rollback);
+    } else {
+      rollbacks.remove(coordinatorIndex);
+    }
+  }
+
   private final class Read {
     private final CompletableFuture<Void> future = new CompletableFuture<>();
     private final SetMultimap<Integer, Position> positionsByCoordinator = HashMultimap.create();
@@ -96,6 +132,9 @@ final class QuorumReader {
           .sendRequest(addresses.get(index), new ReadPosition(), timeout)
           .whenComplete(
               (position, failure) -> {
+                if (failure == null) {
+                  recordRollback(index, position);
+                }
                 if (failure == null
                     && position.status().participating()
                     && (position.isVerified() || !requiresVerification)) {

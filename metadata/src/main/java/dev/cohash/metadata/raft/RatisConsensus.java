@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
 
     transport.registerBlockingHandler(
-        QuorumReader.ReadPosition.class, _ -> log.readPosition(isVerified.getAsBoolean()));
+        QuorumReader.ReadPosition.class,
+        _ -> log.readPosition(isVerified.getAsBoolean(), store.getState().rollback()));
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
     eventLoop.execute(() -> probeCoordinators(1));
@@ -104,6 +106,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
     return readState(timeout, true);
+  }
+
+  /** Fails with 55000 if the last reply of another coordinator said that it has lost metadata. */
+  public void checkNoRemoteRollback() {
+    Optional<SqlException> error = reader.findRollbackError();
+    if (error.isPresent()) {
+      throw error.get();
+    }
   }
 
   /** {@code isVerified} tells whether this process has ruled out that its disk is outdated. */

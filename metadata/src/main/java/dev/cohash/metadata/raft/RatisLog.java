@@ -3,6 +3,7 @@ package dev.cohash.metadata.raft;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** This coordinator's Ratis server. Methods other than {@link #findLeaderIndex} may block. */
@@ -146,13 +148,15 @@ final class RatisLog implements AutoCloseable {
   }
 
   /** {@code isVerified} was read earlier, because verification may wait for further entries. */
-  QuorumReader.Position readPosition(boolean isVerified) {
+  QuorumReader.Position readPosition(
+      boolean isVerified, Command.@Nullable RecordRollback rollback) {
     try {
       return new QuorumReader.Position(
           historyGuard.readClusterId(division),
           readStatus(),
           historyGuard.readHistory(division).findLastCommand(),
-          isVerified);
+          isVerified,
+          rollback);
     } catch (IOException | IllegalStateException exception) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
     }

@@ -37,7 +37,7 @@ public record VersionPublisher(
   }
 
   /** Completes when {@code loadVersion}, which has committed, is visible; else fails with 08007. */
-  CompletableFuture<Void> awaitVisibility(long loadVersion) {
+  public CompletableFuture<Void> awaitVisibility(long loadVersion) {
     return consensus
         .readLatestState(CONSENSUS_TIMEOUT)
         .thenCompose(

@@ -106,14 +106,24 @@ public sealed interface Command {
    * @param checkedVersion the version whose split rows the deltas contain
    * @param stagedRevision as in {@code BatchCommit}; null in logs that predate it
    * @param survivors by partition index; null in logs that predate it
+   * @param survivorVersions the load version of each of {@code survivors}; likewise null
    */
   record DiscardPartitions(
       long stagingId,
       long checkedVersion,
       List<PartitionDelta> deltas,
       @Nullable Long stagedRevision,
-      @Nullable Map<Integer, PartitionEntry> survivors)
+      @Nullable Map<Integer, PartitionEntry> survivors,
+      @Nullable Map<Integer, Long> survivorVersions)
       implements Command {}
+
+  /**
+   * Records that the keys of the partitions that were discarded up to {@code loadVersion} are
+   * unique among the available partitions.
+   *
+   * @param isComplete whether all partitions were available
+   */
+  record RecordKeyRepair(long loadVersion, boolean isComplete) implements Command {}
 
   /**
    * Accepts the losses of partitions, unless they were discarded again after {@code loadVersion}.

@@ -214,6 +214,7 @@ public final class MetadataStore {
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
       case Command.AddHolders addition -> editor.addHolders(addition.holders());
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
+      case Command.RecordKeyRepair repair -> editor.recordKeyRepair(repair);
       case Command.AcceptLosses accept -> editor.acceptLosses(accept);
       case Command.PublishVersion(long loadVersion) -> editor.publishVersion(loadVersion);
       case Command.ClaimPriority(PriorityClaim claim) -> editor.claimPriority(claim);
@@ -367,7 +368,9 @@ public final class MetadataStore {
       return new CommitResult.CopiesLost();
     }
     editor.revertPartitions(
-        command.deltas(), Objects.requireNonNullElse(command.survivors(), Map.of()));
+        command.deltas(),
+        Objects.requireNonNullElse(command.survivors(), Map.of()),
+        Objects.requireNonNullElse(command.survivorVersions(), Map.of()));
     CommitResult result = new CommitResult.Committed(editor.appendBatch(commit));
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());

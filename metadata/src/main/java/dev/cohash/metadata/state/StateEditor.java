@@ -361,7 +361,10 @@ final class StateEditor {
   /**
    * Returns partitions to their surviving content, for the {@link #appendBatch} of {@code deltas}.
    */
-  void revertPartitions(List<PartitionDelta> deltas, Map<Integer, PartitionEntry> survivors) {
+  void revertPartitions(
+      List<PartitionDelta> deltas,
+      Map<Integer, PartitionEntry> survivors,
+      Map<Integer, Long> survivorVersions) {
     Map<Integer, PartitionEntry> entries = new HashMap<>();
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
@@ -376,7 +379,17 @@ final class StateEditor {
           manifest.getEntry(index).statistics().countRows()
               - survivor.statistics().countRows()
               - delta.statistics().countRows();
-      losses.put(index, new PartitionLoss(manifest.loadVersion() + 1, rowCount, false, null));
+      losses.put(
+          index,
+          new PartitionLoss(
+              manifest.loadVersion() + 1,
+              rowCount,
+              false,
+              null,
+              survivorVersions.get(index),
+              survivorVersions.containsKey(index)
+                  ? PartitionLoss.PendingRepair.ALL_PARTITIONS
+                  : null));
       entries.put(index, survivor);
       if (!survivors.containsKey(index) && index != PartitionEntry.REPLICATED_PARTITION_INDEX) {
         partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
@@ -418,6 +431,16 @@ final class StateEditor {
     restoreSource = null;
   }
 
+  void recordKeyRepair(Command.RecordKeyRepair command) {
+    losses = new HashMap<>(losses);
+    losses.replaceAll(
+        (_, loss) ->
+            loss.pendingRepair() == null || loss.loadVersion() > command.loadVersion()
+                ? loss
+                : loss.withPendingRepair(
+                    command.isComplete() ? null : PartitionLoss.PendingRepair.SKIPPED_PARTITIONS));
+  }
+
   void acceptLosses(Command.AcceptLosses command) {
     losses = new HashMap<>(losses);
     for (int index : command.partitionIndexes()) {
@@ -431,7 +454,13 @@ final class StateEditor {
       if (loss.loadVersion() <= command.loadVersion()) {
         losses.put(
             index,
-            new PartitionLoss(loss.loadVersion(), loss.rowCount(), true, command.keysChecked()));
+            new PartitionLoss(
+                loss.loadVersion(),
+                loss.rowCount(),
+                true,
+                command.keysChecked(),
+                loss.survivorVersion(),
+                loss.pendingRepair()));
       }
     }
   }

@@ -110,7 +110,12 @@ final class SimulatedLoader {
         .thenApply(
             delta ->
                 new Command.DiscardPartitions(
-                    stagingId, state.getLoadVersion(), List.of(delta), state.revision(), Map.of()))
+                    stagingId,
+                    state.getLoadVersion(),
+                    List.of(delta),
+                    state.revision(),
+                    Map.of(),
+                    Map.of()))
         .thenCompose(
             command -> coordinator.submitter().consensus().submitCommand(command, TIMEOUT));
   }

@@ -95,7 +95,8 @@ class MetadataStoreTest {
     store = new MetadataStore();
     store.loadSnapshot(directory.resolve("snapshot"));
     MetadataState state = store.getState();
-    assertThat(state.losses()).containsExactly(Map.entry(0, new PartitionLoss(4, 2, false, null)));
+    assertThat(state.losses())
+        .containsExactly(Map.entry(0, new PartitionLoss(4, 2, false, null, null, null)));
     assertThat(state.placement().getReplicaNodeIds(0)).containsExactly(2, 1);
     assertThat(state.staging().getPendingDeltas(0)).hasSize(1);
     assertThat(state.manifest().getEntry(0).statistics().countRows()).isEqualTo(1);
@@ -427,7 +428,7 @@ class MetadataStoreTest {
   private Command createDiscard(long checkedVersion) {
     PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(2, 1));
     return new Command.DiscardPartitions(
-        beginBatch(), checkedVersion, List.of(delta), getRevision(), Map.of());
+        beginBatch(), checkedVersion, List.of(delta), getRevision(), Map.of(), Map.of());
   }
 
   private long getRevision() {

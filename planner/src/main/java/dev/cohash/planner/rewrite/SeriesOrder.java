@@ -1,14 +1,14 @@
 package dev.cohash.planner.rewrite;
 
-import java.util.ArrayList;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
-import dev.cohash.planner.support.PlannerContext;
-import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.planner.support.PlannerContext;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,14 +28,16 @@ record SeriesOrder(PlanNode plan, List<Variable> keys) {
    *
    * @param isKeyColumn accepts the columns that may be keys
    */
-  static PlanNode prependKeys(PlanNode node, Predicate<Variable> isKeyColumn, PlannerContext context) {
+  static PlanNode prependKeys(
+      PlanNode node, Predicate<Variable> isKeyColumn, PlannerContext context) {
     SeriesOrder order = exposeKeys(node, isKeyColumn, context);
     return Plans.selectOutputs(
         order.plan(),
         Stream.concat(order.keys().stream(), node.getOutputs().stream()).distinct().toList());
   }
 
-  private static SeriesOrder exposeKeys(PlanNode node, Predicate<Variable> isKeyColumn, PlannerContext context) {
+  private static SeriesOrder exposeKeys(
+      PlanNode node, Predicate<Variable> isKeyColumn, PlannerContext context) {
     return switch (node) {
       case PlanNode.Values values ->
           new SeriesOrder(
@@ -61,7 +63,9 @@ record SeriesOrder(PlanNode plan, List<Variable> keys) {
     };
   }
 
-  /** The keys are the index of the input, and then those of each input, which are NULL elsewhere. */
+  /**
+   * The keys are the index of the input, and then those of each input, which are NULL elsewhere.
+   */
   private static SeriesOrder exposeUnionKeys(
       PlanNode.UnionAll union, Predicate<Variable> isKeyColumn, PlannerContext context) {
     List<SeriesOrder> orders =
@@ -79,7 +83,8 @@ record SeriesOrder(PlanNode plan, List<Variable> keys) {
         }
       }
       List<Assignment> assignments =
-          new ArrayList<>(Plans.createIdentityAssignments(union.inputs().get(inputIndex).getOutputs()));
+          new ArrayList<>(
+              Plans.createIdentityAssignments(union.inputs().get(inputIndex).getOutputs()));
       values.forEach(value -> assignments.add(new Assignment(createKey(value, context), value)));
       inputs.add(new PlanNode.Project(orders.get(inputIndex).plan(), assignments));
       if (inputIndex == 0) {
@@ -87,7 +92,8 @@ record SeriesOrder(PlanNode plan, List<Variable> keys) {
       }
     }
     return new SeriesOrder(
-        new PlanNode.UnionAll(inputs, Stream.concat(union.outputs().stream(), keys.stream()).toList()),
+        new PlanNode.UnionAll(
+            inputs, Stream.concat(union.outputs().stream(), keys.stream()).toList()),
         keys);
   }
 
@@ -96,7 +102,8 @@ record SeriesOrder(PlanNode plan, List<Variable> keys) {
     return context.createVariable(Variable.SERIES_POSITION_NAME, value.type());
   }
 
-  private static SeriesOrder exposeJoinKeys(PlanNode.Join join, Predicate<Variable> isKeyColumn, PlannerContext context) {
+  private static SeriesOrder exposeJoinKeys(
+      PlanNode.Join join, Predicate<Variable> isKeyColumn, PlannerContext context) {
     SeriesOrder left = exposeKeys(join.left(), isKeyColumn, context);
     SeriesOrder right =
         join.type() == JoinType.SEMI || join.type() == JoinType.ANTI

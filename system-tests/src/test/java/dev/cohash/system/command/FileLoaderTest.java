@@ -7,13 +7,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import java.io.ByteArrayOutputStream;
 import com.google.common.primitives.Bytes;
-import java.nio.charset.StandardCharsets;
 import dev.cohash.system.TestCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -186,8 +186,8 @@ class FileLoaderTest {
 
   @ParameterizedTest
   @CsvSource({"0, 0, 2", "1, 0, 0", "0, 1, 0", "0, 5, 0"})
-  void refusesAGzipFileWithADamagedLaterMember(int flippedBits, int keptByteCount, int expectedCount)
-      throws Exception {
+  void refusesAGzipFileWithADamagedLaterMember(
+      int flippedBits, int keptByteCount, int expectedCount) throws Exception {
     byte[] secondMember = compressText("2\n");
     secondMember[0] = (byte) (secondMember[0] ^ flippedBits);
     Path file = directory.resolve("prices.csv.gz");

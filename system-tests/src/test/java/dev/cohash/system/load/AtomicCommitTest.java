@@ -131,6 +131,37 @@ class AtomicCommitTest {
     assertThat(readRows(other, "stage")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM %s WHERE id > 1", "UPDATE stage SET note = '%s'"})
+  void refusesToChangeATableThatWasWrittenAfterThePinnedVersion(String template)
+      throws SQLException {
+    execute(
+        connection,
+        "SET cohash.load_version = "
+            + queryColumn(other, "SELECT max(load_version) FROM cohash.batches").getFirst());
+    execute(other, "INSERT INTO stage VALUES (1000, 'new')");
+
+    assertSqlState("22023", () -> execute(connection, template.formatted("stage")));
+    execute(connection, "DELETE FROM customers; CREATE TABLE report AS TABLE stage");
+    assertThat(readRows(other, "report")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO stage VALUES (2, %s)",
+        "UPDATE stage SET note = %s",
+        "INSERT INTO stage VALUES (1, '') ON CONFLICT (id) DO UPDATE SET note = %s",
+        "CREATE TABLE notes AS SELECT %s AS note FROM stage"
+      })
+  void refusesAValueThatCopyCouldNotLoad(String template) throws SQLException {
+    String longestValue = "repeat('é', 1048576)";
+
+    assertSqlState(
+        "54000", () -> execute(connection, template.formatted(longestValue + " || 'x'")));
+    execute(connection, template.formatted(longestValue));
+  }
+
   @Test
   void truncatesBesideWritesToOtherTables() throws SQLException {
     execute(connection, "BEGIN; TRUNCATE stage");

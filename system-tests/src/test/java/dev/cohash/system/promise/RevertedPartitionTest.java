@@ -80,6 +80,8 @@ class RevertedPartitionTest {
 
       // The other lost partitions cannot be searched during the first statements.
       for (String index : listLostPartitions(connection).split(", ", -1)) {
+        assertThat(queryColumn(connection, "SELECT state FROM cohash.lost_partitions"))
+            .doesNotContain("accepted");
         discardAndAccept(connection, index);
       }
 
