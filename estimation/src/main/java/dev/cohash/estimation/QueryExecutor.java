@@ -8,6 +8,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.AnswerLayout;
@@ -27,6 +28,7 @@ import dev.cohash.estimation.round.PlanExplainer;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.round.RoundResult;
 import dev.cohash.estimation.round.RoundScheduler;
+import dev.cohash.estimation.round.SelfJoins;
 import dev.cohash.estimation.round.Stage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -107,9 +109,14 @@ public final class QueryExecutor {
   }
 
   private RoundScheduler createScheduler() {
+    PlanNode root =
+        shape.allowsApproximation()
+            ? new SelfJoins(environment.catalog(), environment.manifest(), plan.variables())
+                .addFamilyHashes(plan.root())
+            : plan.root();
     QueryScope scope =
         new QueryScope(
-            plan.root(),
+            root,
             plan.variables(),
             environment.catalog(),
             environment.manifest(),

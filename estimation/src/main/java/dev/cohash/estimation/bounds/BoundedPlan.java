@@ -101,6 +101,10 @@ public record BoundedPlan(
         node, values, new RowState(state.estimated(), state.certain(), ZERO), rows, order);
   }
 
+  BoundedPlan limitDeviations(Expression limit) {
+    return new BoundedPlan(node, values, state.limitDeviations(limit), unseenRows, order);
+  }
+
   public BoundedPlan replaceOrder(List<SortKey> newOrder) {
     return new BoundedPlan(node, values, state, unseenRows, newOrder);
   }

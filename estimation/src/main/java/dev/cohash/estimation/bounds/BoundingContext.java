@@ -110,6 +110,13 @@ public final class BoundingContext {
     return errorRate / simultaneousCount;
   }
 
+  /**
+   * Returns how many rare events share {@link #RARE_EVENT_SHARE}; see {@link CombinedEstimates}.
+   */
+  public int countRareEvents() {
+    return CombinedEstimates.countEvents(facts.query());
+  }
+
   public boolean requiresHardBounds() {
     return errorRate == 0;
   }
@@ -182,6 +189,21 @@ public final class BoundingContext {
         node ->
             node instanceof PlanNode.Aggregate aggregate
                 && Plans.containsMatch(aggregate.input(), logicalPlan::equals));
+  }
+
+  /**
+   * Returns whether an Aggregate or a Window of the query reads the rows of {@code logicalPlan}.
+   */
+  boolean isCombined(PlanNode logicalPlan) {
+    return Plans.containsMatch(
+        facts.query(),
+        node ->
+            (node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)
+                && Plans.containsMatch(node.getInputs().getFirst(), logicalPlan::equals));
+  }
+
+  PlanNode getQuery() {
+    return facts.query();
   }
 
   boolean canExecute() {

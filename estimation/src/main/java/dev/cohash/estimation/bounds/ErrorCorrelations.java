@@ -44,8 +44,19 @@ record ErrorCorrelations(ReplicatePlan plan, VariantRunner runner) {
                     : clustering.boundMeanSize(
                         valueSums[row] / sampledShare,
                         runner.getValues()[firstProbe][row] / sampledShare))
-        .map(size -> columnCount * Math.max(1, Math.min(size, plan.countGroups() / sampledShare)))
+        .map(
+            size ->
+                columnCount
+                    * Math.max(1, addCovariateEffect(size, plan.countGroups() / sampledShare)))
         .toArray();
+  }
+
+  /**
+   * Scaling removes the share {@code size / groupCount} of each group's variance, which is common
+   * to all groups. In a contrast it cancels instead, so nothing is removed there.
+   */
+  private static double addCovariateEffect(double size, double groupCount) {
+    return Math.min(groupCount, size / Math.max(0, 1 - size / groupCount));
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * @param supports for each group, the number of sampling units in which it was seen
  * @param missingShare the probability that a given root key is missing
  * @param unseenGroupCount the most groups that only root keys unlike the counted ones have
+ * @param areCompared whether the result depends on comparisons of the estimates
  */
 public record GroupErrors(
     PlanNode.Values certainColumns,
@@ -26,12 +27,15 @@ public record GroupErrors(
     double[] supports,
     double missingShare,
     double unseenGroupCount,
-    Clustering clustering) {
+    Clustering clustering,
+    boolean areCompared) {
 
   /**
    * One value of every group.
    *
    * @param estimates NaN for NULL
+   * @param biases by how much the estimates are expected to exceed the true values
+   * @param peaks of a total, the largest residual of one unit; 0 for a formula
    * @param formula computes the column from other values of its totals
    * @param missingShare of the covariate that scales the column
    */
@@ -39,6 +43,8 @@ public record GroupErrors(
       boolean isTotal,
       double[] estimates,
       double[] standardErrors,
+      double[] biases,
+      double[] peaks,
       UnseenAmounts unseen,
       Function<Function<Variable, double[]>, double[]> formula,
       double missingShare) {
@@ -48,6 +54,8 @@ public record GroupErrors(
           isTotal,
           Arrays.stream(estimates).map(Math::rint).toArray(),
           standardErrors,
+          biases,
+          peaks,
           unseen,
           formula,
           missingShare);
@@ -87,7 +95,8 @@ public record GroupErrors(
         supports,
         missingShare,
         Math.min(unseenGroupCount, maxCount),
-        clustering);
+        clustering,
+        areCompared);
   }
 
   int getGroupCount() {
@@ -116,6 +125,8 @@ public record GroupErrors(
                     column.isTotal,
                     select.apply(column.estimates),
                     select.apply(column.standardErrors),
+                    select.apply(column.biases),
+                    select.apply(column.peaks),
                     new UnseenAmounts(
                         column.unseen.overall.scaleRange(share), column.unseen.perRow),
                     column.formula,
@@ -126,6 +137,7 @@ public record GroupErrors(
         select.apply(supports),
         missingShare,
         unseenGroupCount * share,
-        clustering.selectGroups(select));
+        clustering.selectGroups(select),
+        areCompared);
   }
 }

@@ -229,6 +229,50 @@ final class GroupReplicator {
         _ -> true);
   }
 
+  /** Subtracts the bias of each formula. */
+  Batch removeBiases() {
+    return createShiftedRows(
+        column ->
+            IntStream.range(0, errors.getGroupCount())
+                .mapToDouble(group -> column.estimates()[group] - column.biases()[group])
+                .toArray());
+  }
+
+  /**
+   * Returns the seen totals of the groups that are expected to lack at most one unit, after each of
+   * their units is lost with {@code lossProbability}. The other groups keep their estimates.
+   */
+  Batch thinSmallGroups(double lossProbability, RandomGenerator random) {
+    double[] supports = errors.supports();
+    IntPredicate isSmall = group -> supports[group] * errors.missingShare() <= 1;
+    double[] keptShares = new double[supports.length];
+    Arrays.setAll(
+        keptShares,
+        group ->
+            isSmall.test(group) && lossProbability > 0
+                ? 1
+                    - drawBinomial(
+                            supports[group], lossProbability, supports[group], random.nextDouble())
+                        / supports[group]
+                : 1);
+    List<GroupErrors.Column> unrounded = List.copyOf(errors.columns().values());
+    return createRows(
+        column -> {
+          double[] values = unrounded.get(columns.indexOf(column)).estimates().clone();
+          if (column.isTotal()) {
+            Arrays.setAll(
+                values,
+                group ->
+                    values[group]
+                        * (isSmall.test(group)
+                            ? (1 - column.missingShare()) * keptShares[group]
+                            : 1));
+          }
+          return values;
+        },
+        group -> keptShares[group] > 0);
+  }
+
   /** Rounds integers without the bias of the estimates, of which only the larger ones round up. */
   Batch roundEvenly() {
     List<GroupErrors.Column> unrounded = List.copyOf(errors.columns().values());
@@ -352,23 +396,42 @@ final class GroupReplicator {
   }
 
   private double[] drawValues(GroupErrors.Column column, double direction, RandomGenerator random) {
-    double share = errors.missingShare();
     double[] values = new double[errors.getGroupCount()];
     for (int group = 0; group < values.length; group++) {
       double support = errors.supports()[group];
       double estimate = column.estimates()[group];
-      double deviate =
-          (support * share - drawLostCount(support, random))
-              / Math.sqrt(support * share * (1 - share));
-      double value = estimate + direction * deviate * column.standardErrors()[group];
+      double standardError = column.standardErrors()[group];
+      double peak = column.peaks()[group] / (1 - column.missingShare());
+      double peakShare = column.missingShare() * Math.pow(peak / standardError, 2);
+      double value = estimate + direction * drawDeviate(support, peakShare, random) * standardError;
       // Some unit remains, so a clearly signed value does not reach zero.
+      double restShare = 1 - peak / Math.abs(estimate);
+      double minShare = restShare > 0 ? Math.min(restShare, 1 / (support + 1)) : 1 / (support + 1);
       values[group] =
-          column.standardErrors()[group] < Math.abs(estimate)
-                  && value / estimate < 1 / (support + 1)
-              ? estimate / (support + 1)
+          standardError < Math.abs(estimate) && value / estimate < minShare
+              ? estimate * minShare
               : value;
     }
     return values;
+  }
+
+  /**
+   * Returns the standardized error of a group whose largest unit has {@code peakShare} of its
+   * variance, and whose other units are equal. A function such as 1 / x changes most when that unit
+   * is lost.
+   */
+  private double drawDeviate(double support, double peakShare, RandomGenerator random) {
+    double share = errors.missingShare();
+    double lostCount = drawLostCount(support, random);
+    double lostPeakCount = lostCount > 0 && random.nextDouble() * support < lostCount ? 1 : 0;
+    double weight = peakShare * support > 1 ? Math.min(1, peakShare) : 1 / support;
+    double otherError =
+        support > 1
+            ? ((support - 1) * share - (lostCount - lostPeakCount))
+                * Math.sqrt((1 - weight) / (support - 1))
+            : 0;
+    return ((share - lostPeakCount) * Math.sqrt(weight) + otherError)
+        / Math.sqrt(share * (1 - share));
   }
 
   /** Returns how many of a group's {@code support} units are lost, given that not all are. */
@@ -378,14 +441,20 @@ final class GroupReplicator {
     if (mean > MAX_INVERTED_MEAN) {
       return Math.clamp(random.nextGaussian(mean, Math.sqrt(mean * (1 - share))), 0, support - 1);
     }
-    double remainder = random.nextDouble();
+    return drawBinomial(support, share, support - 1, random.nextDouble());
+  }
+
+  /** Inverts the binomial distribution at {@code fraction}, for a count up to {@code maxCount}. */
+  private static double drawBinomial(
+      double support, double share, double maxCount, double fraction) {
+    double remainder = fraction;
     // The probability of no loss is at least 1 - mean.
-    if (remainder < 1 - mean) {
+    if (remainder < 1 - support * share) {
       return 0;
     }
     double probability = Math.pow(1 - share, support);
     int count = 0;
-    for (; count < support - 1 && remainder >= probability; count++) {
+    for (; count < maxCount && remainder >= probability; count++) {
       remainder -= probability;
       probability *= (support - count) / (count + 1) * share / (1 - share);
     }

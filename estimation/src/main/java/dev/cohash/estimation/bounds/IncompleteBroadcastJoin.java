@@ -49,13 +49,17 @@ record IncompleteBroadcastJoin(
     BoundedPlan rows =
         switch (matches) {
           case UnseenMatches.WholeKeys keys -> addPlaceholders(keys);
-          case UnseenMatches.Scattered(double weight, UnseenRows pairs) -> {
+          case UnseenMatches.Scattered(
+                  double weight,
+                  Expression isSameFamily,
+                  UnseenRows pairs) -> {
             unseenRows.add(pairs);
             yield join.type() == JoinType.INNER
-                ? weighPairs(weight)
+                ? weighPairs(matches)
                 : addPlaceholders(
                     new UnseenMatches.WholeKeys(
                         weight,
+                        isSameFamily,
                         Literal.TRUE,
                         Double.POSITIVE_INFINITY,
                         1,
@@ -65,13 +69,19 @@ record IncompleteBroadcastJoin(
     return rows.replaceUnseenRows(unseenRows);
   }
 
-  private BoundedPlan weighPairs(double weight) {
+  private BoundedPlan weighPairs(UnseenMatches matches) {
+    ProjectionBuilder columns = new ProjectionBuilder(context);
+    RowState state = left.state().multiplyWeight(columns.bindExpression(getMatchWeight(matches)));
     return new BoundedPlan(
-        join.replaceInputs(List.of(left.node(), right.node())),
+        columns.buildPlan(join.replaceInputs(List.of(left.node(), right.node()))),
         left.values(),
-        left.state().multiplyWeight(createDouble(weight)),
+        state,
         List.of(),
         List.of());
+  }
+
+  private static Expression getMatchWeight(UnseenMatches matches) {
+    return selectCase(matches.isSameFamily(), ONE, createDouble(matches.matchWeight()));
   }
 
   /** Gives a left row whose matches may be missing one placeholder row for each possible match. */
@@ -127,7 +137,7 @@ record IncompleteBroadcastJoin(
     Expression weight =
         selectCase(
             join.type() == JoinType.INNER ? Literal.TRUE : isJoined,
-            createDouble(matches.matchWeight()),
+            getMatchWeight(matches),
             unmatchedWeight);
 
     ProjectionBuilder columns = new ProjectionBuilder(context);

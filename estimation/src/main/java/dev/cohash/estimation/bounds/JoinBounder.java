@@ -142,10 +142,11 @@ final class JoinBounder {
   }
 
   private RowState combineStates(Expression estimated, Expression certain) {
-    RowState state = left.state().restrictRows(estimated, certain).limitDeviations(PLUS_INFINITY);
+    RowState state = left.state().restrictRows(estimated, certain);
+    Expression limit = findDeviationLimit();
     Expression rightRatio = right.state().expansionRatio();
     if (join.type() == JoinType.SEMI || join.type() == JoinType.ANTI) {
-      return state;
+      return state.limitDeviations(limit);
     }
     Expression ratio =
         rightRatio.equals(ZERO)
@@ -153,7 +154,24 @@ final class JoinBounder {
             : createGreatest(state.expansionRatio(), rightRatio);
     return new RowState(state.estimated(), state.certain(), ratio)
         .multiplyWeight(state.weight())
-        .multiplyWeight(right.state().weight());
+        .multiplyWeight(right.state().weight())
+        .limitDeviations(limit);
+  }
+
+  /** The limit of one input still holds if the other is certain, and repeats none of its rows. */
+  private Expression findDeviationLimit() {
+    if (!context.canExecute()) {
+      return PLUS_INFINITY;
+    }
+    if (right.isCertain()
+        && (isRightUnique || join.type() == JoinType.SEMI || join.type() == JoinType.ANTI)) {
+      return left.state().deviationLimit();
+    }
+    return left.isCertain()
+            && join.type() == JoinType.INNER
+            && context.isUnique(join.left(), certainKeys.stream().map(JoinKey::left).toList())
+        ? right.state().deviationLimit()
+        : PLUS_INFINITY;
   }
 
   /** Bounds a join in which each left row is represented, whether or not it matches. */

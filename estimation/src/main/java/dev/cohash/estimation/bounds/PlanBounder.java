@@ -99,11 +99,7 @@ public final class PlanBounder {
     BoundedPlan result =
         switch (node) {
           case PlanNode.Filter(PlanNode.Window window, Expression predicate) ->
-              boundFilter(
-                  new UnseenWindowRows(window, input, context).limitByRowNumber(predicate),
-                  predicate,
-                  !context.isAggregated(node) || readsEstimates(window, input),
-                  context);
+              boundWindowFilter(window, input, predicate);
           case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), true, context);
           case PlanNode.Project project -> {
             NullExtension extension = NullExtension.describeNulls(project, input, context);
@@ -158,6 +154,36 @@ public final class PlanBounder {
         .orElseGet(() -> new JoinBounder(join, left, right, context).boundJoin());
   }
 
+  private BoundedPlan boundWindowFilter(
+      PlanNode.Window window, BoundedPlan input, Expression predicate) {
+    BoundedPlan rows = new UnseenWindowRows(window, input, context).limitByRowNumber(predicate);
+    if (readsEstimates(window, input) || context.isAggregated(window)) {
+      return boundFilter(rows, predicate, readsEstimates(window, input), context);
+    }
+    List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+    List<Expression> rankConjuncts =
+        conjuncts.stream()
+            .filter(
+                conjunct ->
+                    RankComparisons.listRanks(window)
+                        .containsAll(Expressions.getVariables(conjunct)))
+            .toList();
+    // The other conjuncts may select just the rows that are first because another one is missing.
+    BoundedPlan ranked = boundFilter(rows, createAnd(rankConjuncts), false, context);
+    Expression rest =
+        createAnd(
+            conjuncts.stream().filter(conjunct -> !rankConjuncts.contains(conjunct)).toList());
+    if (rankConjuncts.isEmpty() || rest.equals(Literal.TRUE) || !context.measuresSelection()) {
+      return boundFilter(ranked, rest, true, context);
+    }
+    ranked = context.materializePlan(ranked);
+    BoundedPlan result = context.materializePlan(boundFilter(ranked, rest, false, context));
+    context.recordSelection(
+        context.countRows(result.node(), result.state().estimated()),
+        context.countRows(ranked.node(), ranked.state().estimated()));
+    return result;
+  }
+
   /** A rank by known values, as that of a customer's first order, selects no lucky estimate. */
   private static boolean readsEstimates(PlanNode.Window window, BoundedPlan rows) {
     return window.input().getOutputs().stream().anyMatch(rows::isUncertain);
@@ -192,12 +218,11 @@ public final class PlanBounder {
         new BoundedPlan(columns.buildPlan(node), input.values(), state, unseenRows, input.order());
     if (recordsSelection && context.measuresSelection()) {
       result = context.materializePlan(result);
-      // Rows that are decided by their bounds were not selected by luck.
-      if (context.countRows(result.node(), createAnd(truth.mayBeTrue(), truth.mayBeFalse())) > 0) {
-        context.recordSelection(
-            context.countRows(result.node(), state.estimated()),
-            context.countRows(result.node(), input.state().estimated()));
-      }
+      // Even an interval that decides a row may have ignored the rare event by which it is
+      // selected.
+      context.recordSelection(
+          context.countRows(result.node(), state.estimated()),
+          context.countRows(result.node(), input.state().estimated()));
     }
     return result.replaceNode(Plans.createFilter(result.node(), truth.mayBeTrue()));
   }

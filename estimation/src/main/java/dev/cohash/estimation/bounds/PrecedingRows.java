@@ -168,7 +168,7 @@ final class PrecedingRows {
   }
 
   /** The upper confidence limit of a negative binomial count, by its Cornish-Fisher expansion. */
-  private static Expression getCountLimit(Expression mean, UnseenRows.Frequency frequency) {
+  static Expression getCountLimit(Expression mean, UnseenRows.Frequency frequency) {
     double ratio = frequency.ratio();
     // A larger cluster among so few rows is rarely missing.
     Expression clusterSize =

@@ -251,18 +251,26 @@ public final class Reduction {
                 isCertain, value.high(), keepWhere(hasBounds, createGreatest(value.high(), ZERO))));
     BoundedValue sum =
         BoundedValue.createBounded(estimate, sumTerms(terms, Side.LOW), sumTerms(terms, Side.HIGH));
-    WeightedSum weighted = new WeightedSum(reducer, terms);
-    if (state.isWeighted()) {
-      terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
-      sum = sum.replaceEstimate(weighted.computeEstimate(estimate, terms.estimate(), unseenRows));
-    }
+
     Range sampleRange =
         unseenRows.stream()
             .filter(rows -> rows.frequency().isSample())
             .map(ranges)
             .reduce(Range.EMPTY, Range::spanRange);
     if (!sampleRange.isEmpty()) {
+      // The estimate is rounded only once, after it is weighted and expanded.
+      sum = sum.replaceEstimate(ValueEncoding.encodeExpression(estimate));
+    }
+    WeightedSum weighted = new WeightedSum(reducer, terms);
+    if (state.isWeighted()) {
+      terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
+      sum =
+          sum.replaceEstimate(
+              weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows));
+    }
+    if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);
+      sum = sum.replaceEstimate(ValueEncoding.decodeExpression(sum.estimate(), estimate.type()));
     }
     for (UnseenRows rows : unseenRows) {
       Range range = ranges.apply(rows);
@@ -373,12 +381,8 @@ public final class Reduction {
     Expression margin = createSum(createCoalesce(deviation, ZERO), jump);
     Expression lowAddition = createDifference(sumExpansion(terms.low(), Side.LOW), margin);
     Expression highAddition = createSum(sumExpansion(terms.high(), Side.HIGH), margin);
-    Expression estimate =
-        createSum(
-            ValueEncoding.encodeExpression(sum.estimate()),
-            sumExpansion(terms.estimate(), Side.ESTIMATE));
     return BoundedValue.createBounded(
-        ValueEncoding.decodeExpression(estimate, sum.estimate().type()),
+        createSum(sum.estimate(), sumExpansion(terms.estimate(), Side.ESTIMATE)),
         createSum(
             createCoalesce(sum.low(), ZERO),
             range.low() >= 0 ? createGreatest(lowAddition, ZERO) : lowAddition),

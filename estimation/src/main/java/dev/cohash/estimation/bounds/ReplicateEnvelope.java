@@ -62,6 +62,8 @@ final class ReplicateEnvelope {
   private final List<double[][]> unseenShifts = new ArrayList<>();
   private final double[][] scalingChanges;
   private final double[][] roundingChanges;
+  private final double[][] biasChanges;
+  private final double[][] thinningChanges;
   private final double[][] covarianceBiases;
   private final Supplier<Optional<double[]>> noiseShares;
   private final double normalQuantile;
@@ -137,6 +139,11 @@ final class ReplicateEnvelope {
       unseenShifts.add(runner.measureChanges(input -> input.addUnseenGroups(random)));
     }
     covarianceBiases = correlations.measureCovarianceBiases(seed);
+    biasChanges = runner.measureChanges(GroupReplicator::removeBiases);
+    thinningChanges =
+        plan.inputs().stream().anyMatch(input -> input.getErrors().areCompared())
+            ? extrapolateThinning(replicateCount / 2, random)
+            : new double[values.length][estimates.rowCount()];
     noiseShares =
         Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
   }
@@ -159,6 +166,8 @@ final class ReplicateEnvelope {
               + sumChanges(result, row, change -> change)
               + scalingChanges[result][row]
               + roundingChanges[result][row]
+              + biasChanges[result][row]
+              + thinningChanges[result][row]
               + covarianceBiases[result][row]
               + findUnseenChanges(result, row).getMagnitude())) {
         return false;
@@ -178,6 +187,11 @@ final class ReplicateEnvelope {
     for (int probe = firstProbe; probe < values.length; probe += ReplicatePlan.PROBE_SIZE) {
       double squares = values[probe][row];
       double sum = values[probe + 2][row];
+      // A count changes by its Σa, and any other value by at most the root of n·Σa².
+      double magnitude = squares == sum ? sum : Math.sqrt(values[firstProbe][row] * squares);
+      if (!(Math.abs(thinningChanges[probe + 2][row]) <= MAX_TURNOVER * magnitude)) {
+        return false;
+      }
       // Noise inflates a spread, so it must be small beside the spread; a count has Σa² = Σa.
       double center = plan.measuresSpread() && squares != sum ? sum / values[firstProbe][row] : 0;
       squares -= center * sum;
@@ -263,6 +277,8 @@ final class ReplicateEnvelope {
         sampling
             .spanRange(sampling.addOffset((1 - MAX_BIAS_FACTOR) * bias))
             .spanRange(sampling.addOffset(scalingChanges[result][row]))
+            .spanRange(sampling.addOffset(biasChanges[result][row]))
+            .spanRange(sampling.addOffset(MAX_BIAS_FACTOR * thinningChanges[result][row]))
             .spanRange(
                 new Range(-independentMargin, independentMargin)
                     .addOffset(roundingChanges[result][row]))
@@ -318,6 +334,29 @@ final class ReplicateEnvelope {
     double[][] changes = runner.measureChanges(input -> event.apply(input, quantile));
     for (double[] column : changes) {
       Arrays.setAll(column, row -> column[row] * normalQuantile / quantile);
+    }
+    return changes;
+  }
+
+  /**
+   * Returns the change to a second estimate, which scales no small group. Such a group is either
+   * complete or lacks a whole unit, so a scaled total and all its replicates may lie on one side of
+   * a threshold that a loss crosses. Each seen unit stands for r missing ones, so the missing units
+   * add 1 + r times what the seen totals lose if each of their units is lost at the missing share.
+   */
+  private double[][] extrapolateThinning(int drawCount, RandomGenerator random) {
+    double[][] unscaled = runner.measureChanges(input -> input.thinSmallGroups(0, random));
+    double[][] changes = Arrays.stream(unscaled).map(double[]::clone).toArray(double[][]::new);
+    for (int draw = 0; draw < drawCount; draw++) {
+      double[][] thinned =
+          runner.measureChanges(
+              input -> input.thinSmallGroups(input.getErrors().missingShare(), random));
+      for (int output = 0; output < changes.length; output++) {
+        for (int row = 0; row < changes[output].length; row++) {
+          changes[output][row] +=
+              (unscaled[output][row] - thinned[output][row]) / (1 - missingShare) / drawCount;
+        }
+      }
     }
     return changes;
   }

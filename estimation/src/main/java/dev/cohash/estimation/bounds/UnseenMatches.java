@@ -11,6 +11,11 @@ public sealed interface UnseenMatches {
   double matchWeight();
 
   /**
+   * Returns a predicate for the pairs whose rows are missing together, and so have the weight 1.
+   */
+  Expression isSameFamily();
+
+  /**
    * The right rows of one join key are in one unit, so a left row has all its matches or none.
    *
    * @param mayBeMissing a predicate over the left keys, false if their unit was counted
@@ -21,6 +26,7 @@ public sealed interface UnseenMatches {
    */
   record WholeKeys(
       double matchWeight,
+      Expression isSameFamily,
       Expression mayBeMissing,
       double countedWeight,
       int maxMatchCount,
@@ -28,5 +34,6 @@ public sealed interface UnseenMatches {
       implements UnseenMatches {}
 
   /** Any left row may have further matches, which are {@code pairs} over all left partitions. */
-  record Scattered(double matchWeight, UnseenRows pairs) implements UnseenMatches {}
+  record Scattered(double matchWeight, Expression isSameFamily, UnseenRows pairs)
+      implements UnseenMatches {}
 }

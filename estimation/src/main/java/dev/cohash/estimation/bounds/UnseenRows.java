@@ -76,6 +76,17 @@ public record UnseenRows(
       return isSparse() && expectedCount < BoundingContext.ERROR_RATE / 2;
     }
 
+    /** Returns the frequency at which any seen row may have one of the rows beside it. */
+    Frequency assumeAdjacentRow() {
+      return new Frequency(
+          maxCount,
+          expectedCount,
+          ratio,
+          Math.max(outlierCount, Math.min(1, maxCount)),
+          clusterSize,
+          isSample);
+    }
+
     public Frequency limitCount(double limit) {
       return new Frequency(
           Math.min(maxCount, limit),

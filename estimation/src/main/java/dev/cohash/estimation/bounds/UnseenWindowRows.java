@@ -66,6 +66,7 @@ record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, BoundingConte
     }
     return input
         .dropSample()
+        .limitDeviations(input.state().deviationLimit())
         .replaceUnseenRows(
             input.unseenRows().stream()
                 .map(

@@ -13,6 +13,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAtMost;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** Bounds the window functions of one Window. */
@@ -44,6 +46,12 @@ final class WindowBounder {
   private final ProjectionBuilder after;
   private final ExpressionBounder bounder;
   private final boolean hasUncertainOrder;
+  private final WindowDeviations deviations;
+  private final double deviationLimit;
+  private final boolean expectsDeviations;
+
+  /** Those of the input. In {@link #input}, they may also count as being beside every seen row. */
+  private final List<UnseenRows> unseenRows;
 
   /** Calls over the rows that belong according to the estimates. */
   private final List<WindowCall> estimatedRowCalls = new ArrayList<>();
@@ -54,7 +62,19 @@ final class WindowBounder {
 
   WindowBounder(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
     this.window = window;
-    this.input = context.canExecute() ? context.materializePlan(input) : input;
+    BoundedPlan rows = context.canExecute() ? context.materializePlan(input) : input;
+    unseenRows = input.unseenRows();
+    deviations = new WindowDeviations(window, rows, context);
+    WindowDeviations.Deviations counted = deviations.countDeviations();
+    deviationLimit = counted.maxCount();
+    expectsDeviations = counted.isLikely();
+    this.input =
+        expectsDeviations
+            ? rows.replaceUnseenRows(
+                unseenRows.stream()
+                    .map(unseen -> unseen.replaceFrequency(unseen.frequency().assumeAdjacentRow()))
+                    .toList())
+            : rows;
     this.context = context;
     before = new ProjectionBuilder(context);
     after = new ProjectionBuilder(context);
@@ -76,6 +96,7 @@ final class WindowBounder {
               : boundCall(call);
       values.put(call.output(), after.bindValue(value));
     }
+    RowState state = weighFirstRows().limitDeviations(createDouble(deviationLimit));
     List<SortKey> order = PlanBounder.bindEstimateKeys(input, window.orderBy(), before);
     List<SortKey> tieBreakers = PlanBounder.bindEstimateKeys(input, window.tieBreakers(), before);
     List<Variable> estimatedPartition = new ArrayList<>();
@@ -100,15 +121,12 @@ final class WindowBounder {
       node = precedingPeers.appendSums(precedingRows.appendSums(node, rowNumber), rowNumber);
     }
     BoundedPlan result =
-        new BoundedPlan(
-            after.buildPlan(node),
-            values,
-            input.state().limitDeviations(createDouble(countDisplacedRows())),
-            input.unseenRows(),
-            List.of());
+        new BoundedPlan(after.buildPlan(node), values, state, unseenRows, List.of());
     return input.unseenRows().isEmpty() || !context.canExecute()
         ? result
-        : result.replaceUnseenRows(new UnseenWindowRows(window, input, context).boundUnseenRows());
+        : result.replaceUnseenRows(
+            new UnseenWindowRows(window, input.replaceUnseenRows(unseenRows), context)
+                .boundUnseenRows());
   }
 
   private BoundedValue boundCall(WindowCall call) {
@@ -276,22 +294,31 @@ final class WindowBounder {
   }
 
   /**
-   * Returns how many rows unseen rows may give another LAG or LEAD; infinity with any other call.
+   * If a filter keeps the first rows of each partition, most unseen rows only replace seen ones.
    */
-  private double countDisplacedRows() {
-    double offsetSum = input.hasCertainRows() ? 0 : Double.POSITIVE_INFINITY;
-    for (WindowCall call : window.calls()) {
-      offsetSum +=
-          (call.function() == WindowCall.Function.LAG
-                      || call.function() == WindowCall.Function.LEAD)
-                  && call.arguments().get(1) instanceof Literal(_, Long offset)
-              ? Math.abs((double) offset)
-              : Double.POSITIVE_INFINITY;
+  private RowState weighFirstRows() {
+    OptionalLong rankLimit = RankComparisons.findRankLimit(context.getQuery(), window);
+    if (rankLimit.isEmpty()
+        || !context.isCombined(window)
+        || !deviations.canMeasureRows()
+        || unseenRows.size() != 1
+        || !unseenRows.getFirst().frequency().isSample()) {
+      return input.state();
     }
-    return Double.isFinite(offsetSum) && hasSparseUnseenRows()
-        ? offsetSum
-            * input.unseenRows().stream().mapToDouble(rows -> rows.frequency().maxCount()).sum()
-        : Double.POSITIVE_INFINITY;
+    double ratio = unseenRows.getFirst().frequency().ratio();
+    Expression isSmall =
+        isAtMost(
+            reducePartition(WindowCall.Function.SUM, ONE),
+            createDouble((double) rankLimit.getAsLong()));
+    return input
+        .state()
+        .multiplyWeight(
+            after.bindExpression(
+                selectCase(
+                    isSmall,
+                    createDouble(
+                        deviations.estimateSmallPartitionWeight(rankLimit.getAsLong(), ratio)),
+                    createDouble(1 / (1 + ratio)))));
   }
 
   private boolean hasSparseUnseenRows() {
@@ -300,11 +327,8 @@ final class WindowBounder {
 
   /** Returns whether the neighbors of a row among the estimated rows are its true neighbors. */
   private Expression hasTrueNeighbors() {
-    // What is rare for each row is not rare in their aggregate.
-    boolean isAnyNeighborLikelyWrong =
-        context.isAggregated(window)
-            && !input.unseenRows().stream().allMatch(rows -> rows.frequency().isLikelyEmpty());
-    if (hasUncertainOrder || !hasSparseUnseenRows() || isAnyNeighborLikelyWrong) {
+
+    if (hasUncertainOrder || !hasSparseUnseenRows() || expectsDeviations) {
       return Literal.FALSE;
     }
     return input.state().isCertain()
@@ -394,12 +418,12 @@ final class WindowBounder {
   private BoundedValue boundAggregate(WindowCall call) {
     Expression argument = Reduction.getAggregatedValue(call.arguments(), null);
     RowState state = input.state();
-    List<UnseenRows> unseenRows = input.unseenRows();
+    List<UnseenRows> addedRows = input.unseenRows();
     if (WindowFrames.countsNeighbors(call.frame())) {
       // Unseen rows replace neighbors rather than add to them.
       state = new RowState(state.estimated(), state.certain(), ZERO);
-      unseenRows =
-          unseenRows.stream()
+      addedRows =
+          addedRows.stream()
               .filter(rows -> !rows.frequency().isSparse())
               .map(rows -> rows.replaceFrequency(rows.frequency().dropSample()))
               .toList();
@@ -408,7 +432,7 @@ final class WindowBounder {
         new Reduction(
             (function, term, type, side) -> reduceFrame(call.frame(), function, term, type, side),
             state,
-            unseenRows);
+            addedRows);
     return reduction.boundCall(
         AggregateFunction.valueOf(call.function().name()),
         call.output().type(),

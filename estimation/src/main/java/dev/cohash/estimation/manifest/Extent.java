@@ -4,8 +4,7 @@ package dev.cohash.estimation.manifest;
 public enum Extent {
   /** The rows under any one regular root key, or in one family of a split key. */
   ROOT_KEY,
-  /** The same, but the bound may be an estimate, from which nothing is proven. */
-  ESTIMATED_ROOT_KEY,
+
   /** All rows of the partitions. */
   TOTAL
 }

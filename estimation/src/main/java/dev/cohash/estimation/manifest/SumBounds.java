@@ -85,20 +85,10 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
                       countTelescopingSums(node, last, first, summary, extent)));
           case ADD, COALESCE, GREATEST, LEAST -> operands.stream().mapToDouble(sumOf).sum();
           case MULTIPLY ->
-              Doubles.min(
-                  multiplyBounds(sumOf.applyAsDouble(first), maxOf.applyAsDouble(last)),
-                  multiplyBounds(maxOf.applyAsDouble(first), sumOf.applyAsDouble(last)),
-                  extent == Extent.ESTIMATED_ROOT_KEY
-                      ? new ProportionalColumns(rows, rowCounts)
-                          .estimateAbsoluteSum(node, call, summary)
-                      : byRowCount);
-          case DIVIDE ->
               Math.min(
-                  sumOf.applyAsDouble(first) / getMinDivisor(last, summary),
-                  extent == Extent.ESTIMATED_ROOT_KEY
-                      ? new ProportionalColumns(rows, rowCounts)
-                          .estimateQuotientSum(node, call, sumOf.applyAsDouble(first), summary)
-                      : byRowCount);
+                  multiplyBounds(sumOf.applyAsDouble(first), maxOf.applyAsDouble(last)),
+                  multiplyBounds(maxOf.applyAsDouble(first), sumOf.applyAsDouble(last)));
+          case DIVIDE -> sumOf.applyAsDouble(first) / getMinDivisor(last, summary);
           case CASE ->
               IntStream.range(0, operands.size())
                   .filter(index -> index % 2 == 1 || index == operands.size() - 1)

@@ -59,6 +59,12 @@ final class GroupComparisons {
         groupCount.getAsLong(), comparisons.selectedExtremes, comparisons.comparesOnlyExtremes);
   }
 
+  /** Returns whether one value of {@code query} depends on comparisons of {@code groups}. */
+  static boolean areCompared(PlanNode query, PlanNode.Aggregate groups) {
+    GroupComparisons comparisons = new GroupComparisons(groups);
+    return comparisons.visitAncestors(query) && comparisons.combinesComparisons;
+  }
+
   /** Visits the operators above the groups bottom-up; returns whether {@code node} reads them. */
   private boolean visitAncestors(PlanNode node) {
     if (node.equals(groups)) {

@@ -191,6 +191,7 @@ final class GroupGather implements GatherTask {
                     context.executePlan(mergedRows),
                     sample,
                     smoothExpressions,
+                    GroupComparisons.areCompared(scope.query(), aggregate),
                     context)
                 .map(errors -> limitUnseenGroups(errors, context));
       }

@@ -75,13 +75,14 @@ final class UnseenMatchAnalysis {
       if (maxMatchCount * (1 - countedShare) <= MAX_PLACEHOLDER_FACTOR) {
         return new UnseenMatches.WholeKeys(
             weight,
+            SelfJoins.createIsSameFamily(join),
             countedShare > 0 ? createIsMissing(hashKeys.orElseThrow()) : Literal.TRUE,
             1 / countedShare,
             (int) maxMatchCount,
             narrowAggregates(hashKeys));
       }
     }
-    return new UnseenMatches.Scattered(weight, describePairs());
+    return new UnseenMatches.Scattered(weight, SelfJoins.createIsSameFamily(join), describePairs());
   }
 
   /** Returns join keys whose left values hash to the partition of their matches. */

@@ -70,6 +70,46 @@ final class FunctionEstimator {
   }
 
   /**
+   * Returns how many times as much as its linearization the last result of {@link #computeEstimate}
+   * may change without one unit: 1 / (1 − w) for the largest share w that a unit has of a divisor.
+   */
+  double computeDivisorCurvature(int group) {
+    double curvature = 1;
+    for (int divisor : function.getDivisorSteps()) {
+      function.computeGradient(divisor, coefficients);
+      for (int index = 0; index < point.length; index++) {
+        double share = totals.get(index).getLargestShare(group);
+        // Without its only unit a divisor is empty, which replicates draw separately.
+        if (coefficients[index] != 0 && share < 1 - ROUNDING_ERROR) {
+          curvature = Math.max(curvature, 1 / (1 - share));
+        }
+      }
+    }
+    return curvature;
+  }
+
+  /**
+   * Returns the second-order bias of the last result of {@link #computeEstimate}: minus its
+   * covariance with the relative error of each divisor.
+   */
+  double computeBias(int group) {
+    double bias = 0;
+    for (int divisor : function.getDivisorSteps()) {
+      linearizeStep(group, function.getResultStep());
+      double[] resultGradient = coefficients.clone();
+      double resultSquares = residualSquares;
+      linearizeStep(group, divisor);
+      // At equal variances, that of their sum shows the covariance without cancellation.
+      double scale = Math.sqrt(resultSquares / residualSquares);
+      Arrays.setAll(coefficients, index -> resultGradient[index] + scale * coefficients[index]);
+      sumResiduals(group);
+      double term = (resultSquares - residualSquares / 2) / scale / function.getValue(divisor);
+      bias += Double.isFinite(term) ? term : 0;
+    }
+    return weights.ratio() * (1 + weights.ratio()) * bias;
+  }
+
+  /**
    * Returns the interval of each group, which is unbounded where the function is far from linear.
    *
    * @param supports for each group, the number of units in which it was seen
@@ -190,6 +230,10 @@ final class FunctionEstimator {
   /** Sets the coefficients and their sums for {@code step}, at the last evaluated point. */
   private void linearizeStep(int group, int step) {
     function.computeGradient(step, coefficients);
+    sumResiduals(group);
+  }
+
+  private void sumResiduals(int group) {
     double squares = 0;
     double crossProducts = 0;
     double covariateProducts = 0;

@@ -43,6 +43,7 @@ public final class GroupErrorEstimator {
       Batch mergedRows,
       PartitionSample sample,
       Set<Expression> smoothExpressions,
+      boolean areCompared,
       BoundingContext context) {
     PlanNode.Aggregate aggregate = decomposition.getAggregate();
     boolean isApplicable =
@@ -61,12 +62,13 @@ public final class GroupErrorEstimator {
             && sample.getRowWeights().hasResiduals();
     return isApplicable
         ? new GroupErrorEstimator(decomposition, mergedRows, sample)
-            .describeGroups(smoothExpressions, new ScoreInterval(context.getErrorRate()))
+            .describeGroups(
+                smoothExpressions, areCompared, new ScoreInterval(context.getErrorRate()))
         : Optional.empty();
   }
 
   private Optional<GroupErrors> describeGroups(
-      Set<Expression> smoothExpressions, ScoreInterval interval) {
+      Set<Expression> smoothExpressions, boolean areCompared, ScoreInterval interval) {
     double[] supports = groups.readSums(decomposition.getSupport());
     UnitWeights weights = sample.getRowWeights();
     if (supports[0] == 0 || weights.ratio() == 0) {
@@ -122,7 +124,8 @@ public final class GroupErrorEstimator {
             supports,
             weights.getMissingShare(),
             sample.countUnrepresentedRows(interval),
-            new ClusteringEstimator(sample).estimateClustering(sizeTotals, supports.length)));
+            new ClusteringEstimator(sample).estimateClustering(sizeTotals, supports.length),
+            areCompared));
   }
 
   private GroupErrors.Column estimateColumn(
@@ -144,12 +147,23 @@ public final class GroupErrorEstimator {
             / interval.getQuantile(Double.POSITIVE_INFINITY);
     double[] estimates = new double[groups.getGroupCount()];
     double[] standardErrors = new double[estimates.length];
+    double[] biases = new double[estimates.length];
+    double[] peaks = new double[estimates.length];
     double[] supports = groups.readSums(decomposition.getSupport());
     for (int group = 0; group < estimates.length; group++) {
       estimates[group] = estimator.computeEstimate(group);
       // Without one of its k units, a mean changes k / (k - 1) times as much as its linearization.
       double curvature =
-          expression instanceof Variable ? 1 : supports[group] / Math.max(1, supports[group] - 1);
+          expression instanceof Variable
+              ? 1
+              : Math.max(
+                  supports[group] / Math.max(1, supports[group] - 1),
+                  estimator.computeDivisorCurvature(group));
+      biases[group] = curvature * estimator.computeBias(group);
+      peaks[group] =
+          expression instanceof Variable total
+              ? requireNonNull(totals.get(total)).getPeak(group)
+              : 0;
       standardErrors[group] = curvature * inflation * estimator.computeStandardError(group);
     }
     for (Variable input : inputs) {
@@ -161,6 +175,8 @@ public final class GroupErrorEstimator {
         expression instanceof Variable,
         estimates,
         standardErrors,
+        biases,
+        peaks,
         unseen,
         values -> evaluateColumns(function, inputs.stream().map(values).toList()),
         sample

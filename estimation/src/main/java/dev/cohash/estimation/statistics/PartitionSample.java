@@ -167,7 +167,7 @@ public final class PartitionSample {
       sum =
           sum.addRange(
               rangeOfRows
-                  .apply(profile.getSummary(partition), Extent.ESTIMATED_ROOT_KEY)
+                  .apply(profile.getSummary(partition), Extent.ROOT_KEY)
                   .scaleRange(familyCount));
     }
     return sum;

@@ -81,6 +81,11 @@ final class SampledTotal {
     return getScaledTotal(group) / tableTotal;
   }
 
+  /** Returns the magnitude of the largest contribution of a unit, relative to that of all units. */
+  double getLargestShare(int group) {
+    return maxMagnitudes[group] / Math.abs(getScaledTotal(group));
+  }
+
   double getSquares(int group) {
     return squares[group];
   }

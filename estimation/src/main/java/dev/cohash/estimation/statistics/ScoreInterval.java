@@ -24,6 +24,7 @@ final class ScoreInterval {
 
   private final double errorRate;
   private final double samplingErrorRate;
+  private final int rareEventCount;
   private final double normalQuantile;
   private final double[] quantiles = new double[MAX_DEGREES + 1];
 
@@ -31,10 +32,11 @@ final class ScoreInterval {
   private final List<MixtureMargin> mixtures;
 
   ScoreInterval(double errorRate) {
-    this(errorRate, errorRate);
+    this(errorRate, errorRate, 1);
   }
 
-  private ScoreInterval(double errorRate, double samplingErrorRate) {
+  private ScoreInterval(double errorRate, double samplingErrorRate, int rareEventCount) {
+    this.rareEventCount = rareEventCount;
     this.errorRate = errorRate;
     this.samplingErrorRate = samplingErrorRate;
     normalQuantile = NORMAL.inverseSurvivalProbability(samplingErrorRate / 2);
@@ -53,7 +55,8 @@ final class ScoreInterval {
   static @Nullable ScoreInterval createInterval(BoundingContext context) {
     return context.requiresHardBounds()
         ? null
-        : new ScoreInterval(context.getErrorRate(), context.getSamplingErrorRate());
+        : new ScoreInterval(
+            context.getErrorRate(), context.getSamplingErrorRate(), context.countRareEvents());
   }
 
   /** Returns whether the intervals of many groups must all hold together. */
@@ -71,7 +74,8 @@ final class ScoreInterval {
    * Markov's inequality, it is then rare that all the events together exceed the allowance.
    */
   double getRareEventWeight(double probability) {
-    return Math.min(1, probability / (BoundingContext.RARE_EVENT_SHARE * samplingErrorRate));
+    return Math.min(
+        1, rareEventCount * probability / (BoundingContext.RARE_EVENT_SHARE * samplingErrorRate));
   }
 
   double getQuantile(double degrees) {
@@ -134,8 +138,11 @@ final class ScoreInterval {
   double computeCountLimit(double seenCount, double ratio, double clusterSize) {
     return isRare((seenCount + 1) * ratio)
         ? 0
-        : seenCount * ratio
-            + computeMargin(ratio, seenCount * clusterSize, MAX_DEGREES, clusterSize, clusterSize)
-            + 0.5 / (1 + ratio);
+        : Math.max(
+            1,
+            seenCount * ratio
+                + computeMargin(
+                    ratio, seenCount * clusterSize, MAX_DEGREES, clusterSize, clusterSize)
+                + 0.5 / (1 + ratio));
   }
 }

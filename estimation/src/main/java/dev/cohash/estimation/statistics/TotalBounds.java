@@ -41,7 +41,7 @@ final class TotalBounds {
     Range cutOffContributions =
         hasCutOff && sample.representsCutOffPartitions()
             ? rangeOfRows
-                .apply(sample.getCutOffSummary(), Extent.ESTIMATED_ROOT_KEY)
+                .apply(sample.getCutOffSummary(), Extent.ROOT_KEY)
                 .scaleRange(sample.getCutOffCount())
             : Range.ZERO;
     unrepresentedRange =
@@ -97,10 +97,7 @@ final class TotalBounds {
           Math.min(count, countLargerFamilies(rank + 1 + rank / 4, sample.countRankedPartitions()));
       Range contribution =
           contributionsByRank.computeIfAbsent(
-              rank,
-              key ->
-                  rangeOfRows.apply(
-                      sample.getRankedMissingSummary(key), Extent.ESTIMATED_ROOT_KEY));
+              rank, key -> rangeOfRows.apply(sample.getRankedMissingSummary(key), Extent.ROOT_KEY));
       sum = sum.addRange(contribution.scaleRange(lastCount - summedCount));
       summedCount = lastCount;
     }

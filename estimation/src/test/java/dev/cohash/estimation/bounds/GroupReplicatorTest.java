@@ -43,6 +43,8 @@ final class GroupReplicatorTest {
             true,
             repeatValue(5 / 0.9),
             repeatValue(2.2),
+            repeatValue(0),
+            repeatValue(0),
             GroupErrors.UnseenAmounts.NONE,
             totals -> totals.apply(count),
             0.1);
@@ -53,7 +55,8 @@ final class GroupReplicatorTest {
             repeatValue(5),
             0.1,
             0,
-            new Clustering(1, 1, repeatValue(1), true));
+            new Clustering(1, 1, repeatValue(1), true),
+            false);
     return ValueEncoding.encodeColumn(
         GroupReplicator.createReplicator(errors, context, random).drawReplicate(isMirrored, random),
         0);

@@ -41,6 +41,8 @@ final class ReplicateEnvelopeTest {
             true,
             repeatValue(estimate),
             repeatValue(1),
+            repeatValue(0),
+            repeatValue(0),
             GroupErrors.UnseenAmounts.NONE,
             totals -> totals.apply(total),
             0.1);
@@ -51,7 +53,8 @@ final class ReplicateEnvelopeTest {
             repeatValue(1000),
             0.1,
             0,
-            new Clustering(1, 1, repeatValue(1), true));
+            new Clustering(1, 1, repeatValue(1), true),
+            false);
     Source source =
         new Source() {
           @Override

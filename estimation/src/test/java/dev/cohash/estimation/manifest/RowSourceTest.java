@@ -181,9 +181,9 @@ final class RowSourceTest {
   }
 
   @Test
-  void quotientOfProportionalColumnsIsEstimatedButNotProven() {
+  void quotientHasTheSmallestDivisorInEveryRow() {
     Expression quotient = createQuotient(price, listPrice);
-    assertThat(boundSum(orders, quotient, Extent.ESTIMATED_ROOT_KEY)).isBetween(250.0, 251.0);
+
     assertThat(boundSum(orders, quotient, Extent.ROOT_KEY)).isBetween(1000.0, 1001.0);
   }
 

@@ -172,6 +172,7 @@ final class SimulatedQuery {
             result.partialResults().getFirst(),
             new PartitionSample(source, result, design.outliers()),
             design.smoothExpressions(),
+            false,
             createContext())
         .orElseThrow();
   }

@@ -32,6 +32,33 @@ final class CoverageSweepTest {
     sweepScenario(Scenario.readScript(name, SEED), 1000, CoverageSweep.ALL_PERCENTS);
   }
 
+  /** At these shares, one row or group rarely lacks anything, but one of many does. */
+  @ParameterizedTest
+  @CsvSource({
+    "first_rows, 99",
+    "rare_losses, 96.5",
+    "rare_losses, 99",
+    "small_groups, 80",
+    "small_groups, 99"
+  })
+  void coversScriptWhenLittleIsMissing(String name, double percent) throws IOException {
+    sweepScenario(Scenario.readScript(name, SEED), 200, List.of(percent));
+  }
+
+  /** The first rows of many rows and of one row per group, and the pairs of a row with itself. */
+  @ParameterizedTest
+  @CsvSource({"first_rows, 1|10|12, 100", "self_joins, [1-6], 100", "self_joins, [1-6], 8"})
+  void estimatesRowsThatAreNoPlainSample(String name, String queryNumbers, int partitionCount)
+      throws IOException {
+    Scenario scenario = Scenario.readScript(name, SEED).selectQueries(".*/(" + queryNumbers + ")");
+
+    assertThat(sweepScenario(scenario, partitionCount, List.of(10.0, 50.0)))
+        .isNotEmpty()
+        .allSatisfy(
+            result ->
+                assertThat(result.meanEstimate()).as(result.queryName()).isBetween(0.75, 1.25));
+  }
+
   @Test
   void coversEveryConstructAndPricingQuery() throws IOException {
     sweepScenario(

@@ -1,0 +1,162 @@
+package dev.cohash.estimation.bounds;
+
+import static dev.cohash.common.plan.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isAtMost;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.common.type.DataType;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Counts the rows of a Window whose values unseen rows may change. That is rare for each row, but
+ * not among all the rows that a later operator combines, and all such changes have one direction.
+ *
+ * @param input materialized if {@code context} can execute plans
+ */
+record WindowDeviations(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
+  /**
+   * @param isLikely whether a deviation is too probable to be ignored
+   * @param maxCount see {@link RowState#deviationLimit}
+   */
+  record Deviations(boolean isLikely, double maxCount) {
+    static final Deviations NONE = new Deviations(false, 0);
+
+    Deviations addDeviations(Deviations other) {
+      return new Deviations(isLikely || other.isLikely, maxCount + other.maxCount);
+    }
+  }
+
+  Deviations countDeviations() {
+    if (!context.isCombined(window)) {
+      // Each listed row is judged by itself, at a rate that a selection may have lowered.
+      double maxRatio =
+          BoundingContext.RARE_EVENT_SHARE * context.getErrorRate() / context.countRareEvents();
+      return new Deviations(
+          input.unseenRows().stream()
+              .map(UnseenRows::frequency)
+              .anyMatch(frequency -> frequency.maxCount() > 0 && frequency.ratio() >= maxRatio),
+          Double.POSITIVE_INFINITY);
+    }
+    return canMeasureRows()
+        ? window.calls().stream()
+            .map(this::countDeviations)
+            .reduce(Deviations.NONE, Deviations::addDeviations)
+        : new Deviations(!hasLikelyNoUnseenRow(), Double.POSITIVE_INFINITY);
+  }
+
+  /**
+   * Returns the {@link RowState#weight} of a row of a window partition with at most {@code
+   * rowLimit} seen rows, of which a filter keeps so many. Unseen rows add to such partitions, and
+   * only replace rows in the others, whose weight is therefore {@code 1 / (1 + ratio)}. The added
+   * rows are estimated as Chao and Lin estimate unseen values.
+   */
+  double estimateSmallPartitionWeight(long rowLimit, double ratio) {
+    double[] sizes = measurePartitions(input.node());
+    double keptCount = Arrays.stream(sizes).filter(size -> size <= rowLimit).sum();
+    double nextCount = Arrays.stream(sizes).filter(size -> size == rowLimit + 1).sum();
+    return (1 + ratio * keptCount / Math.max(1, keptCount + ratio * nextCount)) / (1 + ratio);
+  }
+
+  boolean canMeasureRows() {
+    return context.canExecute() && input.hasCertainRows();
+  }
+
+  private Deviations countDeviations(WindowCall call) {
+    return switch (call.function()) {
+      case LAG, LEAD ->
+          new Deviations(
+              !hasLikelyNoUnseenRow(),
+              call.arguments().get(1) instanceof Literal(_, Long offset)
+                      && input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse())
+                  ? Math.abs((double) offset)
+                      * input.unseenRows().stream()
+                          .mapToDouble(rows -> rows.frequency().maxCount())
+                          .sum()
+                  : Double.POSITIVE_INFINITY);
+      case ROW_NUMBER, RANK, DENSE_RANK -> {
+        double[] sizes = countComparedRows(call);
+        yield limitDeviations(Arrays.stream(sizes).sum(), sizes);
+      }
+      case MIN, MAX -> {
+        double[] sizes = measurePartitions(input.node());
+        yield limitDeviations(
+            WindowFrames.isWholePartition(call.frame(), window.orderBy())
+                ? sizes.length
+                : Arrays.stream(sizes).sum(),
+            sizes);
+      }
+      default -> new Deviations(!hasLikelyNoUnseenRow(), Double.POSITIVE_INFINITY);
+    };
+  }
+
+  private boolean hasLikelyNoUnseenRow() {
+    return input.unseenRows().stream().allMatch(rows -> rows.frequency().isLikelyEmpty());
+  }
+
+  /**
+   * Returns, by window partition, the number of rows whose rank is at most the highest that the
+   * query distinguishes. Only an unseen row with such a rank changes a result.
+   */
+  private double[] countComparedRows(WindowCall rank) {
+    double maxRank = RankComparisons.findMaxComparedRank(context.getQuery(), rank.output());
+    if (rank.function() == WindowCall.Function.ROW_NUMBER || Double.isInfinite(maxRank)) {
+      return Arrays.stream(measurePartitions(input.node()))
+          .map(size -> Math.min(size, maxRank))
+          .toArray();
+    }
+    return measurePartitions(
+        Plans.createFilter(
+            new PlanNode.Window(
+                input.node(), window.partitionBy(), window.orderBy(), List.of(rank)),
+            isAtMost(rank.output(), createBigint((long) maxRank))));
+  }
+
+  /**
+   * @param seenCount the number of seen rows of the kind that changes the values of others
+   * @param sizes by window partition, the number of rows that one such row can change
+   */
+  private Deviations limitDeviations(double seenCount, double[] sizes) {
+    double unseenCount = 0;
+    for (UnseenRows rows : input.unseenRows()) {
+      UnseenRows.Frequency frequency = rows.frequency();
+      double mean = seenCount * frequency.ratio();
+      double count = frequency.maxCount();
+      if (Double.isFinite(mean)) {
+        double limit =
+            (Double)
+                requireNonNull(
+                    ConstantEvaluator.evaluateConstant(
+                        PrecedingRows.getCountLimit(createDouble(mean), frequency)));
+        count =
+            Math.min(
+                count,
+                Math.max(limit, mean < BoundingContext.ERROR_RATE / 2 ? 0 : 1)
+                    + frequency.countClusteredRows());
+      }
+      unseenCount += count;
+    }
+    return new Deviations(unseenCount > 0, unseenCount * Arrays.stream(sizes).reduce(1, Math::max));
+  }
+
+  /** Returns the row count of each window partition of {@code rows}. */
+  private double[] measurePartitions(PlanNode rows) {
+    Variable size = context.createVariable("row_count", DataType.BIGINT);
+    PlanNode sizes =
+        new PlanNode.Aggregate(
+            rows,
+            window.partitionBy().stream().distinct().toList(),
+            List.of(AggregateCall.createCall(size, AggregateFunction.COUNT)));
+    return ValueEncoding.encodeColumn(
+        context.executePlan(Plans.selectOutputs(sizes, List.of(size))), 0);
+  }
+}
