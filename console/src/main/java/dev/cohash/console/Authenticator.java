@@ -2,6 +2,8 @@ package dev.cohash.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cohash.pgwire.LoginThrottle;
+import dev.cohash.common.query.QueryBudget;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Splitter;
@@ -58,9 +60,18 @@ final class Authenticator {
 
   /** Returns the name of the user who sent {@code request}. */
   String authenticateUser(Request request) {
+    return authenticateUser(request, false);
+  }
+
+  /** As {@link #authenticateUser}, within the deadline of the SQL of {@code request}. */
+  String authenticateSqlUser(Request request) {
+    return authenticateUser(request, true);
+  }
+
+  private String authenticateUser(Request request, boolean hasDeadline) {
     Optional<String> token = findCredentials(request, "Bearer");
     if (token.isEmpty()) {
-      return checkPassword(request).user();
+      return checkPassword(request, hasDeadline).user();
     }
     Login login = loginsByToken.get(token.get());
     if (login == null
@@ -78,7 +89,7 @@ final class Authenticator {
   }
 
   Response issueToken(Request request) {
-    Login login = checkPassword(request);
+    Login login = checkPassword(request, false);
     String token = generateToken();
     tokenCachesByUser.values().forEach(Cache::cleanUp);
     loginsByToken.put(token, login);
@@ -108,7 +119,7 @@ final class Authenticator {
                 .build());
   }
 
-  private Login checkPassword(Request request) {
+  private Login checkPassword(Request request, boolean hasDeadline) {
     List<String> parts =
         findCredentials(request, "Basic").map(Authenticator::decodeCredentials).orElse(List.of());
     if (parts.size() != 2) {
@@ -118,11 +129,18 @@ final class Authenticator {
           "Send a role's name and password by HTTP Basic authentication.");
     }
     String user = parts.get(0);
-    ScramVerifier verifier =
-        sessions.findVerifier(user, readDeadlineSetting(request)).orElse(unknownUserVerifier);
-    sessions
-        .getLoginThrottle()
-        .finishLogin(user, request.address(), verifier.matchesPassword(parts.get(1)));
+    Map<String, String> settings = readDeadlineSetting(request);
+    ScramVerifier verifier = sessions.findVerifier(user, settings).orElse(unknownUserVerifier);
+    boolean isPasswordValid = verifier.matchesPassword(parts.get(1));
+    LoginThrottle throttle = sessions.getLoginThrottle();
+    if (hasDeadline) {
+      long deadlineNanos = request.receiptNanos() + sessions.getDeadline(user, settings).toNanos();
+      long abortNanos = new QueryBudget(request.receiptNanos(), deadlineNanos).getAbortNanos();
+      throttle.finishLogin(
+          user, request.address(), isPasswordValid, Duration.ofNanos(abortNanos - System.nanoTime()));
+    } else {
+      throttle.finishLogin(user, request.address(), isPasswordValid);
+    }
     return new Login(user, verifier.storedKey());
   }
 

@@ -136,11 +136,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             () -> closeConnection(context),
             new CompletableFuture<>(),
             new CompletableFuture<>());
+    // If no thread starts, the connection closes as an idle one, which releases the body.
+    CompletableFuture<FullHttpResponse> outcome =
+        CompletableFuture.supplyAsync(() -> responder.apply(request), workers);
     runningRequest = request;
     head = null;
     body = new ByteArrayOutputStream(0);
     var _ =
-        CompletableFuture.supplyAsync(() -> responder.apply(request), workers)
+        outcome
             .whenCompleteAsync(
                 (response, failure) -> {
                   if (failure == null) {

@@ -75,8 +75,13 @@ public final class LoginThrottle {
 
   /** Waits for the client's turn, then fails with 28P01 unless {@code isPasswordValid}. */
   public void finishLogin(String user, InetAddress address, boolean isPasswordValid) {
+    finishLogin(user, address, isPasswordValid, MAX_DELAY);
+  }
+
+  /** Fails at once with 53000, whatever the password, if the wait would exceed {@code timeout}. */
+  public void finishLogin(String user, InetAddress address, boolean isPasswordValid, Duration timeout) {
     Client client = new Client(Ascii.truncate(user, MAX_NAME_LENGTH, ""), address);
-    Duration delay = reserveTurn(client, isPasswordValid);
+    Duration delay = reserveTurn(client, isPasswordValid, timeout);
     if (delay.isPositive()) {
       sleeper.accept(delay);
     }
@@ -91,7 +96,7 @@ public final class LoginThrottle {
     }
   }
 
-  private synchronized Duration reserveTurn(Client client, boolean isPasswordValid) {
+  private synchronized Duration reserveTurn(Client client, boolean isPasswordValid, Duration timeout) {
     long nowNanos = clock.read();
     Duration delay =
         Comparators.max(
@@ -102,6 +107,13 @@ public final class LoginThrottle {
           SqlState.TOO_MANY_CONNECTIONS,
           "too many failed logins from this address; refusing user \"%s\"".formatted(client.user()),
           "Retry in %d seconds.".formatted(MAX_DELAY.toSeconds()));
+    }
+    if (delay.isPositive() && delay.compareTo(timeout) > 0) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "failed logins from this address would delay user \"%s\" past the deadline"
+              .formatted(client.user()),
+          "Retry in %d seconds, or send a token.".formatted(delay.toSeconds() + 1));
     }
     if (!isPasswordValid) {
       roleLimit.recordFailure(client, nowNanos);

@@ -1,5 +1,6 @@
 package dev.cohash.pgwire;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -10,6 +11,9 @@ public interface SessionFactory {
    * the latest roles no longer than a query of that user with {@code settings} would.
    */
   Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings);
+
+  /** Returns the {@code cohash.deadline} of {@code user} with {@code settings}, without waiting. */
+  Duration getDeadline(String user, Map<String, String> settings);
 
   /** Returns the throttle that the logins of all protocols share. */
   LoginThrottle getLoginThrottle();

@@ -1,5 +1,6 @@
 package dev.cohash.pgwire;
 
+import java.time.Duration;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.memory.MemoryPool;
@@ -31,6 +32,11 @@ final class FakeDatabase implements SessionFactory {
   @Override
   public Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings) {
     return Optional.empty();
+  }
+
+  @Override
+  public Duration getDeadline(String user, Map<String, String> settings) {
+    return Duration.ofSeconds(3);
   }
 
   @Override

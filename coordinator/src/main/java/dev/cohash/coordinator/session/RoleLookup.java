@@ -17,20 +17,20 @@ public final class RoleLookup {
   /** Returns the last known role if no quorum responds within its share of the deadline. */
   public static Optional<Role> findRole(
       MetadataService metadata, String user, Map<String, String> settings) {
-    Map<String, String> roleDefaults =
-        metadata.getLastKnownState().catalog().findRole(user).map(Role::settings).orElse(Map.of());
-    Duration timeout = Duration.ofNanos(getQuorumWaitNanos(roleDefaults, settings));
+    QueryBudget budget = new QueryBudget(0, getDeadline(metadata, user, settings).toNanos());
+    Duration timeout = Duration.ofNanos(Math.min(budget.getQuorumEndNanos(), MAX_QUORUM_WAIT_NANOS));
     return metadata.readState(timeout).state().catalog().findRole(user);
   }
 
-  private static long getQuorumWaitNanos(
-      Map<String, String> roleDefaults, Map<String, String> settings) {
+  /** Returns the deadline of a session of the last known role {@code user} with {@code settings}. */
+  public static Duration getDeadline(MetadataService metadata, String user, Map<String, String> settings) {
+    Map<String, String> roleDefaults =
+        metadata.getLastKnownState().catalog().findRole(user).map(Role::settings).orElse(Map.of());
     try {
-      Duration deadline = new SessionSettings(roleDefaults, settings).getDeadline();
-      return Math.min(
-          new QueryBudget(0, deadline.toNanos()).getQuorumEndNanos(), MAX_QUORUM_WAIT_NANOS);
+      return new SessionSettings(roleDefaults, settings).getDeadline();
     } catch (SqlException _) {
-      return MAX_QUORUM_WAIT_NANOS; // Opening the session reports the invalid setting.
+      // Opening the session reports the invalid setting.
+      return SettingValues.parseDuration(Setting.DEADLINE.getDefaultValue());
     }
   }
 }

@@ -144,7 +144,7 @@ class HttpApiTest {
     Uninterruptibles.awaitUninterruptibly(firstDelayedFailure);
 
     assertThat(postJson("sql", encodeCredentials("throttled", "correct password"), body).body())
-        .contains("53000");
+        .contains("53000", "would delay user");
   }
 
   @Test
