@@ -2,8 +2,6 @@ package dev.cohash.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.cohash.pgwire.LoginThrottle;
-import dev.cohash.common.query.QueryBudget;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Splitter;
@@ -11,6 +9,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.QueryBudget;
+import dev.cohash.pgwire.LoginThrottle;
 import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.pgwire.SessionFactory;
 import java.security.SecureRandom;
@@ -137,7 +137,10 @@ final class Authenticator {
       long deadlineNanos = request.receiptNanos() + sessions.getDeadline(user, settings).toNanos();
       long abortNanos = new QueryBudget(request.receiptNanos(), deadlineNanos).getAbortNanos();
       throttle.finishLogin(
-          user, request.address(), isPasswordValid, Duration.ofNanos(abortNanos - System.nanoTime()));
+          user,
+          request.address(),
+          isPasswordValid,
+          Duration.ofNanos(abortNanos - System.nanoTime()));
     } else {
       throttle.finishLogin(user, request.address(), isPasswordValid);
     }

@@ -179,7 +179,8 @@ public final class ConsoleServer implements AutoCloseable {
         "/api/v1/user",
         request ->
             Response.createJson(200, Map.of("user", authenticator.authenticateUser(request))));
-    addPost("/api/v1/sql", request -> sql.runSql(authenticator.authenticateSqlUser(request), request));
+    addPost(
+        "/api/v1/sql", request -> sql.runSql(authenticator.authenticateSqlUser(request), request));
     addPost(
         "/api/v1/cancel",
         request -> sql.cancelRequest(authenticator.authenticateUser(request), request));

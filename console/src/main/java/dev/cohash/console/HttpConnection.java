@@ -143,17 +143,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     head = null;
     body = new ByteArrayOutputStream(0);
     var _ =
-        outcome
-            .whenCompleteAsync(
-                (response, failure) -> {
-                  if (failure == null) {
-                    sendResponse(context, request, response, keepsAlive && !hasPipelinedRequest);
-                  } else {
-                    LOG.error("Answering a request failed", failure);
-                    finishRequest(context, request, false);
-                  }
-                },
-                context.executor());
+        outcome.whenCompleteAsync(
+            (response, failure) -> {
+              if (failure == null) {
+                sendResponse(context, request, response, keepsAlive && !hasPipelinedRequest);
+              } else {
+                LOG.error("Answering a request failed", failure);
+                finishRequest(context, request, false);
+              }
+            },
+            context.executor());
   }
 
   private void sendResponse(

@@ -27,6 +27,7 @@ import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -142,6 +143,11 @@ public final class Coordinator implements AutoCloseable {
           : RoleLookup.findRole(services.metadata(), user, settings)
               .map(Role::passwordVerifier)
               .map(ScramVerifier::parseText);
+    }
+
+    @Override
+    public Duration getDeadline(String user, Map<String, String> settings) {
+      return RoleLookup.getDeadline(services.metadata(), user, settings);
     }
 
     @Override

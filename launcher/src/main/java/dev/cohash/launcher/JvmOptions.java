@@ -71,6 +71,11 @@ public final class JvmOptions {
           // Smaller survivor spaces promote each query's state.
           "-XX:SurvivorRatio=4");
 
+  /**
+   * Otherwise it is a quarter of the heap. Copying 2 GiB of large results paused for 1 to 2.5 s.
+   */
+  private static final long MAX_SERIAL_YOUNG_MIB = 256;
+
   private static final List<String> G1_COLLECTOR_OPTIONS =
       List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50");
 
@@ -106,17 +111,18 @@ public final class JvmOptions {
   private static List<String> getCoordinatorOptions(int coordinatorCount) {
     List<String> options = new ArrayList<>(G1_COLLECTOR_OPTIONS);
     options.add("-Xms256m");
-    options.add(formatMaxHeap(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB));
+    options.add(formatMaxHeap(chooseHeapMib(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB)));
     return options;
   }
 
   private static List<String> getNodeOptions(int nodeCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
+    long heapMib = chooseHeapMib(2 * nodeCount, MIN_NODE_HEAP_MIB);
     List<String> options =
         new ArrayList<>(
             List.of(
                 "-Xms16m",
-                formatMaxHeap(2 * nodeCount, MIN_NODE_HEAP_MIB),
+                formatMaxHeap(heapMib),
                 // A heap that shrinks between queries must be zeroed again for the next.
 
                 "-XX:MaxHeapFreeRatio=99",
@@ -125,7 +131,14 @@ public final class JvmOptions {
                 "-XX:TrimNativeHeapInterval=30000",
                 "-XX:ActiveProcessorCount="
                     + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
-    options.addAll(coreCount > 2 * nodeCount ? G1_COLLECTOR_OPTIONS : SERIAL_COLLECTOR_OPTIONS);
+    if (coreCount > 2 * nodeCount) {
+      options.addAll(G1_COLLECTOR_OPTIONS);
+    } else {
+      options.addAll(SERIAL_COLLECTOR_OPTIONS);
+      if (heapMib > 4 * MAX_SERIAL_YOUNG_MIB) {
+        options.add("-XX:MaxNewSize=%dm".formatted(MAX_SERIAL_YOUNG_MIB));
+      }
+    }
     if (nodeCount > coreCount) {
       options.addAll(SHARED_CORE_COMPILER_OPTIONS);
     } else {
@@ -140,11 +153,15 @@ public final class JvmOptions {
     return options;
   }
 
-  private static String formatMaxHeap(int memoryDivisor, long minHeapMib) {
+  private static String formatMaxHeap(long heapMib) {
+    return "-Xmx%dm".formatted(heapMib);
+  }
+
+  private static long chooseHeapMib(int memoryDivisor, long minHeapMib) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     // A test that fills the heaps lowers their size with this property.
     long maxHeapMib = Math.max(minHeapMib, Long.getLong("cohash.maxHeapMib", MAX_HEAP_MIB));
-    return "-Xmx%dm".formatted(Math.clamp(memoryMib / memoryDivisor, minHeapMib, maxHeapMib));
+    return Math.clamp(memoryMib / memoryDivisor, minHeapMib, maxHeapMib);
   }
 }

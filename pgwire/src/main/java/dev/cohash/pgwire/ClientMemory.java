@@ -8,6 +8,8 @@ import dev.cohash.common.vector.Batch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Accounts for the memory that a client can hold for as long as it likes: unsent results, messages,
@@ -31,10 +33,12 @@ public final class ClientMemory {
   private static final int TEXT_COPY_COUNT = 6;
 
   private final MemoryPool pool;
+  private final LargeResultQueue largeResults;
   private final Map<String, Long> bytesByUser = new HashMap<>();
 
   public ClientMemory(MemoryPool pool) {
     this.pool = pool;
+    largeResults = new LargeResultQueue(getRoleLimitBytes());
   }
 
   /**
@@ -48,6 +52,10 @@ public final class ClientMemory {
   /** If the pool revokes the account, {@code disconnector} gets the reason, on another thread. */
   public Account openAccount(String user, Consumer<SqlException> disconnector) {
     return new Account(user, disconnector);
+  }
+
+  private long getRoleLimitBytes() {
+    return pool.getCapacityBytes() / ROLE_SHARE_DIVISOR;
   }
 
   /** The memory of one connection or HTTP request. Used by one thread at a time. */
@@ -94,6 +102,29 @@ public final class ClientMemory {
       return byteCount;
     }
 
+    /**
+     * Runs {@code query}, whose result takes about the bytes that {@code sizeEstimator} returns. If
+     * that is much, it first waits for the role's other large results, until shortly before {@code
+     * deadlineNanos}.
+     *
+     * @param cancellationCheck runs repeatedly while waiting, and throws to stop
+     */
+    public <T> T runQuery(
+        LongSupplier sizeEstimator,
+        long deadlineNanos,
+        Runnable cancellationCheck,
+        Supplier<T> query) {
+      return largeResults.runQuery(
+          user, sizeEstimator, deadlineNanos, this::hasFreeShare, cancellationCheck, query);
+    }
+
+    private boolean hasFreeShare() {
+      synchronized (bytesByUser) {
+        return bytesByUser.getOrDefault(user, 0L) - getPooledBytes(heldBytes)
+            <= getRoleLimitBytes();
+      }
+    }
+
     @Override
     public void releaseBytes(long byteCount) {
       long removedBytes = getPooledBytes(heldBytes) - getPooledBytes(heldBytes - byteCount);
@@ -114,7 +145,7 @@ public final class ClientMemory {
       synchronized (bytesByUser) {
         long roleBytes = bytesByUser.getOrDefault(user, 0L);
         long ownBytes = getPooledBytes(heldBytes);
-        long limitBytes = pool.getCapacityBytes() / ROLE_SHARE_DIVISOR;
+        long limitBytes = getRoleLimitBytes();
         if (addedBytes > 0
             && roleBytes - ownBytes > limitBytes
             && ownBytes + addedBytes > pool.getCapacityBytes() / SMALL_ACCOUNT_DIVISOR) {

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -47,23 +48,25 @@ final class LargeResultQueue {
   /**
    * Runs {@code query} in its turn, or shortly before {@code deadlineNanos}.
    *
+   * @param sizeEstimator returns about the bytes of the result
    * @param hasFreeShare whether the role's unsent results leave room for another
    * @param cancellationCheck runs repeatedly while waiting, and throws to stop
    */
   <T> T runQuery(
       String user,
-      long estimatedBytes,
+      LongSupplier sizeEstimator,
       long deadlineNanos,
       BooleanSupplier hasFreeShare,
       Runnable cancellationCheck,
       Supplier<T> query) {
+    long estimatedBytes = canWait(deadlineNanos) ? sizeEstimator.getAsLong() : 0;
     if (estimatedBytes <= limitBytes / LARGE_RESULT_DIVISOR) {
       return query.get();
     }
     Entry entry = new Entry(Math.min(estimatedBytes, limitBytes / MIN_CONCURRENT_COUNT));
     addEntry(user, entry);
     try {
-      while (deadlineNanos - System.nanoTime() > MIN_EXECUTION_TIME.toNanos()
+      while (canWait(deadlineNanos)
           && !(isWithinLimit(user, entry)
               && (hasFreeShare.getAsBoolean()
                   || System.nanoTime() - entry.startNanos > MAX_UNSENT_RESULT_WAIT.toNanos()))) {
@@ -74,6 +77,10 @@ final class LargeResultQueue {
     } finally {
       removeEntry(user, entry);
     }
+  }
+
+  private static boolean canWait(long deadlineNanos) {
+    return deadlineNanos - System.nanoTime() > MIN_EXECUTION_TIME.toNanos();
   }
 
   /** Returns whether {@code entry} fits beside the earlier ones of {@code user}. */

@@ -79,7 +79,8 @@ public final class LoginThrottle {
   }
 
   /** Fails at once with 53000, whatever the password, if the wait would exceed {@code timeout}. */
-  public void finishLogin(String user, InetAddress address, boolean isPasswordValid, Duration timeout) {
+  public void finishLogin(
+      String user, InetAddress address, boolean isPasswordValid, Duration timeout) {
     Client client = new Client(Ascii.truncate(user, MAX_NAME_LENGTH, ""), address);
     Duration delay = reserveTurn(client, isPasswordValid, timeout);
     if (delay.isPositive()) {
@@ -96,7 +97,8 @@ public final class LoginThrottle {
     }
   }
 
-  private synchronized Duration reserveTurn(Client client, boolean isPasswordValid, Duration timeout) {
+  private synchronized Duration reserveTurn(
+      Client client, boolean isPasswordValid, Duration timeout) {
     long nowNanos = clock.read();
     Duration delay =
         Comparators.max(

@@ -1,6 +1,5 @@
 package dev.cohash.pgwire;
 
-import java.time.Duration;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.memory.MemoryPool;
@@ -8,6 +7,7 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;

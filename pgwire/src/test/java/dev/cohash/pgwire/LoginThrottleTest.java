@@ -71,6 +71,28 @@ class LoginThrottleTest {
     assertThat(Duration.ofNanos(nowNanos)).hasSeconds(20);
   }
 
+  @Test
+  void refusesRightAndWrongPasswordsAlikeInsteadOfWaitingPastTheTimeout() {
+    List<Duration> delays = new ArrayList<>();
+    LoginThrottle throttle = new LoginThrottle(clock, delays::add);
+    throttle.finishLogin("maria", ADDRESS, true, Duration.ofMillis(-1));
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertThat(getFailure(throttle, false)).isEqualTo(SqlState.INVALID_PASSWORD);
+    }
+
+    for (boolean isPasswordValid : List.of(true, false)) {
+      SqlException failure =
+          catchThrowableOfType(
+              SqlException.class,
+              () ->
+                  throttle.finishLogin("maria", ADDRESS, isPasswordValid, Duration.ofMillis(400)));
+      assertThat(failure.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    }
+    throttle.finishLogin("maria", ADDRESS, true, Duration.ofSeconds(3));
+
+    assertThat(delays).containsExactly(Duration.ofSeconds(1));
+  }
+
   private static SqlState getFailure(LoginThrottle throttle, boolean isPasswordValid) {
     return catchThrowableOfType(
             SqlException.class, () -> throttle.finishLogin("maria", ADDRESS, isPasswordValid))

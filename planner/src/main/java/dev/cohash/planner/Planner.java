@@ -27,6 +27,7 @@ import dev.cohash.planner.rewrite.TieBreaker;
 import dev.cohash.planner.rewrite.WindowToJoin;
 import dev.cohash.planner.subquery.SubqueryRewriter;
 import dev.cohash.planner.support.PlannerContext;
+import dev.cohash.planner.support.RelationEstimator;
 import dev.cohash.planner.support.Ties;
 import java.util.HashSet;
 import java.util.List;
@@ -87,6 +88,26 @@ public final class Planner {
     Supplier<PlannerContext> contexts =
         () -> new PlannerContext(catalog, manifest, query.variables(), cancellationCheck);
     return createPlan(query, query.sharedDependences(), contexts);
+  }
+
+  /** Returns a coarse estimate of the rows of {@code plan}, which {@link #planQuery} returned. */
+  public static double estimateRowCount(
+      QueryPlan plan, Catalog catalog, Manifest manifest, Runnable cancellationCheck) {
+    RelationEstimator estimator =
+        new RelationEstimator(
+            new PlannerContext(catalog, manifest, plan.variables(), cancellationCheck));
+    return estimateRowCount(plan.root(), estimator);
+  }
+
+  /** For ordering joins, the estimator takes a LIMIT to be reached. */
+  private static double estimateRowCount(PlanNode node, RelationEstimator estimator) {
+    return switch (node) {
+      case PlanNode.Limit limit when limit.count() != null ->
+          Math.min(limit.count().doubleValue(), estimateRowCount(limit.input(), estimator));
+      case PlanNode.Project _, PlanNode.Sort _, PlanNode.Gather _ ->
+          estimateRowCount(node.getInputs().getFirst(), estimator);
+      default -> estimator.estimateRowCount(node);
+    };
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.plan.QueryPlan;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -275,6 +276,22 @@ final class PlannerTest {
             new TableStatistics(5_000_000, 1, columns));
     return new Manifest(
         1, List.of(new PartitionEntry(1, new PartitionStatistics(tables))), PartitionEntry.EMPTY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT * FROM line_items ORDER BY amount, 100000000",
+    "SELECT * FROM line_items LIMIT 10, 10",
+    "SELECT * FROM offers ORDER BY price LIMIT 1000000000, 5000000",
+    "SELECT sum(amount) + 1 FROM line_items, 1"
+  })
+  void estimatesTheRowsOfAResult(String sql, double expectedCount) {
+    Manifest manifest = createLargeManifest();
+    QueryPlan plan =
+        Planner.planQuery(RETAIL.bindQuery(sql), RETAIL.getCatalog(), manifest, () -> {});
+
+    assertThat(Planner.estimateRowCount(plan, RETAIL.getCatalog(), manifest, () -> {}))
+        .isEqualTo(expectedCount);
   }
 
   @ParameterizedTest

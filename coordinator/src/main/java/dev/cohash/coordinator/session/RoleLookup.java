@@ -18,12 +18,16 @@ public final class RoleLookup {
   public static Optional<Role> findRole(
       MetadataService metadata, String user, Map<String, String> settings) {
     QueryBudget budget = new QueryBudget(0, getDeadline(metadata, user, settings).toNanos());
-    Duration timeout = Duration.ofNanos(Math.min(budget.getQuorumEndNanos(), MAX_QUORUM_WAIT_NANOS));
+    Duration timeout =
+        Duration.ofNanos(Math.min(budget.getQuorumEndNanos(), MAX_QUORUM_WAIT_NANOS));
     return metadata.readState(timeout).state().catalog().findRole(user);
   }
 
-  /** Returns the deadline of a session of the last known role {@code user} with {@code settings}. */
-  public static Duration getDeadline(MetadataService metadata, String user, Map<String, String> settings) {
+  /**
+   * Returns the deadline of a session of the last known role {@code user} with {@code settings}.
+   */
+  public static Duration getDeadline(
+      MetadataService metadata, String user, Map<String, String> settings) {
     Map<String, String> roleDefaults =
         metadata.getLastKnownState().catalog().findRole(user).map(Role::settings).orElse(Map.of());
     try {
