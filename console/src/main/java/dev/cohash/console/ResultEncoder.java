@@ -3,7 +3,6 @@ package dev.cohash.console;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
-import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.console.render.CompactTable;
 import dev.cohash.console.render.Label;
 import dev.cohash.console.render.TextResult;
@@ -42,6 +41,8 @@ final class ResultEncoder {
   record Column(String name, String type) {}
 
   /**
+   * @param rowStatuses the status of each of {@code rows}; empty if the answer is exact, or has the
+   *     label columns
    * @param rowCount the rows of the whole result, which exceeds those in {@code rows} if {@code
    *     truncated}
    * @param writeStatus null if the statement did not write
@@ -52,13 +53,23 @@ final class ResultEncoder {
       List<String> notices,
       List<Column> columns,
       List<List<@Nullable String>> rows,
+      List<String> rowStatuses,
       int rowCount,
       boolean truncated,
       @Nullable CompactTable compact,
       WriteTracker.@Nullable Status writeStatus) {
     Result withWriteStatus(WriteTracker.@Nullable Status status) {
       return new Result(
-          command, label, notices, columns, rows, rowCount, truncated, compact, status);
+          command,
+          label,
+          notices,
+          columns,
+          rows,
+          rowStatuses,
+          rowCount,
+          truncated,
+          compact,
+          status);
     }
   }
 
@@ -82,7 +93,11 @@ final class ResultEncoder {
         Math.min(MAX_RESERVED_CHARS, MAX_RESPONSE_CHARS / 2 / Math.max(1, statementCount));
   }
 
-  Result encodeResult(StatementResult result, List<Notice> statementNotices, ZoneId timeZone) {
+  Result encodeResult(
+      StatementResult result,
+      List<Notice> statementNotices,
+      List<Notice> labelNotices,
+      ZoneId timeZone) {
     List<String> notices = statementNotices.stream().map(Notice::message).toList();
     remainingStatementCount--;
     memory.reserveBytes(BYTES_PER_CHAR * RESULT_OVERHEAD_CHARS);
@@ -95,7 +110,7 @@ final class ResultEncoder {
       case StatementResult.Rows rows -> {
         long byteCount = memory.reserveRows(rows.rows());
         try {
-          yield encodeRows(rows, notices, findLayout(statementNotices), timeZone);
+          yield encodeRows(rows, notices, findLabel(labelNotices), timeZone);
         } finally {
           memory.releaseBytes(byteCount);
         }
@@ -116,7 +131,7 @@ final class ResultEncoder {
   }
 
   private static Result encodeCommand(String tag, List<String> notices) {
-    return new Result(tag, null, notices, List.of(), List.of(), 0, false, null, null);
+    return new Result(tag, null, notices, List.of(), List.of(), List.of(), 0, false, null, null);
   }
 
   private void reserveMetadata(String text) {
@@ -132,20 +147,26 @@ final class ResultEncoder {
     memory.reserveBytes(BYTES_PER_CHAR * charCount);
   }
 
-  private static AnswerLayout findLayout(List<Notice> notices) {
-    return notices.stream()
-        .map(Notice::layout)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(AnswerLayout.EMPTY);
+  private static @Nullable Label findLabel(List<Notice> labelNotices) {
+    if (labelNotices.isEmpty()) {
+      return null;
+    }
+    Notice notice = labelNotices.getFirst();
+    return Label.findLabel(List.of(notice.message()), Objects.requireNonNull(notice.layout()));
   }
 
   private Result encodeRows(
-      StatementResult.Rows result, List<String> notices, AnswerLayout layout, ZoneId timeZone) {
+      StatementResult.Rows result, List<String> notices, @Nullable Label label, ZoneId timeZone) {
     int rowCount = result.rows().rowCount();
     result.columns().forEach(column -> reserveMetadata(column.name()));
     List<List<@Nullable String>> rows = formatRows(result, timeZone);
-    Label label = Label.findLabel(notices, layout);
+    List<String> rowStatuses =
+        label == null
+            ? List.of()
+            : label.layout().rowStatuses().stream().limit(rows.size()).toList();
+    for (String status : rowStatuses) {
+      memory.reserveBytes(BYTES_PER_CHAR * (VALUE_OVERHEAD_CHARS + status.length()));
+    }
     TextResult head =
         new TextResult(
             result.columns().stream()
@@ -162,6 +183,7 @@ final class ResultEncoder {
             .map(column -> new Column(column.name(), column.type().toString()))
             .toList(),
         rows,
+        rowStatuses,
         rowCount,
         rows.size() < rowCount,
         includesCompactTable ? CompactTable.fromResult(head) : null,

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ScriptRunner implements AutoCloseable {
   private final long startNanos;
   private final List<Notice> notices = new ArrayList<>();
+  private final List<Notice> labelNotices = new ArrayList<>();
   private final List<ResultEncoder.Result> results = new ArrayList<>();
   private final WriteTracker writes = new WriteTracker();
   private final ClientSession session;
@@ -48,7 +49,8 @@ final class ScriptRunner implements AutoCloseable {
     this.session =
         sessions.openSession(
             startupParameters,
-            new Client(address, notices::add, _ -> cancelled = true, memory, writes));
+            new Client(
+                address, notices::add, labelNotices::add, _ -> cancelled = true, memory, writes));
     this.encoder = encoder;
   }
 
@@ -102,7 +104,12 @@ final class ScriptRunner implements AutoCloseable {
       results.add(
           Checkpoints.runWithCheck(
               this::checkCancellation,
-              () -> encoder.encodeResult(result, takeNotices(), session.getTimeZone())));
+              () ->
+                  encoder.encodeResult(
+                      result,
+                      takeNotices(notices),
+                      takeNotices(labelNotices),
+                      session.getTimeZone())));
       receiptNanos = System.nanoTime();
       for (String name : fixedSettingNames) { // Opening the session has validated the names.
         session
@@ -166,7 +173,7 @@ final class ScriptRunner implements AutoCloseable {
     return values;
   }
 
-  private List<Notice> takeNotices() {
+  private static List<Notice> takeNotices(List<Notice> notices) {
     List<Notice> takenNotices = List.copyOf(notices);
     notices.clear();
     return takenNotices;

@@ -8,10 +8,11 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The columns of an answer. They depend only on the query text and the answer mode.
@@ -20,6 +21,12 @@ import java.util.stream.IntStream;
  *     may be returned
  */
 record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation) {
+  private static final Set<String> LABEL_NAMES =
+      Stream.of(ColumnRole.values())
+          .filter(role -> role.getLabelType() != null)
+          .map(ColumnRole::getColumnSuffix)
+          .collect(Collectors.toUnmodifiableSet());
+
   /** A column that holds {@code role} of the plan's output at {@code outputIndex}. */
   record Column(ResultColumn description, ColumnRole role, int outputIndex) {}
 
@@ -37,12 +44,12 @@ record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation
           columns.stream().anyMatch(column -> column.role() == ColumnRole.ANSWER);
       return new AnswerShape(columns, mode == AnswerMode.EXPLICIT && selectsLabel);
     }
+    renameStoredLabel(columns);
     for (int index = 0; index < outputs.size(); index++) {
-      QueryPlan.OutputColumn column = plan.columns().get(index);
-      DataType type = outputs.get(index).type();
-      if (classifyColumn(column, type) == ColumnKind.MEASURE) {
-        appendColumn(columns, column.name(), type, ColumnRole.LOW, index);
-        appendColumn(columns, column.name(), type, ColumnRole.HIGH, index);
+      ResultColumn column = columns.get(index).description();
+      if (classifyColumn(plan.columns().get(index), column.type()) == ColumnKind.MEASURE) {
+        appendColumn(columns, column.name(), column.type(), ColumnRole.LOW, index);
+        appendColumn(columns, column.name(), column.type(), ColumnRole.HIGH, index);
       }
     }
     for (ColumnRole role : ColumnRole.values()) {
@@ -79,15 +86,45 @@ record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation
     return columns.stream().map(Column::description).toList();
   }
 
-  /** Appends a column; a name that collides gets the 1-based position of its value appended. */
+  /**
+   * A query's own {@code _answer} is part of the stored label of an earlier answer, which must not
+   * pass for that of this one. Without it, a name such as {@code _status} is the user's own.
+   */
+  private static void renameStoredLabel(List<Column> columns) {
+    if (!hasColumn(columns, ColumnRole.ANSWER.getColumnSuffix())) {
+      return;
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      Column column = columns.get(index);
+      if (LABEL_NAMES.contains(column.description().name())) {
+        String name = createUniqueName(columns, column.description().name(), index);
+        columns.set(
+            index,
+            new Column(new ResultColumn(name, column.description().type()), column.role(), index));
+      }
+    }
+  }
+
   private static void appendColumn(
       List<Column> columns, String prefix, DataType type, ColumnRole role, int outputIndex) {
-    Set<String> names = new HashSet<>();
-    columns.forEach(column -> names.add(column.description().name()));
-    String name = prefix + role.getColumnSuffix();
-    while (names.contains(name)) {
-      name += "_" + ((outputIndex < 0 ? columns.size() : outputIndex) + 1);
-    }
+    String name =
+        createUniqueName(
+            columns,
+            prefix + role.getColumnSuffix(),
+            outputIndex < 0 ? columns.size() : outputIndex);
     columns.add(new Column(new ResultColumn(name, type), role, outputIndex));
+  }
+
+  /** Appends the 1-based position of {@code index} to a name that one of {@code columns} has. */
+  private static String createUniqueName(List<Column> columns, String preferredName, int index) {
+    String name = preferredName;
+    while (hasColumn(columns, name)) {
+      name += "_" + (index + 1);
+    }
+    return name;
+  }
+
+  private static boolean hasColumn(List<Column> columns, String name) {
+    return columns.stream().anyMatch(column -> column.description().name().equals(name));
   }
 }

@@ -9,7 +9,9 @@ import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class AnswerShapeTest {
@@ -50,6 +52,22 @@ final class AnswerShapeTest {
   }
 
   @Test
+  void renamesTheColumnsOfAStoredLabel() {
+    QueryPlan plan = createKeyPlan("id", "_answer", "_load_version", "_answer_2");
+    assertThat(getNames(plan, AnswerMode.BEST_EFFORT))
+        .startsWith("id", "_answer_2_2", "_load_version_3", "_answer_2")
+        .endsWith(LABELS.toArray(String[]::new));
+    assertThat(getNames(plan, AnswerMode.EXACT))
+        .containsExactly("id", "_answer", "_load_version", "_answer_2");
+  }
+
+  @Test
+  void keepsTheNameOfAColumnThatIsNoStoredLabel() {
+    assertThat(getNames(createKeyPlan("id", "_status"), AnswerMode.BEST_EFFORT))
+        .startsWith("id", "_status", "_answer", "_status_4");
+  }
+
+  @Test
   void queryWithoutUserTableHasOnlyItsOwnColumns() {
     QueryPlan plan =
         createPlan(
@@ -67,6 +85,13 @@ final class AnswerShapeTest {
         columns,
         readsUserTable,
         variables);
+  }
+
+  private static QueryPlan createKeyPlan(String... names) {
+    return createPlan(
+        Collections.nCopies(names.length, DataType.TEXT),
+        Stream.of(names).map(name -> new QueryPlan.OutputColumn(name, false)).toList(),
+        true);
   }
 
   private static List<String> getNames(QueryPlan plan, AnswerMode mode) {

@@ -8,11 +8,14 @@ import java.util.function.Consumer;
  * What a session can do with its connection.
  *
  * @param noticeListener to be called only on the thread that is executing a statement
+ * @param labelListener likewise; gets the label of each answer, whatever {@code
+ *     client_min_messages}
  * @param disconnector ends the connection for the given reason; any thread may call it
  */
 public record Client(
     InetAddress address,
     Consumer<Notice> noticeListener,
+    Consumer<Notice> labelListener,
     Consumer<SqlException> disconnector,
     ClientMemory.Account memory,
     WriteListener writeListener) {}

@@ -218,6 +218,7 @@ public final class PgServer implements AutoCloseable {
                 new Client(
                     socket.getInetAddress(),
                     notice -> sendNotice(writer, notice),
+                    _ -> {},
                     connection::terminateConnection,
                     memory,
                     WriteListener.NONE))) {

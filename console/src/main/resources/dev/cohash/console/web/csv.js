@@ -17,11 +17,26 @@ function formatField(text, isNumeric) {
   return `"${FORMULA_START.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
-function formatCsv({ columns, rows, label, compact }) {
+/** Resolves duplicate names as the server does in an answer that has the label columns. */
+function createHeader(queryNames, labelNames) {
+  const names = [...queryNames];
+  const createUniqueName = (name, index) =>
+    names.includes(name) ? createUniqueName(`${name}_${index + 1}`, index) : name;
+  if (names.includes("_answer")) {
+    queryNames.forEach((name, index) => {
+      names[index] = labelNames.includes(name) ? createUniqueName(name, index) : name;
+    });
+  }
+  labelNames.forEach((name) => names.push(createUniqueName(name, names.length)));
+  return names;
+}
+
+function formatCsv({ columns, rows, row_statuses: rowStatuses, label, compact }) {
   const addedColumns =
     label && !compact.has_label_columns
       ? [
           "answer",
+          "status",
           "groups_possibly_missing",
           "partitions_included",
           "partitions_total",
@@ -29,16 +44,22 @@ function formatCsv({ columns, rows, label, compact }) {
           "percent_included",
         ]
       : [];
-  const addedValues = addedColumns.map((name) => String(label[name]));
-  const names = [...columns.map(({ name }) => name), ...addedColumns.map((name) => `_${name}`)];
+  const listAddedValues = (status = "present") =>
+    addedColumns.map((name) => (name === "status" ? status : String(label[name])));
+  const names = createHeader(
+    columns.map(({ name }) => name),
+    addedColumns.map((name) => `_${name}`),
+  );
   const numericFlags = [
     ...columns.map(({ type }) => NUMERIC_TYPE.test(type)),
     ...addedColumns.map((name) => typeof label[name] === "number"),
   ];
   return [
     names.map((name) => formatField(name, false)),
-    ...rows.map((row) =>
-      [...row, ...addedValues].map((text, index) => formatField(text, numericFlags[index])),
+    ...rows.map((row, rowIndex) =>
+      [...row, ...listAddedValues(rowStatuses[rowIndex])].map((text, index) =>
+        formatField(text, numericFlags[index]),
+      ),
     ),
   ]
     .map((fields) => `${fields.join(",")}\r\n`)

@@ -67,7 +67,7 @@ export function getTextToRun() {
   const selection = value.slice(selectionStart, selectionEnd);
   const lines = value.slice(0, selectionStart).split("\n");
   const padding = "\n".repeat(lines.length - 1) + " ".repeat([...lines.at(-1)].length);
-  return selection.trim() ? padding + selection : value;
+  return selection ? padding + selection : value;
 }
 
 textArea.addEventListener("input", highlightText);

@@ -97,6 +97,9 @@ public final class Session implements ClientSession {
     temporaryTables = new TemporaryTables(client.memory());
     Consumer<Notice> filteredListener =
         notice -> {
+          if (notice.layout() != null) {
+            client.labelListener().accept(notice);
+          }
           if (settings.isSeverityEnabled(notice.severity())) {
             client.noticeListener().accept(notice);
           }

@@ -143,6 +143,34 @@ class ConsoleDisplayTest {
   }
 
   @Test
+  void exportsTheStatusOfRowsThatThePageDoesNotShow() throws IOException {
+    page.runSql(
+        "SET cohash.answer_mode = explicit; SET cohash.sample_percent = 75; SELECT id, cohash_answer() FROM sales");
+
+    page.awaitText(".banner.warning", "Approximate");
+    List<String> lines = page.exportCsv("approximate-result.csv");
+    assertThat(lines.getFirst()).contains("\"_answer\",\"_status\",");
+    assertThat(lines.subList(1, lines.size()))
+        .hasSizeGreaterThan(2000)
+        .allMatch(line -> line.contains("\"approximate\",\"present\","));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'_answer, id AS _status', '_answer_1,_status_2,_answer,_status,'",
+    "'_status, id', '_status,id,_answer,_status_4,'"
+  })
+  void exportsDistinctColumnNames(String selectList, String expectedPrefix) throws IOException {
+    page.runSql(
+        "SET cohash.answer_mode = exact; SELECT region AS %s FROM sales WHERE id = 1"
+            .formatted(selectList));
+
+    page.awaitText(".banner.good", "Exact");
+    assertThat(page.exportCsv("exact-result.csv").getFirst().replace("\"", ""))
+        .startsWith("\uFEFF" + expectedPrefix);
+  }
+
+  @Test
   void listsATableThatAQueryCreated() {
     page.awaitText("#schema", "sales");
     page.runSql("CREATE TABLE derived AS SELECT 1 AS n");

@@ -33,6 +33,7 @@ class HttpOutcomeTest {
   static void startCluster() throws IOException {
     cluster = TestCluster.start(directory, 2, 4);
     runSql("CREATE TABLE events (n integer)", "setup");
+    runSql("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 1000) n", "numbers");
   }
 
   @AfterAll
@@ -106,6 +107,24 @@ class HttpOutcomeTest {
 
     assertThat(response.at("/results/0/truncated").asBoolean()).isTrue();
     assertThat(response.at("/results/1/rows").size()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"warning, best_effort", "error, explicit"})
+  void labelsAnAnswerWhoseNoticeIsHidden(String minimumSeverity, String answerMode) {
+    JsonNode results =
+        runSql(
+                """
+                SET client_min_messages = %s; SET cohash.answer_mode = %s; SET cohash.sample_percent = 50;
+                SELECT sum(n %% 7), cohash_answer() FROM numbers; SELECT 1"""
+                    .formatted(minimumSeverity, answerMode),
+                "hidden-notice")
+            .get("results");
+
+    assertThat(results.at("/3/label/answer").asString()).isEqualTo("approximate");
+    assertThat(results.at("/3/label/partitions_included").asInt()).isEqualTo(2);
+    assertThat(results.at("/3/notices").size()).isZero();
+    assertThat(results.at("/4/label").isNull()).isTrue();
   }
 
   private static String countEvents(int key) {

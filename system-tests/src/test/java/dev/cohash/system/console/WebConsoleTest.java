@@ -104,7 +104,7 @@ class WebConsoleTest {
     assertThat(page.listTexts(".chart .bar")).hasSize(2);
     assertThat(page.listTexts(".chart .error-bar")).isEmpty();
     assertThat(page.exportCsv("exact-result.csv").get(1))
-        .isEqualTo("\"north\",2001000.00,\"exact\",\"false\",200,200,1,100");
+        .isEqualTo("\"north\",2001000.00,\"exact\",\"present\",\"false\",200,200,1,100");
   }
 
   @Test
