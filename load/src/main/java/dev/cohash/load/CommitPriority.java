@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TableWrite;
 import java.time.Duration;
@@ -22,6 +23,9 @@ final class CommitPriority {
 
   private static final int TIMEOUT_FACTOR = 3;
 
+  /** Of the key ranges in a claim, at up to 9 bytes each. */
+  private static final int MAX_BOUND_COUNT = 1 << 17;
+
   private final LoadContext context;
   private long claimId = NO_CLAIM;
 
@@ -35,7 +39,10 @@ final class CommitPriority {
       releaseClaim();
       claimId = context.metadata().beginBatch();
       Duration timeout = MIN_TIMEOUT.plus(attemptDuration.multipliedBy(TIMEOUT_FACTOR));
-      context.metadata().claimPriority(new PriorityClaim(claimId, tableWrites, timeout.toMillis()));
+      context
+          .metadata()
+          .claimPriority(
+              new PriorityClaim(claimId, shortenWrites(tableWrites), timeout.toMillis()));
     }
   }
 
@@ -56,6 +63,23 @@ final class CommitPriority {
       context.metadata().abortBatch(claimId);
       claimId = NO_CLAIM;
     }
+  }
+
+  /**
+   * A claim is one log entry, so many tables share its room. Wider ranges only delay more batches.
+   */
+  private static List<TableWrite> shortenWrites(List<TableWrite> tableWrites) {
+    boolean fitsEntry =
+        tableWrites.stream().mapToLong(write -> write.keys().bounds().length).sum()
+            <= MAX_BOUND_COUNT;
+    return tableWrites.stream()
+        .map(
+            write ->
+                new TableWrite(
+                    write.tableId(),
+                    fitsEntry || write.keys().bounds().length <= 2 ? write.keys() : KeyRanges.ALL,
+                    write.removesRows()))
+        .toList();
   }
 
   private void awaitClaim(PriorityClaim claim) {

@@ -30,6 +30,36 @@ public record ReferenceSearch(
     Table table,
     ForeignKey foreignKey,
     List<FindKeys.Output> outputs) {
+  private static final long MAX_PAGE_BYTES = 8 << 20;
+
+  /**
+   * Passes the first output of all matching rows to {@code consumer}, in pages that fit a request.
+   */
+  public void findPages(Batch keys, Consumer<Batch> consumer) {
+    List<Batch> parts = new ArrayList<>();
+    long[] byteCount = {0};
+    Runnable flusher =
+        () -> {
+          if (!parts.isEmpty()) {
+            consumer.accept(Batch.concatenateBatches(parts.getFirst().types(), parts));
+            parts.clear();
+            byteCount[0] = 0;
+          }
+        };
+    findRows(
+        keys,
+        result -> {
+          Batch part = result.outputs().getFirst();
+          long partByteCount = part.estimateHeapBytes();
+          if (byteCount[0] + partByteCount > MAX_PAGE_BYTES) {
+            flusher.run();
+          }
+          parts.add(part);
+          byteCount[0] += partByteCount;
+        });
+    flusher.run();
+  }
+
   /** Passes each matching row of any partition to {@code consumer} once. */
   public void findRows(Batch keys, Consumer<FindKeys.PartitionResult> consumer) {
     int[] keyIndexes = IntStream.range(0, keys.rowCount()).toArray();

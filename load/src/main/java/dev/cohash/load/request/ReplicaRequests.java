@@ -217,10 +217,11 @@ abstract class ReplicaRequests<R, A> {
           .forEach(
               (partitionIndex, answer) -> {
                 if (targets.remove(partitionIndex) != null) {
-                  progressNanos = nowNanos;
                   if (!acceptAnswer(partitionIndex, answer)) {
                     targets.clear();
                   }
+                  // Accepting an answer may take a search of its own.
+                  progressNanos = System.nanoTime();
                 }
               });
     }

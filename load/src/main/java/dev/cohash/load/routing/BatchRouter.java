@@ -2,10 +2,12 @@ package dev.cohash.load.routing;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
@@ -44,6 +46,9 @@ public final class BatchRouter implements AutoCloseable {
     /** Receives the root rows of all keys of a table that are split after the batch. */
     default void setSplitRows(int tableId, Batch rows) {}
   }
+
+  /** The hashes of more keys would enlarge every commit of a bulk load. */
+  private static final int MAX_HASHED_KEY_COUNT = 4096;
 
   private final LoadContext context;
   private final ClusterState clusterState;
@@ -94,7 +99,8 @@ public final class BatchRouter implements AutoCloseable {
                 state.getKeyRanges(table),
                 deletedKeys.affectsTable(table),
                 new ReadVersionCheck(context, contents, clusterState).checkReadVersion(table),
-                coverParentKeys(rows)));
+                coverParentKeys(rows),
+                coverKeyHashes(rows)));
       }
     }
     return new Routing(tableWrites, state.getRouteDigest(), splitRows);
@@ -123,6 +129,31 @@ public final class BatchRouter implements AutoCloseable {
       tableIds.add(page.table().id());
     }
     return tableIds;
+  }
+
+  /** Returns the {@link TableWrite#keyHashes} of {@code rows} and of their table's deletions. */
+  private KeyRanges coverKeyHashes(TableRows rows) {
+    Table table = rows.getTable();
+    if (table.primaryKey().size() < 2
+        || rows.getRowCount() > MAX_HASHED_KEY_COUNT
+        || state.getDeletedKeys().deletesUnlistedKeys(table)
+        || splitRows.containsKey(table.id())) {
+      return KeyRanges.ALL;
+    }
+    List<long[]> hashes = new ArrayList<>();
+    rows.processPages(
+        (page, _) -> RowHash.hashRows(page.readColumns(table.primaryKey()), 0), hashes::add);
+    long keyCount = rows.getRowCount();
+    for (DeletedKeys.Page page : contents.deletions()) {
+      if (page.table().id() == table.id()) {
+        hashes.add(RowHash.hashRows(page.readKeys(), 0));
+        keyCount += hashes.getLast().length;
+        if (keyCount > MAX_HASHED_KEY_COUNT) {
+          return KeyRanges.ALL;
+        }
+      }
+    }
+    return KeyRanges.coverValues(Longs.concat(hashes.toArray(long[][]::new)));
   }
 
   /** Returns the {@link TableWrite#parentKeys} of {@code rows}. */

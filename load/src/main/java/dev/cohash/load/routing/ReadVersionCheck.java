@@ -1,11 +1,11 @@
 package dev.cohash.load.routing;
 
-import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
@@ -13,9 +13,9 @@ import dev.cohash.load.request.ReferenceSearch;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -30,10 +30,10 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
     if (readVersion >= state.getLoadVersion()) {
       return readVersion;
     }
-    List<KeyRanges> laterKeys = Lists.transform(listWrites(table, readVersion), TableWrite::keys);
-    if (!laterKeys.isEmpty()
+    List<TableWrite> laterWrites = listWrites(table, readVersion);
+    if (!laterWrites.isEmpty()
         && Stream.concat(streamDeletedKeys(table), streamWrittenKeys(table))
-            .anyMatch(keys -> overlapsWith(keys, laterKeys))) {
+            .anyMatch(keys -> containsWrittenKey(keys, laterWrites))) {
       throw createConflict(table);
     }
     if (hasWrittenDescendants(table, readVersion)) {
@@ -45,19 +45,18 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
   /** Checks the rows to which the deletion of {@code keys} cascades. */
   private void checkCascade(Table parent, Batch keys, long readVersion) {
     for (Table child : listCascadingChildren(parent)) {
-      if (overlapsWith(
-          keys, Lists.transform(listWrites(child, readVersion), TableWrite::parentKeys))) {
+      long[] sortedValues = sortValues(KeyLocator.getRangeValues(keys));
+      if (listWrites(child, readVersion).stream()
+          .anyMatch(write -> overlapsWith(sortedValues, write.parentKeys()))) {
         throw createConflict(child);
       }
       if (hasWrittenDescendants(child, readVersion)) {
-        findChildKeys(child, keys)
-            .forEach(childKeys -> checkCascade(child, childKeys, readVersion));
+        findChildKeys(child, keys, childKeys -> checkCascade(child, childKeys, readVersion));
       }
     }
   }
 
-  private List<Batch> findChildKeys(Table child, Batch parentKeys) {
-    List<Batch> childKeys = new ArrayList<>();
+  private void findChildKeys(Table child, Batch parentKeys, Consumer<Batch> consumer) {
     try {
       new ReferenceSearch(
               context,
@@ -65,14 +64,11 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
               child,
               child.findParentKey().orElseThrow(),
               List.of(DeletedKeys.createOutput(child, child.primaryKey())))
-          .findRows(parentKeys, result -> childKeys.add(result.outputs().getFirst()));
+          .findPages(parentKeys, consumer);
     } catch (SqlException e) {
       // Without a concurrent write, a retry needs no search.
       throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED ? createConflict(child) : e;
     }
-    return childKeys.isEmpty()
-        ? List.of()
-        : List.of(Batch.concatenateBatches(childKeys.getFirst().types(), childKeys));
   }
 
   private boolean hasWrittenDescendants(Table table, long readVersion) {
@@ -112,17 +108,28 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
         .map(page -> page.readColumns(table.primaryKey()));
   }
 
-  private static boolean overlapsWith(Batch keys, List<KeyRanges> writes) {
-    long[] values = KeyLocator.getRangeValues(keys);
+  private static boolean containsWrittenKey(Batch keys, List<TableWrite> writes) {
+    long[] sortedValues = sortValues(KeyLocator.getRangeValues(keys));
+    long[] sortedHashes = sortValues(RowHash.hashRows(keys, 0));
+    return writes.stream()
+        .anyMatch(
+            write ->
+                overlapsWith(sortedValues, write.keys())
+                    && overlapsWith(sortedHashes, write.keyHashes()));
+  }
+
+  private static long[] sortValues(long[] values) {
     Arrays.sort(values);
-    for (KeyRanges ranges : writes) {
-      long[] bounds = ranges.bounds();
-      for (int index = 0; index < bounds.length; index += 2) {
-        int position = Arrays.binarySearch(values, bounds[index]);
-        if (position >= 0
-            || (~position < values.length && values[~position] <= bounds[index + 1])) {
-          return true;
-        }
+    return values;
+  }
+
+  private static boolean overlapsWith(long[] sortedValues, KeyRanges ranges) {
+    long[] bounds = ranges.bounds();
+    for (int index = 0; index < bounds.length; index += 2) {
+      int position = Arrays.binarySearch(sortedValues, bounds[index]);
+      if (position >= 0
+          || (~position < sortedValues.length && sortedValues[~position] <= bounds[index + 1])) {
+        return true;
       }
     }
     return false;

@@ -11,8 +11,6 @@ import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.ReferenceSearch;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Rejects a deletion that would leave a foreign key dangling. It cascades along the parent keys
@@ -36,12 +34,7 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
         if (!other.cascadesDeletes(foreignKey)) {
           search.findRows(keys, result -> checkRowsDeleted(table, keys, other, result));
         } else if (isRestricted(other)) {
-          List<Batch> childKeys = new ArrayList<>();
-          search.findRows(keys, result -> childKeys.add(result.outputs().getFirst()));
-          if (!childKeys.isEmpty()) {
-            checkReferences(
-                other, Batch.concatenateBatches(childKeys.getFirst().types(), childKeys));
-          }
+          search.findPages(keys, childKeys -> checkReferences(other, childKeys));
         }
       }
     }

@@ -14,18 +14,26 @@ import java.util.Objects;
  *     it read; overlapping keys of any later batch then conflict, however often it is checked again
  * @param parentKeys covers the parents of the rows written, if their deletion cascades to them;
  *     null in formats 1 and 2
+ * @param keyHashes covers the hashes of the same keys as {@code keys}, which may represent a key by
+ *     its first column alone; null if it was not recorded
  */
 public record TableWrite(
-    int tableId, KeyRanges keys, boolean removesRows, long readVersion, KeyRanges parentKeys) {
+    int tableId,
+    KeyRanges keys,
+    boolean removesRows,
+    long readVersion,
+    KeyRanges parentKeys,
+    KeyRanges keyHashes) {
   public static final long NO_READ_VERSION = Long.MAX_VALUE;
 
   @JsonCreator
   public TableWrite {
     parentKeys = Objects.requireNonNullElse(parentKeys, KeyRanges.ALL);
+    keyHashes = Objects.requireNonNullElse(keyHashes, KeyRanges.ALL);
   }
 
   public TableWrite(int tableId, KeyRanges keys, boolean removesRows) {
-    this(tableId, keys, removesRows, NO_READ_VERSION, KeyRanges.ALL);
+    this(tableId, keys, removesRows, NO_READ_VERSION, KeyRanges.ALL, KeyRanges.ALL);
   }
 
   public boolean overlapsWith(TableWrite other) {

@@ -253,7 +253,11 @@ final class CommitHistory {
   private long countFootprintBounds() {
     return footprints.values().stream()
         .flatMap(List::stream)
-        .mapToLong(write -> write.keys().bounds().length + write.parentKeys().bounds().length)
+        .mapToLong(
+            write ->
+                write.keys().bounds().length
+                    + write.parentKeys().bounds().length
+                    + write.keyHashes().bounds().length)
         .sum();
   }
 

@@ -247,6 +247,22 @@ class CorrectionTest {
   }
 
   @Test
+  void comparesEveryColumnOfACompositeKey() throws SQLException {
+    try (Connection other = cluster.openConnection()) {
+      execute(other, "BEGIN; " + INCREMENT_LINE.formatted(10));
+      execute(connection, "INSERT INTO lines VALUES (10, 8, 'a', 0), (10, 9, 'a', 0)");
+      execute(connection, "DELETE FROM lines WHERE order_id = 10 AND position = 8");
+      execute(other, "COMMIT");
+
+      execute(other, "BEGIN; UPDATE lines SET amount = 5 WHERE order_id = 10 AND position = 9");
+      execute(connection, "DELETE FROM lines WHERE order_id = 10 AND position = 9");
+      assertSqlState("40001", () -> execute(other, "COMMIT"));
+    }
+
+    assertThat(queryColumn(connection, "SELECT amount FROM lines WHERE position > 7")).isEmpty();
+  }
+
+  @Test
   void doesNotRestoreARowThatACascadeDeletedAfterItWasRead() throws SQLException {
     try (Connection other = cluster.openConnection()) {
       execute(other, "BEGIN; " + INCREMENT_LINE.formatted(20));
