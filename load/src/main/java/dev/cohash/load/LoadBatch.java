@@ -2,6 +2,7 @@ package dev.cohash.load;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
@@ -130,7 +131,9 @@ public final class LoadBatch implements AutoCloseable {
             context.checkCancellation();
             tasks.submitTask(
                 () -> {
-                  CopyBlock.ParsedRows parsed = block.parseRows(timeZone, dateOrder);
+                  CopyBlock.ParsedRows parsed =
+                      Checkpoints.runWithCheck(
+                          context::checkCancellation, () -> block.parseRows(timeZone, dateOrder));
                   return spoolPage(
                       new RowPage(table, onConflict, parsed.rows(), parsed.lineNumbers()),
                       defaults);

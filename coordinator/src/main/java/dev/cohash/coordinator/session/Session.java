@@ -112,6 +112,7 @@ public final class Session implements ClientSession {
             loginRole,
             settings,
             temporaryTables,
+            client.memory(),
             queryRunner::isCancelled,
             filteredListener,
             writeListener);

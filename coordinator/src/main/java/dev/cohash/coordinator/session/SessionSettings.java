@@ -23,11 +23,16 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The setting values of one session. As in PostgreSQL, a rollback undoes SET. */
 final class SessionSettings {
   private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options");
+
+  /** A session keeps its values while it is idle. */
+  private static final int MAX_VALUE_LENGTH = 10_000;
+
   private static final Pattern UNESCAPED_SPACE = Pattern.compile("(?<!\\\\)\\s+");
 
   /** Tools that chart only the columns which they selected, and so would hide the label. */
@@ -143,6 +148,14 @@ final class SessionSettings {
       uncommittedValues.putAll(savedUncommitted);
       localValues.putAll(savedLocal);
     };
+  }
+
+  /** Returns the characters of the values that {@link #saveTransactionValues} retains. */
+  long countTransactionCharacters() {
+    return Stream.concat(uncommittedValues.values().stream(), localValues.values().stream())
+        .flatMap(Optional::stream)
+        .mapToLong(String::length)
+        .sum();
   }
 
   void endTransaction(boolean committed) {
@@ -273,6 +286,12 @@ final class SessionSettings {
 
   /** A DateStyle that names no field order, such as the ISO that drivers send, keeps the order. */
   private String normalizeValue(Setting setting, String value) {
+    if (value.length() > MAX_VALUE_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the value for parameter \"%s\" has %d characters; the limit is %d"
+              .formatted(setting.getDisplayName(), value.length(), MAX_VALUE_LENGTH));
+    }
     boolean keepsOrder = setting == Setting.DATE_STYLE && value.strip().equalsIgnoreCase("ISO");
     return keepsOrder ? getValue(setting) : setting.normalizeValue(value);
   }

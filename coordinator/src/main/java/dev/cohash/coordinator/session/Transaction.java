@@ -8,6 +8,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.load.CommitRequest;
 import dev.cohash.load.LoadBatch;
@@ -34,12 +35,18 @@ import org.jspecify.annotations.Nullable;
  * nothing until it writes. While the status is IDLE, work belongs to an implicit transaction.
  */
 final class Transaction {
+  private static final long BASE_SAVEPOINT_BYTES = 512;
   private static final int MAX_SAVEPOINT_COUNT = 1_000;
 
   /** Larger schema changes commit as a batch, which is uploaded in chunks. */
   private static final int MAX_SCHEMA_ENTRY_BYTES = 1 << 20;
 
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final MemoryAccount memory;
+
+  /** The most that the savepoints of this transaction have retained, which stays reserved. */
+  private long savepointBytes;
+
   private final SessionSettings settings;
   private final TemporaryTables temporaryTables;
   private final SchemaChanges schemaChanges;
@@ -78,13 +85,15 @@ final class Transaction {
   private @Nullable SqlException savepointFailure;
 
   /** {@code writeRevision} is null if the savepoint precedes every write of rows. */
-  private record Savepoint(String name, Runnable restoreState, @Nullable Long writeRevision) {}
+  private record Savepoint(
+      String name, Runnable restoreState, @Nullable Long writeRevision, long byteCount) {}
 
   Transaction(
       SessionServices services,
       Role loginRole,
       SessionSettings settings,
       TemporaryTables temporaryTables,
+      MemoryAccount memory,
       BooleanSupplier isCancelled,
       Consumer<Notice> noticeListener,
       WriteListener writeListener) {
@@ -92,6 +101,7 @@ final class Transaction {
     this.loginRole = loginRole;
     this.settings = settings;
     this.temporaryTables = temporaryTables;
+    this.memory = memory;
     this.isCancelled = isCancelled;
     this.noticeListener = noticeListener;
     this.writeListener = writeListener;
@@ -279,14 +289,16 @@ final class Transaction {
 
   void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
-    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
-      savepointFailure =
-          new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+    long byteCount =
+        BASE_SAVEPOINT_BYTES
+            + Character.BYTES * (name.length() + settings.countTransactionCharacters());
+    try {
+      reserveSavepoint(byteCount);
+    } catch (SqlException e) {
+      savepointFailure = e;
       // A driver would roll back to the previous one, and so undo a statement that succeeded.
       savepoints.clear();
-      throw savepointFailure;
+      throw e;
     }
     fixAccessMode();
     Instant savedStartTime = getStartTime();
@@ -309,7 +321,21 @@ final class Transaction {
                 restoreAttempt.run();
               }
             },
-            batch != null || temporaryTables.isChanged() ? writeRevision : null));
+            batch != null || temporaryTables.isChanged() ? writeRevision : null,
+            byteCount));
+  }
+
+  private void reserveSavepoint(long byteCount) {
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most %d savepoints".formatted(MAX_SAVEPOINT_COUNT));
+    }
+    long totalBytes = byteCount + savepoints.stream().mapToLong(Savepoint::byteCount).sum();
+    if (totalBytes > savepointBytes) {
+      memory.reserveBytes(totalBytes - savepointBytes);
+      savepointBytes = totalBytes;
+    }
   }
 
   /** Removes the latest savepoint called {@code name} and those after it, and returns it. */
@@ -454,6 +480,8 @@ final class Transaction {
     temporaryTables.endTransaction(committed);
     schemaChanges.endTransaction();
     attempt.endTransaction();
+    memory.releaseBytes(savepointBytes);
+    savepointBytes = 0;
     startTime = null;
     requiredLevel = null;
     hasObservedState = false;
