@@ -16,6 +16,7 @@ import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
+import dev.cohash.metadata.VersionLeaseSender;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.BatchExclusion;
@@ -65,6 +66,9 @@ final class BatchCommitter {
 
   /** Stays open until the batch ends, for deltas that lose a copy before the commit. */
   private @Nullable SpoolFile openSpool;
+
+  /** Of the state that was read last. */
+  private VersionLeaseSender.@Nullable Registration lease;
 
   private boolean countsStoredRows = true;
 
@@ -175,11 +179,16 @@ final class BatchCommitter {
     } finally {
       abortStaging();
       priority.releaseClaim();
+      releaseLease();
     }
   }
 
   void checkKeys() {
-    var _ = routeRows(applyOverlay(readState()), (_, _, _, _) -> {});
+    try {
+      var _ = routeRows(applyOverlay(readState()), (_, _, _, _) -> {});
+    } finally {
+      releaseLease();
+    }
   }
 
   /**
@@ -200,7 +209,16 @@ final class BatchCommitter {
     StateRead read = context.metadata().readState(READ_TIMEOUT);
     context.metadata().checkLinearizable(read);
     request.changes().checkAccess(read.state().catalog());
+    releaseLease();
+    lease = context.metadata().leaseVersion(read.state());
     return read.state();
+  }
+
+  private void releaseLease() {
+    if (lease != null) {
+      lease.close();
+      lease = null;
+    }
   }
 
   private ClusterState applyOverlay(ClusterState committedState) {

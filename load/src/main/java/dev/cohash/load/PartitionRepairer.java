@@ -126,7 +126,8 @@ final class PartitionRepairer implements AutoCloseable {
     metadata.checkLinearizable(read);
     ClusterState state = read.state();
     List<Integer> revertedIndexes = indexSelector.apply(metadata.getLosses());
-    try (SpoolFile spool = new SpoolFile(context.spoolDirectory());
+    try (var _ = metadata.leaseVersion(state);
+        SpoolFile spool = new SpoolFile(context.spoolDirectory());
         ScratchMemory memory = new ScratchMemory(context.spoolDirectory());
         DeltaBuilder builder = new DeltaBuilder(context, state.catalog(), 0)) {
       skippedIndexes = findLostPartitions();

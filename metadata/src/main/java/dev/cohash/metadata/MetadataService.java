@@ -76,6 +76,7 @@ public final class MetadataService implements AutoCloseable {
   private final NodeSynchronizer synchronizer;
   private final OpenBatches openBatches;
   private final VersionPublisher publisher;
+  private final VersionLeaseSender leaseSender;
   private volatile boolean isClosed;
 
   private MetadataService(MetadataConfig config, Transport transport) {
@@ -89,6 +90,7 @@ public final class MetadataService implements AutoCloseable {
         () -> synchronizer.isLogTrusted() || store.getState().rollback() != null);
     confirmLogWithCoordinators();
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
+    leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     transport.registerBlockingHandler(
@@ -183,6 +185,19 @@ public final class MetadataService implements AutoCloseable {
         store.getManifest(loadVersion),
         state.placement(),
         state.membership().nodes());
+  }
+
+  /** Keeps {@code state}, which was just read, readable on the nodes until the result is closed. */
+  public VersionLeaseSender.Registration leaseVersion(ClusterState state) {
+    return leaseVersion(state.getLoadVersion(), state, System.nanoTime());
+  }
+
+  /**
+   * The same for {@code loadVersion} and the placement of a state read after {@code startNanos}.
+   */
+  public VersionLeaseSender.Registration leaseVersion(
+      long loadVersion, ClusterState state, long startNanos) {
+    return leaseSender.registerStatement(loadVersion, state.placement().version(), startNanos);
   }
 
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */

@@ -99,7 +99,8 @@ public final class StatementKeyCheck implements AutoCloseable {
     ClusterState state = stateSupplier.get();
     KeyLocator locator = createLocator(table, state);
     LongAdder appendedCount = new LongAdder();
-    try (ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
+    try (var _ = context.metadata().leaseVersion(state);
+        ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
       RowRoutes storedPartitions = new RowRoutes(rows.getRowCount(), statementMemory);
       new KeyGroups(context, state.catalog().partitionCount(), rows, table.primaryKey())
           .lookUpKeys(
@@ -143,7 +144,8 @@ public final class StatementKeyCheck implements AutoCloseable {
     ClusterState state = stateSupplier.get();
     boolean supersedesInsertion = false;
     List<RowPage> keptPages = new ArrayList<>();
-    try (ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
+    try (var _ = context.metadata().leaseVersion(state);
+        ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
       KeyFingerprintSet supersededKeys = new KeyFingerprintSet(statementMemory);
       KeyFingerprintSet seenKeys = new KeyFingerprintSet(statementMemory);
       supersededKeys.addKeys(keys);
