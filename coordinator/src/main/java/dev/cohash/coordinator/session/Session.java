@@ -474,6 +474,15 @@ public final class Session implements ClientSession {
 
     private StatementResult executeStatement(
         List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
+      ClusterState state = committedRead.state();
+      long loadVersion = settings.getPinnedLoadVersion().orElse(state.getLoadVersion());
+      try (var _ = services.metadata().leaseVersion(loadVersion, state, receiptNanos)) {
+        return bindAndExecute(parameters, receiptNanos, committedRead);
+      }
+    }
+
+    private StatementResult bindAndExecute(
+        List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
       boolean usesTables =
           parsed.category() == ParsedStatement.Category.QUERY
               || parsed.category() == ParsedStatement.Category.WRITE;
