@@ -6,6 +6,7 @@ import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.console.ConsoleServer;
 import dev.cohash.console.ConsoleWarmUp;
 import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.session.OverloadDetector;
 import dev.cohash.coordinator.session.RoleLookup;
 import dev.cohash.coordinator.session.Session;
 import dev.cohash.coordinator.session.SessionRegistry;
@@ -113,6 +114,7 @@ public final class Coordinator implements AutoCloseable {
     return new SessionServices(
         metadata,
         new QueryDispatcher(transport, health),
+        new OverloadDetector(Runtime.getRuntime().availableProcessors()),
         loader,
         monitoring,
         new SessionRegistry(

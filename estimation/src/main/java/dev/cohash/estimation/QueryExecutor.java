@@ -42,16 +42,33 @@ import java.util.function.Supplier;
 
 /** Runs planned queries and labels their answers. */
 public final class QueryExecutor {
+  /** A final plan over fewer rows would gain nothing from a sample. */
+  private static final int MIN_LARGE_ROW_COUNT = 256;
+
   private final QueryPlan plan;
   private final QueryEnvironment environment;
   private final AnswerShape shape;
   private final Supplier<RoundScheduler> scheduler = Suppliers.memoize(this::createScheduler);
+  private volatile ExecutionPhase phase;
 
   /** Prepares one execution of a planned query. */
   public QueryExecutor(QueryPlan plan, QueryEnvironment environment) {
     this.plan = plan;
     this.environment = environment;
     this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
+    if (!shape.allowsApproximation() || !readsPartitions(plan.root())) {
+      phase = ExecutionPhase.IRREDUCIBLE;
+    } else if (Plans.containsMatch(
+        plan.root(), node -> node instanceof PlanNode.Broadcast && readsPartitions(node))) {
+      phase = ExecutionPhase.BROADCASTING;
+    } else {
+      phase = ExecutionPhase.GATHERING;
+    }
+  }
+
+  /** Returns the phase of {@link #computeAnswer}. Any thread may call it. */
+  public ExecutionPhase getPhase() {
+    return phase;
   }
 
   /** Returns the columns of the answer to {@code plan}, which need not have been planned. */
@@ -76,7 +93,13 @@ public final class QueryExecutor {
     }
     while (true) {
       try {
-        return createAnswer(scheduler.get().runRounds(), scheduler.get().getRounds());
+        Stage stage = scheduler.get().runRounds();
+        List<RoundResult> rounds = scheduler.get().getRounds();
+        phase =
+            shape.allowsApproximation() && rounds.stream().anyMatch(QueryExecutor::isLarge)
+                ? ExecutionPhase.LARGE_FINAL_PLAN
+                : ExecutionPhase.IRREDUCIBLE;
+        return createAnswer(stage, rounds);
       } catch (ResultLostException _) {
         // The next pass reads the replacement. Closing the query ends this loop with an error.
       }
@@ -123,6 +146,19 @@ public final class QueryExecutor {
             shape.allowsApproximation());
     return new RoundScheduler(
         scope, environment.runner(), environment.executionContext(), environment.deadlineNanos());
+  }
+
+  private boolean readsPartitions(PlanNode root) {
+    return Plans.containsMatch(
+        root,
+        node ->
+            node instanceof PlanNode.Scan scan
+                && !environment.catalog().getTable(scan.tableId()).isReplicated());
+  }
+
+  private static boolean isLarge(RoundResult round) {
+    return round.isPartitioned()
+        && (round.rowCount() >= MIN_LARGE_ROW_COUNT || round.result().heldRows() != null);
   }
 
   private Answer createAnswer(Stage stage, List<RoundResult> rounds) {

@@ -59,7 +59,21 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return endNanos + Math.clamp(getExtendedEndNanos() - endNanos, 0, getScaledNanos() / 16);
   }
 
-  /** Returns when a query without an answer starts to compute its fallback answer. */
+  /** Returns when a smallest sample that starts at {@code nowNanos} ends without congestion. */
+  public long getSampleDueNanos(long nowNanos) {
+    return capTime(nowNanos + getScaledNanos() / 8);
+  }
+
+  /** Returns when a query that has no answer at {@code nowNanos} next considers its fallbacks. */
+  public long getNextCheckNanos(long nowNanos) {
+    long intervalNanos = Math.max(1, getScaledNanos() / 32);
+    long checkNanos = nowNanos + 1 + Math.floorMod(deadlineNanos - nowNanos - 1, intervalNanos);
+    return checkNanos + Math.min(0, getFallbackEndNanos() - checkNanos);
+  }
+
+  /**
+   * Returns when a query without an answer starts to compute its fallback answer, at the latest.
+   */
   public long getFallbackStartNanos() {
     return deadlineNanos - getScaledNanos() / 4;
   }

@@ -12,7 +12,6 @@ import dev.cohash.common.query.QueryBudget;
 import dev.cohash.coordinator.monitoring.QueryLog;
 import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
-import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.ErrorTarget;
@@ -61,7 +60,7 @@ final class QueryRunner {
   private String statementSql = "";
   private long statementReceiptNanos;
   private volatile boolean cancelled;
-  private volatile @Nullable DispatchedQuery runningQuery;
+  private volatile @Nullable QueryAlternatives runningQuery;
 
   QueryRunner(
       SessionServices services,
@@ -196,7 +195,7 @@ final class QueryRunner {
 
   void cancelQuery() {
     cancelled = true;
-    DispatchedQuery query = runningQuery;
+    QueryAlternatives query = runningQuery;
     if (query != null) {
       query.cancelQuery();
     }
@@ -325,36 +324,43 @@ final class QueryRunner {
       @Nullable Goal goal,
       long deadlineNanos) {
     ClusterState state = read.state();
+    QueryBudget budget = QueryBudget.fromDeadline(deadlineNanos);
+    QueryAlternatives.ExecutorFactory executorFactory =
+        (query, maxMissingGroups) ->
+            new QueryExecutor(
+                plan,
+                new QueryEnvironment(
+                    selectReliableCatalog(state),
+                    state.manifest(),
+                    query,
+                    deadlineNanos,
+                    mode,
+                    Math.min(maxMissingGroups, settings.getMaxMissingGroups()),
+                    new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
+                    query.getExecutionContext()));
+    double smallestPercent = Math.min(samplePercent, QueryAlternatives.SMALLEST_SAMPLE_PERCENT);
     try (DispatchedQuery query =
-        !QueryExecutor.allowsApproximation(plan, mode) && samplePercent == 100
-            ? services.dispatcher().openExactQuery(state, user, deadlineNanos)
-            : services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos)) {
-      runningQuery = query;
+            !QueryExecutor.allowsApproximation(plan, mode) && samplePercent == 100
+                ? services.dispatcher().openExactQuery(state, user, deadlineNanos)
+                : services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos);
+        QueryAlternatives alternatives =
+            new QueryAlternatives(
+                query,
+                () -> services.dispatcher().openQuery(state, user, smallestPercent, deadlineNanos),
+                executorFactory,
+                services.overload(),
+                user,
+                budget)) {
+      runningQuery = alternatives;
       query.setGoal(goal);
       if (cancelled) {
-        query.cancelQuery();
+        alternatives.cancelQuery();
       }
       if (samplePercent < settings.getSamplePercent()) {
         query.allowExtraPartitions(); // cohash.max_error chose this size, not the user.
       }
-      QueryEnvironment environment =
-          new QueryEnvironment(
-              selectReliableCatalog(state),
-              state.manifest(),
-              query,
-              deadlineNanos,
-              mode,
-              settings.getMaxMissingGroups(),
-              new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
-              query.getExecutionContext());
-      QueryExecutor executor = new QueryExecutor(plan, environment);
-      // On a timeout, closing the query stops its plan at the next checkpoint.
-      return PlanThreads.runUntil(
-          QueryBudget.fromDeadline(deadlineNanos),
-          () -> query.runComputation(executor::computeAnswer),
-          () ->
-              query.runComputation(
-                  () -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT)));
+      // On a timeout, closing a query stops its plan at the next checkpoint.
+      return PlanThreads.runUntil(budget, alternatives);
     } catch (TimeoutException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

@@ -9,6 +9,7 @@ import dev.cohash.metadata.MetadataService;
 public record SessionServices(
     MetadataService metadata,
     QueryDispatcher dispatcher,
+    OverloadDetector overload,
     LoadService loader,
     Monitoring monitoring,
     SessionRegistry sessions) {}

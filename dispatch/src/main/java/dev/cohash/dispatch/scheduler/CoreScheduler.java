@@ -42,6 +42,10 @@ public final class CoreScheduler {
   private final List<Job> jobs = new ArrayList<>();
 
   private int usedCoreCount;
+
+  /** The part of {@link #usedCoreCount} that merges occupy, which may exceed the cores. */
+  private int mergeCount;
+
   private long accountedNanos;
   private boolean isTickScheduled;
 
@@ -196,9 +200,10 @@ public final class CoreScheduler {
   }
 
   private void assignFreeCores(@Nullable Worker yielding, long nowNanos) {
-    while (usedCoreCount < coreCount) {
+    while (usedCoreCount < coreCount || usedCoreCount == mergeCount) {
       Job job = findNextJob(nowNanos);
-      if (job == null) {
+      // A backlog of merges leaves one core to first samples, without which queries are refused.
+      if (job == null || (usedCoreCount >= coreCount && !isUrgent(job, nowNanos))) {
         return;
       }
       Worker parked = job.findParkedWorker(yielding, nowNanos);
@@ -210,6 +215,12 @@ public final class CoreScheduler {
         startWorker(job, queue, nowNanos);
       }
     }
+  }
+
+  private boolean isUrgent(Job job, long nowNanos) {
+    Priority.Phase phase =
+        job.getPriority(getUser(job.policy.user()).share.getStatus(), nowNanos).phase();
+    return phase == Priority.Phase.CLOSING || phase == Priority.Phase.SAMPLING;
   }
 
   private @Nullable Job findNextJob(long nowNanos) {
@@ -322,6 +333,7 @@ public final class CoreScheduler {
   private synchronized void addUsedCores(String user, int change) {
     long nowNanos = accountTime();
     usedCoreCount += change;
+    mergeCount += change;
     getUser(user).usedCoreCount += change;
     assignFreeCores(null, nowNanos);
   }

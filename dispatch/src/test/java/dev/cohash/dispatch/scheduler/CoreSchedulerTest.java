@@ -192,6 +192,18 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void backlogOfMergesLeavesOneCoreToFirstSamples() {
+    for (int index = 0; index < 2 * CORE_COUNT; index++) {
+      var _ = scheduler.chargeCore("analyst", new CompletableFuture<>());
+    }
+    Scan scan = startScan(Goal.ESTIMATE, 10);
+    simulation.runFor(ofMillis(50));
+    assertThat(scan.usedMillis).isBetween(45, 55);
+    simulation.runFor(ofSeconds(2));
+    assertThat(scan.getCountedBucketCount()).isBetween(Buckets.COUNT / 16, Buckets.COUNT / 8);
+  }
+
+  @Test
   void addsNoWorkerWhileHalfOfTheMemoryIsReserved() {
     pool.openReservation().tryReserveBytes(POOL_BYTES / 2);
     Scan scan = startScan(Goal.ESTIMATE, 4);

@@ -3,6 +3,7 @@ package dev.cohash.system.promise;
 import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,11 +16,26 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Queries that no machine finishes in time, although every partition responds at once. */
 class FinalPlanDeadlineTest {
-  /** The nodes return two rows, which the coordinator joins with 10^12 others. */
+  /** The coordinator joins 4,000^3 rows, or 60^3 for the smallest sample. */
+  private static final String GATHERED_JOIN =
+      """
+      WITH gathered AS (SELECT id FROM sales ORDER BY id LIMIT 5000)
+      SELECT count(*) FROM gathered a, gathered b, gathered c WHERE (a.id * b.id + c.id) % 2 >= 0""";
+
+  /** Each partition joins its rows with 4,000^2 broadcast ones, or with 60^2. */
+  private static final String BROADCAST_JOIN =
+      """
+      SELECT count(*) FROM sales a, sales b, sales c, generate_series(1, 100) d
+      WHERE (a.id * b.id + c.id + d) % 2 >= 0""";
+
+  /** The nodes return two rows for any sample, which the coordinator joins with 10^12 others. */
   private static final String ENDLESS_FINAL_PLAN =
       """
       SELECT count(*) FROM (SELECT region, count(*) AS n FROM sales GROUP BY region) totals,
@@ -27,7 +43,19 @@ class FinalPlanDeadlineTest {
       WHERE n + a < b * c""";
 
   @Test
-  void endlessFinalPlanIsRefusedAndStopped(@TempDir Path directory)
+  void finalPlanOverManyRowsIsEstimatedFromTheSmallestSample(@TempDir Path directory)
+      throws IOException, SQLException {
+    assertEstimate(directory, GATHERED_JOIN, 64e9);
+  }
+
+  @Test
+  void largeBroadcastIsEstimatedFromTheSmallestSample(@TempDir Path directory)
+      throws IOException, SQLException {
+    assertEstimate(directory, BROADCAST_JOIN, 64e11);
+  }
+
+  @Test
+  void finalPlanThatNoSampleShortensIsRefusedAndStopped(@TempDir Path directory)
       throws IOException, SQLException {
     try (TestCluster cluster = SalesFixture.startCluster(directory);
         Connection connection = cluster.openConnection()) {
@@ -38,6 +66,27 @@ class FinalPlanDeadlineTest {
       execute(connection, "RESET cohash.deadline");
       assertThat(queryColumn(connection, "SELECT count(*) FROM sales")).containsExactly("4000");
     }
+  }
+
+  private static void assertEstimate(Path directory, String sql, double trueCount)
+      throws IOException, SQLException {
+    try (TestCluster cluster = SalesFixture.startCluster(directory);
+        Connection connection = cluster.openConnection()) {
+      execute(connection, "SET cohash.deadline = '15s'");
+      Map<String, String> row = queryRows(connection, sql).getFirst();
+      assertThat(row)
+          .containsEntry("_answer", "approximate")
+          .containsEntry("_partitions_included", "3");
+      assertThat(Double.parseDouble(row.get("count"))).isPositive();
+      assertThat(parseBound(row.get("count_low"), 0)).isLessThanOrEqualTo(trueCount);
+      assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
+          .isGreaterThanOrEqualTo(trueCount);
+      await().atMost(Duration.ofMinutes(1)).until(() -> !isPlanRunning());
+    }
+  }
+
+  private static double parseBound(@Nullable String bound, double openValue) {
+    return bound == null ? openValue : Double.parseDouble(bound);
   }
 
   private static boolean isPlanRunning() {
