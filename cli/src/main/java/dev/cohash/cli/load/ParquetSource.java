@@ -9,7 +9,6 @@ import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.hardwood.HardwoodContext;
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
@@ -44,8 +43,12 @@ final class ParquetSource implements RowSource {
   /** Hardwood announces its decoder at level INFO. The field keeps the logger's level alive. */
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
+  /** Warns of malformed optional metadata that it skips, as in each column chunk of fastparquet. */
+  private static final Logger METADATA_LOG = Logger.getLogger("dev.hardwood.internal.thrift.ThriftCompactReader");
+
   static {
     LIBRARY_LOG.setLevel(Level.WARNING);
+    METADATA_LOG.setLevel(Level.SEVERE);
   }
 
   private final long byteCount;
@@ -59,7 +62,7 @@ final class ParquetSource implements RowSource {
     this.byteCount = Files.size(path);
     this.positionListener = positionListener;
     try {
-      file = ParquetFileReader.open(InputFile.of(path), context);
+      file = PagePaddingRemover.openReader(path, context, name -> !options.isIgnored(name));
     } catch (IOException | RuntimeException e) {
       context.close();
       throw createReadError(e);
