@@ -168,7 +168,8 @@ final class PagePaddingRemover {
                     .getDecompressor(codec)
                     .decompress(page.body(), paddedSize, new byte[paddedSize], buffers));
     int size = findEndOfValues(column, page.numValues(), body);
-    if (size > paddedSize || IntStream.range(size, paddedSize).anyMatch(index -> body[index] != 0)) {
+    if (size > paddedSize
+        || IntStream.range(size, paddedSize).anyMatch(index -> body[index] != 0)) {
       throw new IOException(
           "a page of column \"%s\" has %d bytes, but its values end at %d"
               .formatted(column.name(), paddedSize, size));

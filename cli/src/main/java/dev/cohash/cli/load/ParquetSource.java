@@ -44,7 +44,8 @@ final class ParquetSource implements RowSource {
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
   /** Warns of malformed optional metadata that it skips, as in each column chunk of fastparquet. */
-  private static final Logger METADATA_LOG = Logger.getLogger("dev.hardwood.internal.thrift.ThriftCompactReader");
+  private static final Logger METADATA_LOG =
+      Logger.getLogger("dev.hardwood.internal.thrift.ThriftCompactReader");
 
   static {
     LIBRARY_LOG.setLevel(Level.WARNING);
