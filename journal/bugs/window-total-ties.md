@@ -12,10 +12,13 @@
   are kept exactly, and those on the coordinator must have equal fragments, or else the query is planned again with exact sums. A sliding window sum
   used a segment tree, whose grouping depended on the position of the partition; it now depends on the partition's own rows only.
 - **Replicated tables.** Each node evaluated a `string_agg` or a floating-point sum of a replicated table on its own replica. The array is now
-  broadcast, and the sum is kept exactly. This came from reading the plans.
+  broadcast, and the sum is kept exactly. This came from reading the plans. A later probe of sums, averages, deviations, correlations, `string_agg` and
+  window sums, joined, correlated and crossed on 4 nodes, gave every node the same values.
 - **Rejected.** Always breaking ties makes `SELECT * FROM t LIMIT 10` scan the table. Breaking them by the primary key needs properties that are
   not valid across a `LATERAL` join, and tables may have no key. Breaking them by each copy's own columns gives the copies different orders, hence the match by name.
 - **Tests.** `RandomTieTest`, `RepeatedSubplanTest`, and the script `window_total_ties.py`.
 - **Cost.** Such a query is planned twice and sorts by more keys, also if its two choices are unrelated. A `LIMIT` without an order in one of its
   subqueries reads its whole input. Not measured.
-- **Remains.** Equal values with different text, such as 1.0 and 1.00 or 0 and -0, tie, so two copies may return different ones.
+- **Equal values with different text**, such as 0 and -0, tied at first: a total of their lengths over `DISTINCT ON` was off by one in 6 of 15 runs. Their text is now a last key.
+- **Remains.** That key is omitted for arrays, and above an aggregate or a window, whose estimates have no text. A group key, `min` or `max` also keeps whichever equal
+  value arrives first; 16 such queries with two uses of the group showed no difference in 12 to 15 runs each.

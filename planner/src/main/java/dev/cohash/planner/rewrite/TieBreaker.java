@@ -1,5 +1,10 @@
 package dev.cohash.planner.rewrite;
 
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.OrderDependence;
@@ -85,7 +90,7 @@ public final class TieBreaker {
         || !OrderDependence.readsTable(node)) {
       return node;
     }
-    PlanNode input = SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn, context);
+    PlanNode input = appendTexts(SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn, context), context);
     return switch (node) {
       case PlanNode.Window window ->
           new PlanNode.Window(
@@ -103,6 +108,38 @@ public final class TieBreaker {
                   .toList());
       default -> node.replaceInputs(List.of(sortRows(input, context)));
     };
+  }
+
+  /**
+   * Adds keys that order equal values, such as 1.0 and 1.00. It adds none above an aggregate or a
+   * window, whose results may be estimates, and so have no text.
+   */
+  private PlanNode appendTexts(PlanNode input, PlannerContext context) {
+    if (Plans.containsNestedMatch(
+        input, node -> node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window)) {
+      return input;
+    }
+    List<Assignment> texts = new ArrayList<>();
+    for (Variable column : input.getOutputs()) {
+      if (isKeyColumn.test(column)
+          && !column.type().hasIdenticalEquals()
+          && column.type().kind() != TypeKind.ARRAY) {
+        // The column's name makes the text a key column too.
+        texts.add(new Assignment(context.createVariable(column.name(), DataType.TEXT), createText(column)));
+      }
+    }
+    return texts.isEmpty() ? input : Plans.appendAssignments(input, texts);
+  }
+
+  /** Of the floating-point numbers, only zero has two texts. */
+  private static Expression createText(Variable column) {
+    Expression text = Expressions.createCast(column, DataType.TEXT);
+    return column.type().kind().isFloatingPoint()
+        ? Expressions.createCase(
+            Expressions.createComparison(ScalarFunction.EQUAL, column, Expressions.createDouble(0)),
+            text,
+            Expressions.createNull(DataType.TEXT))
+        : text;
   }
 
   private AggregateCall orderElements(

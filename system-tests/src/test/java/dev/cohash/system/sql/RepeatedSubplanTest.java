@@ -2,6 +2,7 @@ package dev.cohash.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
@@ -185,6 +186,21 @@ final class RepeatedSubplanTest {
         SELECT a.name FROM t a JOIN t b USING (name)"""
             .formatted(subquery);
     assertThat(Sql.queryColumn(connection, sql)).containsExactly("c a b7");
+  }
+
+  /** Each store has values that are equal, and only one with the first text. */
+  @ParameterizedTest
+  @CsvSource({"float8, -0, 0", "numeric, 1.0, 1.00", "interval, 1 day, 24:00:00"})
+  void choosesOneOfEqualValuesInEachOccurrence(String type, String firstText, String otherText)
+      throws SQLException {
+    String sql =
+        """
+        WITH t AS (SELECT DISTINCT ON (store) store, value
+          FROM (SELECT store, (CASE WHEN id / 10 = 77 THEN '%s' ELSE '%s' END)::%s AS value FROM sales) v
+          ORDER BY store)
+        SELECT value::text FROM t WHERE store < 5 UNION SELECT value::text FROM t"""
+            .formatted(firstText, otherText, type);
+    assertThat(Sql.queryColumn(connection, sql)).containsExactly(firstText);
   }
 
   @Test
