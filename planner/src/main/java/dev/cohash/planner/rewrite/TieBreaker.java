@@ -1,18 +1,18 @@
 package dev.cohash.planner.rewrite;
 
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
-import dev.cohash.common.plan.ScalarFunction;
-import dev.cohash.common.type.DataType;
-import dev.cohash.common.type.TypeKind;
-import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -90,7 +90,9 @@ public final class TieBreaker {
         || !OrderDependence.readsTable(node)) {
       return node;
     }
-    PlanNode input = appendTexts(SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn, context), context);
+    PlanNode input =
+        appendTexts(
+            SeriesOrder.prependKeys(node.getInputs().getFirst(), isKeyColumn, context), context);
     return switch (node) {
       case PlanNode.Window window ->
           new PlanNode.Window(
@@ -125,7 +127,9 @@ public final class TieBreaker {
           && !column.type().hasIdenticalEquals()
           && column.type().kind() != TypeKind.ARRAY) {
         // The column's name makes the text a key column too.
-        texts.add(new Assignment(context.createVariable(column.name(), DataType.TEXT), createText(column)));
+        texts.add(
+            new Assignment(
+                context.createVariable(column.name(), DataType.TEXT), createText(column)));
       }
     }
     return texts.isEmpty() ? input : Plans.appendAssignments(input, texts);
