@@ -20,6 +20,7 @@ import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.estimation.RoundStatistics;
 import dev.cohash.estimation.VersionStatus;
 import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.planner.Planner;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.context.QueryEvaluator;
@@ -50,6 +51,7 @@ final class QueryRunner {
   private final SessionServices services;
   private final SessionSettings settings;
   private final String user;
+  private final ClientMemory.Account memory;
 
   /** Makes a query see the uncommitted writes of the session. */
   private final BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay;
@@ -66,6 +68,7 @@ final class QueryRunner {
       SessionServices services,
       SessionSettings settings,
       String user,
+      ClientMemory.Account memory,
       BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay,
       UnaryOperator<ClusterState> schemaOverlay) {
     this.schemaOverlay = schemaOverlay;
@@ -73,6 +76,7 @@ final class QueryRunner {
     this.services = services;
     this.settings = settings;
     this.user = user;
+    this.memory = memory;
   }
 
   /** Reads the latest state, within the part of the deadline that a query can spare. */
@@ -312,8 +316,25 @@ final class QueryRunner {
         ? services
             .monitoring()
             .getQueryLog()
-            .recordQuery(user, statementSql, statementReceiptNanos, execution)
+            .recordQuery(
+                user,
+                statementSql,
+                statementReceiptNanos,
+                () ->
+                    memory.runQuery(
+                        () -> estimateResultBytes(plan, read.state(), samplePercent, deadlineNanos),
+                        deadlineNanos,
+                        this::checkCancellation,
+                        execution))
         : execution.get();
+  }
+
+  private long estimateResultBytes(
+      QueryPlan plan, ClusterState state, double samplePercent, long deadlineNanos) {
+    double rowCount =
+        Planner.estimateRowCount(
+            plan, state.catalog(), state.manifest(), () -> checkPlanning(deadlineNanos));
+    return (long) (rowCount * samplePercent / 100 * plan.root().getOutputs().size() * Long.BYTES);
   }
 
   private Answer dispatchPlan(

@@ -105,7 +105,8 @@ public final class Session implements ClientSession {
           }
         };
     queryRunner =
-        new QueryRunner(services, settings, user, this::applyWrites, this::applySchemaChanges);
+        new QueryRunner(
+            services, settings, user, client.memory(), this::applyWrites, this::applySchemaChanges);
     transaction =
         new Transaction(
             services,
