@@ -30,6 +30,11 @@ Wrong guesses:
   Hence the soft reserve, which the collector frees before it fails an allocation.
 - That a freed reserve proves exhaustion. G1 freed it in ordinary full collections, and a query with 2/3 of the heap was refused.
   The guard now tests whether twice the reserve can be allocated.
+- Allocating the reserve as one array. It could take the last free bytes while it was still strongly reachable, so that another thread
+  failed. It is now allocated in soft pieces.
+
+Generated queries (`HeavyQueryTest`) then found allocations outside any computation. Formatting a row of 1,500 shared texts is now charged
+with the result. A node charges each attempt for its fragment, and survives a message that it has no room to encode or decode.
 
 ## Test
 

@@ -19,6 +19,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.common.vector.TextDictionary;
@@ -77,12 +78,47 @@ class QueryMemoryTest {
     Variable list = new Variable(2, "list", DataType.createArray(DataType.TEXT));
     PlanNode aggregate =
         new PlanNode.Aggregate(
-            new PlanNode.Values(List.of(text), repeatText(500)),
+            new PlanNode.Values(List.of(text), repeatText(100)),
             List.of(),
             List.of(AggregateCall.createCall(list, AggregateFunction.ARRAY_AGG, text)));
 
     List<?> elements = (List<?>) executePlan(aggregate).getRow(0).getFirst();
-    assertThat(elements).hasSize(500).allSatisfy(e -> assertThat(e).isSameAs(elements.getFirst()));
+    assertThat(elements).hasSize(100).allSatisfy(e -> assertThat(e).isSameAs(elements.getFirst()));
+  }
+
+  @Test
+  void chargesEachDistinctArrayOnce() {
+    Batch shared = repeatArray(500);
+    Variable list = new Variable(1, "list", shared.types().getFirst());
+    assertThat(executePlan(new PlanNode.Values(List.of(list), shared)).rowCount()).isEqualTo(500);
+
+    Batch distinct =
+        Batch.fromRows(
+            shared.types(),
+            LongStream.range(0, 500)
+                .mapToObj(value -> List.of(Collections.nCopies(10_000, value)))
+                .toList());
+    assertRefused(() -> executePlan(new PlanNode.Values(List.of(list), distinct)));
+  }
+
+  @Test
+  void chargesTheTextThatEachGroupKeeps() {
+    Variable text = new Variable(1, "text", DataType.TEXT);
+    Variable maximum = new Variable(2, "maximum", DataType.TEXT);
+    Batch rows =
+        new Batch(
+            List.of(DataType.BIGINT, DataType.TEXT),
+            List.of(
+                new LongVector(LongStream.range(0, 150).toArray(), null),
+                repeatText(150).columns().getFirst()),
+            150);
+    PlanNode aggregate =
+        new PlanNode.Aggregate(
+            new PlanNode.Values(List.of(VALUE, text), rows),
+            List.of(VALUE),
+            List.of(AggregateCall.createCall(maximum, AggregateFunction.MAX, text)));
+
+    assertRefused(() -> executePlan(aggregate));
   }
 
   @Test

@@ -172,7 +172,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
-    Frame frame = Frame.readFrame(buffer);
+    Frame.readFrame(buffer).ifPresent(this::receiveFrame);
+  }
+
+  private void receiveFrame(Frame frame) {
     if (frame.kind() == Frame.Kind.RETIRE) {
       isRetiredByPeer = true;
       closeIfUnused();

@@ -3,11 +3,14 @@ package dev.cohash.rpc;
 import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.OutOfMemoryHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * One unit on a connection, big-endian.
@@ -53,7 +56,24 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
 
   /** The receiver decodes {@code value} as {@code type}, which may be a sealed interface. */
   static Frame encodeFrame(Kind kind, long requestId, Object value, Class<?> type) {
-    byte[] payload = WireCodec.encodeValue(value, type);
+    return tryEncodeFrame(kind, requestId, value, type).orElseThrow(Frame::createHeapError);
+  }
+
+  /** Returns empty if the heap has no room for the frame. */
+  static Optional<Frame> tryEncodeFrame(Kind kind, long requestId, Object value, Class<?> type) {
+    return OutOfMemoryHandler.tryConversion(() -> WireCodec.encodeValue(value, type))
+        .map(payload -> createFrame(kind, requestId, value, type, payload));
+  }
+
+  static SqlException createHeapError() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a message does not fit into the free part of the heap of %d bytes of a process"
+            .formatted(Runtime.getRuntime().maxMemory()));
+  }
+
+  private static Frame createFrame(
+      Kind kind, long requestId, Object value, Class<?> type, byte[] payload) {
     if (payload.length > Transport.MAX_MESSAGE_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -64,13 +84,30 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
     return new Frame(kind, HandlerRegistry.getTypeId(type), requestId, payload);
   }
 
-  /** Reads a frame whose length field has been removed. */
-  static Frame readFrame(ByteBuf buffer) {
-    return new Frame(
-        KINDS.get(buffer.readByte()),
-        buffer.readLong(),
-        buffer.readLong(),
-        ByteBufUtil.getBytes(buffer));
+  /** Reads a frame whose length field has been removed. Returns empty if it is dropped. */
+  static Optional<Frame> readFrame(ByteBuf buffer) {
+    Kind kind = KINDS.get(buffer.readByte());
+    long typeId = buffer.readLong();
+    long requestId = buffer.readLong();
+    return receivePayload(kind, () -> ByteBufUtil.getBytes(buffer))
+        .map(payload -> new Frame(kind, typeId, requestId, payload));
+  }
+
+  /** Returns empty if the frame is dropped. */
+  <T> Optional<T> decodePayload(Class<T> type) {
+    return receivePayload(kind, () -> WireCodec.decodeValue(payload, type));
+  }
+
+  /**
+   * A message for which the heap has no room is dropped, as any message may be lost. Other frames
+   * throw, which closes the connection and so fails its requests.
+   */
+  private static <T> Optional<T> receivePayload(Kind kind, Supplier<T> conversion) {
+    Optional<T> result = OutOfMemoryHandler.tryConversion(conversion);
+    if (result.isEmpty() && kind != Kind.MESSAGE) {
+      throw createHeapError();
+    }
+    return result;
   }
 
   @SuppressWarnings("EnumOrdinal") // PROTOCOL_VERSION covers the order of Kind.

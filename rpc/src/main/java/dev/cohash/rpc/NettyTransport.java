@@ -136,9 +136,11 @@ public final class NettyTransport implements Transport {
       }
       return;
     }
-    Frame frame = Frame.encodeFrame(Kind.MESSAGE, 0, message);
-    traffic.sentBytes().add(frame.payload().length);
-    getConnection(new Route(destination, message instanceof Bulk)).writeFrame(frame);
+    Frame frame = Frame.tryEncodeFrame(Kind.MESSAGE, 0, message, message.getClass()).orElse(null);
+    if (frame != null) {
+      traffic.sentBytes().add(frame.payload().length);
+      getConnection(new Route(destination, message instanceof Bulk)).writeFrame(frame);
+    }
   }
 
   @Override
@@ -394,7 +396,10 @@ public final class NettyTransport implements Transport {
       }
       return CompletableFuture.completedFuture(null);
     }
-    Object value = WireCodec.decodeValue(frame.payload(), handler.type());
+    Object value = frame.decodePayload(handler.type()).orElse(null);
+    if (value == null) {
+      return CompletableFuture.completedFuture(null);
+    }
     long requestId = frame.requestId();
     if (frame.kind() == Kind.MESSAGE) {
       traffic.receivedBytes().add(frame.payload().length);
@@ -422,7 +427,7 @@ public final class NettyTransport implements Transport {
       RemoteError error = WireCodec.decodeValue(frame.payload(), RemoteError.class);
       runOnEventLoop(() -> pending.future().completeExceptionally(error.toException()));
     } else {
-      R response = WireCodec.decodeValue(frame.payload(), pending.responseType());
+      R response = frame.decodePayload(pending.responseType()).orElseThrow();
       runOnEventLoop(() -> pending.future().complete(response));
     }
   }

@@ -1,5 +1,6 @@
 package dev.cohash.common.codec;
 
+import dev.cohash.common.memory.ArrayAllocator;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +52,8 @@ public final class WireWriter {
 
   private void reserveBytes(int byteCount) {
     if (bytes.length - size < byteCount) {
-      bytes = Arrays.copyOf(bytes, Math.toIntExact((long) size + byteCount + bytes.length));
+      bytes =
+          Arrays.copyOf(bytes, ArrayAllocator.checkLength((long) size + byteCount + bytes.length));
     }
   }
 }

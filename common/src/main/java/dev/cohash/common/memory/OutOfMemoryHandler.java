@@ -19,14 +19,17 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the process when an allocation fails, as {@code -XX:+ExitOnOutOfMemoryError} does, unless
- * the thread is in a {@link QueryComputation}, whose state is discarded with its query. The JVM's
- * tool interface (JVM TI) reports the failure before the error is thrown, so no handler in Raft,
- * Netty or storage can continue after it.
+ * the thread is in a {@link QueryComputation}, whose state is discarded with its query, or in
+ * {@link #tryConversion}. The JVM's tool interface (JVM TI) reports the failure before the error is
+ * thrown, so no handler in Raft, Netty or storage can continue after it.
  */
 @SuppressWarnings("restricted")
 public final class OutOfMemoryHandler {
@@ -57,6 +60,8 @@ public final class OutOfMemoryHandler {
   private static final byte[] EXIT_MESSAGE =
       "Terminating due to java.lang.OutOfMemoryError outside a query\n".getBytes(UTF_8);
 
+  private static final Set<Thread> CONVERTING_THREADS = ConcurrentHashMap.newKeySet();
+
   private static volatile boolean isInstalled;
   private static volatile boolean isExiting;
 
@@ -86,6 +91,24 @@ public final class OutOfMemoryHandler {
     } catch (OutOfMemoryError error) {
       exitProcess();
       throw error;
+    }
+  }
+
+  /**
+   * Runs {@code conversion}, which has no effect but its result, such as the decoding of a message.
+   * Returns empty if the heap has no room for it.
+   */
+  public static <T> Optional<T> tryConversion(Supplier<T> conversion) {
+    Thread thread = Thread.currentThread();
+    boolean isOutermost = CONVERTING_THREADS.add(thread);
+    try {
+      return Optional.of(conversion.get());
+    } catch (OutOfMemoryError _) {
+      return Optional.empty();
+    } finally {
+      if (isOutermost) {
+        CONVERTING_THREADS.remove(thread);
+      }
     }
   }
 
@@ -122,7 +145,9 @@ public final class OutOfMemoryHandler {
   /** Runs on the thread whose allocation failed. If it throws, the JVM aborts. */
   @SuppressWarnings("UnusedMethod") // Called through a method handle.
   private static void handleExhaustion(int flags) {
-    if ((flags & JVMTI_RESOURCE_EXHAUSTED_THREADS) == 0 && !QueryComputation.recordExhaustion()) {
+    if ((flags & JVMTI_RESOURCE_EXHAUSTED_THREADS) == 0
+        && !CONVERTING_THREADS.contains(Thread.currentThread())
+        && !QueryComputation.recordExhaustion()) {
       exitProcess();
     }
   }

@@ -31,6 +31,7 @@ public final class QueryComputation {
 
   private final MemoryPool.Reservation memory;
   private final LongSupplier allocatedBytes;
+  private boolean isCopying;
 
   QueryComputation(MemoryPool.Reservation memory, LongSupplier allocatedBytes) {
     this.memory = memory;
@@ -109,18 +110,21 @@ public final class QueryComputation {
 
   /**
    * Runs {@code copy}, which allocates about {@code byteCount} bytes, with those charged to the
-   * query of this thread, if there is one.
+   * query of this thread, if there is one. The charge includes nested calls.
    */
   public static <T> T runCharged(LongSupplier byteCount, Supplier<T> copy) {
     QueryComputation current = RUNNING.get(Thread.currentThread());
-    long chargedBytes = current == null ? 0 : byteCount.getAsLong() - UNCHARGED_COPY_BYTES;
+    long chargedBytes =
+        current == null || current.isCopying ? 0 : byteCount.getAsLong() - UNCHARGED_COPY_BYTES;
     if (current == null || chargedBytes <= 0) {
       return copy.get();
     }
     current.memory.reserveBytes(chargedBytes, QueryComputation::checkHeap);
+    current.isCopying = true;
     try {
       return copy.get();
     } finally {
+      current.isCopying = false;
       current.memory.releaseBytes(chargedBytes);
     }
   }

@@ -3,6 +3,7 @@ package dev.cohash.common.vector;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
@@ -86,8 +87,7 @@ final class BatchCodec {
     return Arrays.copyOf(codec.buffer.array(), codec.buffer.position());
   }
 
-  /** For a caller that has charged the copy. */
-  static byte[] writePackedBatch(Batch batch) {
+  private static byte[] writePackedBatch(Batch batch) {
     int rowCount = batch.rowCount();
     if (rowCount < MIN_PACKED_ROW_COUNT) {
       return writeBatch(batch);
@@ -266,9 +266,7 @@ final class BatchCodec {
       case OBJECT -> {
         @Nullable Object[] values = new Object[rowCount];
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-          if (QueryComputation.isHeapUnderPressure()) {
-            QueryComputation.checkHeap();
-          }
+          Checkpoints.passCheckpoint();
           values[rowIndex] = nulls != null && nulls[rowIndex] ? null : readObject(type);
         }
         yield new ObjectVector(values, nulls);

@@ -69,7 +69,7 @@ public final class SplitBatches {
         rows,
         () ->
             new RowPartitioner(pieceIndexes, pieceCount)
-                .partitionRows(rows).stream().map(BatchCodec::writePackedBatch).toList());
+                .partitionRows(rows).stream().map(Batch::toPackedBytes).toList());
   }
 
   /** Returns the rows in {@code range} of a result of {@link #encodeRows}, in either form. */

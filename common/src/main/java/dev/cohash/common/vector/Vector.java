@@ -1,5 +1,6 @@
 package dev.cohash.common.vector;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public sealed interface Vector permits LongVector, DoubleVector, TextVector, Obj
 
   /** Returns the boxed value of a row. Not for inner loops. */
   default @Nullable Object getValue(DataType type, int rowIndex) {
+    Checkpoints.passCheckpoint(); // The caller may keep a large copy for each row.
     if (isNull(rowIndex)) {
       return null;
     }

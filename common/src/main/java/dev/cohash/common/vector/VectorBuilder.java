@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import java.util.Arrays;
@@ -80,7 +81,8 @@ public final class VectorBuilder {
     int offset = textOffsets[rowCount];
     int nextOffset = ArrayAllocator.checkLength((long) offset + end - start);
     if (nextOffset > textBytes.length) {
-      textBytes = Arrays.copyOf(textBytes, Math.max(nextOffset, textBytes.length * 2));
+      int length = Math.max(nextOffset, textBytes.length * 2);
+      textBytes = QueryComputation.runCharged(() -> length, () -> Arrays.copyOf(textBytes, length));
     }
     System.arraycopy(bytes, start, textBytes, offset, end - start);
     textOffsets[++rowCount] = nextOffset;

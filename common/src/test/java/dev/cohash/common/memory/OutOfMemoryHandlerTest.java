@@ -27,6 +27,7 @@ final class OutOfMemoryHandlerTest {
     CHECKED_GROWTH,
     /** Much garbage, and live data of 2/3 of the heap. */
     LARGE_QUERY,
+    CONVERSION,
     OUTSIDE_QUERY,
     SHARED_UPDATE
   }
@@ -37,6 +38,7 @@ final class OutOfMemoryHandlerTest {
     "UNCHECKED_GROWTH, 0, 54000 54000 54000",
     "CHECKED_GROWTH, 0, 54000 54000 54000",
     "LARGE_QUERY, 0, done done done",
+    "CONVERSION, 0, done done done",
     "OUTSIDE_QUERY, 3, ''",
     "SHARED_UPDATE, 3, ''"
   })
@@ -103,6 +105,7 @@ final class OutOfMemoryHandlerTest {
                 }
                 return arrays.size();
               });
+      case CONVERSION -> OutOfMemoryHandler.tryConversion(() -> new long[HEAP_MIB << 20]);
       case OUTSIDE_QUERY -> uncheckedGrowth.get();
       case SHARED_UPDATE ->
           QueryComputation.runComputation(

@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
@@ -566,6 +567,9 @@ final class StatementExecutor {
     return new StatementResult.Rows(
         commandName,
         columns,
-        Batch.fromRows(columns.stream().map(ResultColumn::type).toList(), rows.toList()));
+        // The lines of EXPLAIN contain the constants of the plan, which may be large.
+        QueryComputation.runComputation(
+            () ->
+                Batch.fromRows(columns.stream().map(ResultColumn::type).toList(), rows.toList())));
   }
 }

@@ -14,7 +14,15 @@ public final class ResultMemory {
 
   private final MemoryPool.Reservation reservation;
 
+  private final String description;
+
   public ResultMemory(MemoryPool pool) {
+    this(pool, "partial results");
+  }
+
+  /** For other encoded rows of a task, which errors call {@code description}. */
+  public ResultMemory(MemoryPool pool, String description) {
+    this.description = description;
     reservation = pool.openReservation();
   }
 
@@ -26,8 +34,8 @@ public final class ResultMemory {
     } else if (addedBytes > 0 && !reservation.tryReserveBytes(addedBytes)) {
       return RemoteError.fromThrowable(
           MemoryPool.createLimitError(
-              "partial results of %d bytes do not fit into the %d bytes of query memory of a process"
-                  .formatted(byteCount, reservation.getPool().getCapacityBytes())));
+              "%s of %d bytes do not fit into the %d bytes of query memory of a process"
+                  .formatted(description, byteCount, reservation.getPool().getCapacityBytes())));
     }
     return null;
   }

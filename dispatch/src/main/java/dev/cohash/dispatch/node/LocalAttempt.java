@@ -72,7 +72,7 @@ final class LocalAttempt implements ResultSource {
     contentIds = assignment.contentIds();
     startNanos = eventLoop.getTimeNanos();
     localTask = tasks.openTask(assignment);
-    localTask.addAttempt();
+    localTask.addAttempt(assignment.task());
   }
 
   /** Blocks one partition for {@code delay}, as a stalled disk would. */

@@ -38,7 +38,6 @@ final class LocalTask {
   /** Results are kept this long for an aggregator that takes over. */
   private static final long RESULT_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private final Task task;
   private final QueryBackend backend;
   private final CoreScheduler scheduler;
   private final EventLoop eventLoop;
@@ -47,6 +46,10 @@ final class LocalTask {
   private final ResultMemory resultMemory;
   private final List<Subtask> subtasks = new ArrayList<>();
   private final Map<PartitionContent, Replica> retainedReplicas = new HashMap<>();
+
+  /** Has no fragment while it has no attempt, since only attempts are charged for that. */
+  private Task task;
+
   private @Nullable Preparation preparation;
   private int attemptCount;
   private long idleStartNanos;
@@ -73,13 +76,16 @@ final class LocalTask {
     return task;
   }
 
-  void addAttempt() {
-    attemptCount++;
+  void addAttempt(Task assignedTask) {
+    if (attemptCount++ == 0) {
+      task = assignedTask;
+    }
   }
 
   /** Delivered results are kept only while memory is plentiful. */
   void removeAttempt() {
     if (--attemptCount == 0) {
+      task = task.removeFragment();
       idleStartNanos = eventLoop.getTimeNanos();
       MemoryPool pool = backend.getMemoryPool();
       if (pool.getAvailableBytes() < pool.getCapacityBytes() / 4 * 3) {

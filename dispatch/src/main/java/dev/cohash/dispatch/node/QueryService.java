@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.dispatch.attempt.CellAggregation;
 import dev.cohash.dispatch.attempt.Requester;
+import dev.cohash.dispatch.attempt.ResultMemory;
 import dev.cohash.dispatch.attempt.ResultSource;
 import dev.cohash.dispatch.fault.DelayInjection;
 import dev.cohash.dispatch.protocol.Assignment;
@@ -16,6 +17,7 @@ import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.dispatch.scheduler.CoreScheduler;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.PartitionSet;
 import dev.cohash.rpc.membership.FailureDetector;
@@ -91,17 +93,33 @@ public final class QueryService {
       // The requester fails over, or answers without these partitions.
       sendProgress(sender, poll, Progress.createIdle(poll.partitions(), Usage.NONE));
     } else {
-      responder =
-          new PollResponder(
-              transport,
-              sender,
-              poll,
-              listener -> createSource(poll.partitions(), assignment, listener),
-              merges,
-              () -> responders.remove(poll.attemptId()));
-      responders.put(poll.attemptId(), responder);
-      responder.handlePoll(poll);
+      openResponder(sender, poll, assignment);
     }
+  }
+
+  private void openResponder(Address sender, Poll poll, Assignment assignment) {
+    ResultMemory memory =
+        new ResultMemory(backend.getMemoryPool(), "a plan and its broadcast rows");
+    RemoteError error = memory.setByteCount(assignment.task().fragment().length);
+    if (error != null) {
+      Progress progress = Progress.createIdle(PartitionSet.EMPTY, Usage.NONE);
+      transport.sendMessage(
+          sender, new Report(poll.attemptId(), poll.sequenceNumber(), progress, null, error));
+      return;
+    }
+    PollResponder responder =
+        new PollResponder(
+            transport,
+            sender,
+            poll,
+            listener -> createSource(poll.partitions(), assignment, listener),
+            merges,
+            () -> {
+              responders.remove(poll.attemptId());
+              memory.setByteCount(0);
+            });
+    responders.put(poll.attemptId(), responder);
+    responder.handlePoll(poll);
   }
 
   private void sendProgress(Address sender, Poll poll, @Nullable Progress progress) {

@@ -19,6 +19,10 @@ public record Task(
     SchedulingPolicy policy) {
   private static final int BYTES_PER_MILLISECOND = 50_000;
 
+  public Task removeFragment() {
+    return new Task(id, new byte[0], loadVersion, replicatedContentId, isReplicatedOnly, policy);
+  }
+
   /** Returns how long a healthy peer may be silent while it receives and decodes the fragment. */
   public Duration estimateDeliveryTime() {
     return Duration.ofMillis(fragment.length / BYTES_PER_MILLISECOND);

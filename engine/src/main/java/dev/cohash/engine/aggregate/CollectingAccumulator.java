@@ -9,6 +9,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.ReusableCharge;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
@@ -21,15 +22,12 @@ final class CollectingAccumulator implements Accumulator {
   private final TupleAdapter adapter;
   private final RowAppender tuples;
   private final RowSorter sorter;
-  private final ExecutionLimits limits;
-
-  /** The size of the largest result so far, which the next one replaces. */
-  private long reservedResultBytes;
+  private final ReusableCharge resultBytes;
 
   /** {@code inputTypes} describes the arguments of {@code call}, followed by its sort keys. */
   CollectingAccumulator(AggregateCall call, List<DataType> inputTypes, ExecutionLimits limits) {
     this.call = call;
-    this.limits = limits;
+    resultBytes = new ReusableCharge(limits);
     adapter = new TupleAdapter(inputTypes);
     tuples = new RowAppender(adapter.getTupleTypes(), limits);
     sorter = new RowSorter(limits);
@@ -46,11 +44,8 @@ final class CollectingAccumulator implements Accumulator {
     int[] order = sorter.sortRows(getSortColumns(rows.columns()), rows.rowCount());
     long[] groups = ((LongVector) rows.columns().getFirst()).values();
     GroupReducer reducer = new GroupReducer(call, rows, order);
-    long addedBytes = reducer.estimateArrayBytes() - reservedResultBytes;
-    if (addedBytes > 0) {
-      limits.reserveBytes(addedBytes);
-      reservedResultBytes += addedBytes;
-    }
+    resultBytes.clearBytes();
+    resultBytes.addBytes(reducer.estimateArrayBytes());
     VectorBuilder results = new VectorBuilder(call.output().type());
     int end = 0;
     for (int group = 0; group < groupCount; group++) {

@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
@@ -14,6 +15,7 @@ import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ArraySizes;
 import dev.cohash.engine.expression.scalar.DateTimeArithmetic;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +27,6 @@ final class GroupReducer {
   private static final int VALUE_COLUMN = 1;
   private static final int FRACTION_COLUMN = 2;
   private static final int WEIGHT_COLUMN = 3;
-
-  private static final long BOXED_NUMBER_BYTES = 16;
-  private static final long STRING_BYTES = 44;
 
   private final AggregateCall call;
   private final Batch tuples;
@@ -83,7 +82,7 @@ final class GroupReducer {
     int code = text.codes()[row];
     String value = texts[code];
     if (value == null) {
-      value = text.dictionary().getString(code);
+      value = (String) requireNonNull(text.getValue(DataType.TEXT, row));
       texts[code] = value;
     }
     return value;
@@ -100,8 +99,9 @@ final class GroupReducer {
       case TextVector(_, _, TextDictionary dictionary) ->
           byteCount
               + dictionary.getStart(dictionary.getEntryCount())
-              + dictionary.getEntryCount() * STRING_BYTES;
-      case LongVector _, DoubleVector _ -> byteCount + tuples.rowCount() * BOXED_NUMBER_BYTES;
+              + dictionary.getEntryCount() * ArraySizes.STRING_BYTES;
+      case LongVector _, DoubleVector _ ->
+          byteCount + tuples.rowCount() * ArraySizes.BOXED_NUMBER_BYTES;
       case ObjectVector _ -> byteCount;
     };
   }

@@ -9,6 +9,7 @@ import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class ColumnAppender {
   private final ExecutionLimits limits;
   private final TextInterner interner;
   private final TextTranslator translator;
+  private final ArraySizes arrays;
   private int rowCount;
   private boolean hasNulls;
   private boolean isBoxed;
@@ -35,6 +37,7 @@ public final class ColumnAppender {
   public ColumnAppender(DataType type, ExecutionLimits limits) {
     this.type = type;
     this.limits = limits;
+    arrays = new ArraySizes(limits);
     interner = new TextInterner(limits);
     translator = new TextTranslator(interner, true);
     clearRows();
@@ -52,6 +55,7 @@ public final class ColumnAppender {
     min = Long.MAX_VALUE;
     max = Long.MIN_VALUE;
     interner.trimEntries();
+    arrays.clearArrays();
   }
 
   /** Appends the first {@code addedCount} rows of {@code source}. */
@@ -123,6 +127,9 @@ public final class ColumnAppender {
     objects = limits.growArray(objects, (long) offset + boxedCount);
     for (int row = 0; row < boxedCount; row++) {
       objects[offset + row] = source.getValue(type, row);
+      if (objects[offset + row] instanceof List<?> elements) {
+        arrays.chargeArray(elements);
+      }
     }
   }
 

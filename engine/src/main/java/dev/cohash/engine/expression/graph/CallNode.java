@@ -6,6 +6,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.ArraySizes;
 import dev.cohash.engine.expression.scalar.Arguments;
 import dev.cohash.engine.expression.scalar.ScalarFunctions;
 import dev.cohash.engine.expression.scalar.TextLimit;
@@ -49,16 +50,30 @@ public class CallNode extends Node {
     }
     VectorBuilder builder = new VectorBuilder(call.type());
     long characterCount = 0;
+    long arrayBytes = 0;
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       Object value = computeRow(rowIndex);
       if (value instanceof String text) {
         characterCount += text.length();
         TextLimit.checkLength(characterCount);
+      } else if (value instanceof List<?> elements) {
+        arrayBytes += estimateNewBytes(elements);
+        buffers.reserveResultBytes(arrayBytes);
       }
       builder.appendValue(value);
     }
     buffers.reserveResultBytes(characterCount + (long) rowCount * Long.BYTES);
     return builder.build();
+  }
+
+  /** Returns the heap of an array result, apart from what it shares with the arguments. */
+  private long estimateNewBytes(List<?> elements) {
+    return switch (call.function()) {
+      case ARRAY_CONCAT, ARRAY_REMOVE -> (long) elements.size() * Integer.BYTES;
+      case ARRAY_CONSTRUCT, STRING_TO_ARRAY, REGEXP_MATCH, CAST ->
+          ArraySizes.estimateBytes(elements);
+      default -> 0;
+    };
   }
 
   protected final Vector evaluateArgument(int index) {

@@ -3,6 +3,7 @@ package dev.cohash.engine.expression.scalar;
 import static dev.cohash.engine.expression.scalar.ValueOrder.compareValues;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import java.time.ZoneOffset;
@@ -70,13 +71,20 @@ final class ArrayFunctions {
   /** A null {@code delimiter} separates every character. */
   static List<String> splitText(String text, @Nullable String delimiter) {
     if (text.isEmpty() || delimiter == null) {
-      return text.codePoints().mapToObj(Character::toString).toList();
+      return text.codePoints()
+          .mapToObj(
+              codePoint -> {
+                Checkpoints.passCheckpoint();
+                return Character.toString(codePoint);
+              })
+          .toList();
     }
     List<String> fields = new ArrayList<>();
     int start = 0;
     for (int index = delimiter.isEmpty() ? -1 : TextSearch.findText(text, delimiter, 0);
         index >= 0;
         index = TextSearch.findText(text, delimiter, start)) {
+      Checkpoints.passCheckpoint();
       fields.add(text.substring(start, index));
       start = index + delimiter.length();
     }
