@@ -162,7 +162,7 @@ final class ClusterCommand {
 
   @Command(
       name = "remove-node",
-      description = "Moves a node's replicas to other nodes, then stops it.")
+      description = "Moves a node's replicas to other nodes, then stops it and deletes its data.")
   void removeNode(
       @Mixin DirectoryOption directory,
       @Parameters(paramLabel = "ID", description = "Such as node-7.") String processId,

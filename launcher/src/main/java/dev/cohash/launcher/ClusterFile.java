@@ -34,7 +34,33 @@ record ClusterFile(ClusterSpec spec, List<ProcessEntry> processes) {
           "%s holds no cluster; create one with: cohash cluster start --directory %s"
               .formatted(directory, directory));
     }
-    return MAPPER.readValue(Files.readString(getPath(directory)), ClusterFile.class);
+    return MAPPER.readValue(Files.readString(getPath(directory)), ClusterFile.class)
+        .relocateTo(directory.toRealPath());
+  }
+
+  /**
+   * The paths, pids and ports in a copy of the file are those of the original cluster, so they are
+   * dropped. A moved cluster keeps its URLs, and its processes for as long as one is running.
+   */
+  private ClusterFile relocateTo(Path directory) throws IOException {
+    Path originalFile = getPath(Path.of(processes.getFirst().dataDirectory()).resolveSibling(""));
+    boolean isMoved = !Files.exists(originalFile);
+    if (isMoved
+        ? processes.stream().anyMatch(process -> process.findProcess().isPresent())
+        : Files.isSameFile(originalFile.resolveSibling("."), directory)) {
+      return this;
+    }
+    return new ClusterFile(
+        spec, processes.stream().map(process -> process.relocateTo(directory, isMoved)).toList());
+  }
+
+  /** Fails unless {@code cluster start} has chosen the ports for {@code directory}. */
+  void checkPortsAssigned(Path directory) throws IOException {
+    if (processes.getFirst().rpcPort() == null) {
+      throw new IOException(
+          "%s was copied or moved; start it with: cohash cluster start --directory %s"
+              .formatted(directory, directory));
+    }
   }
 
   void writeFile(Path directory) throws IOException {

@@ -19,7 +19,8 @@ public record ClusterStatus(
     int partitionCount,
     int healthyPartitionCount,
     int unavailablePartitionCount,
-    Map<Integer, Node> nodes) {
+    Map<Integer, Node> nodes,
+    List<Integer> decommissionedNodeIds) {
   /** A registered node. */
   public record Node(
       String host,
@@ -77,7 +78,8 @@ public record ClusterStatus(
             row.getInt("partition_count"),
             row.getInt("healthy_partition_count"),
             row.getInt("unavailable_partition_count"),
-            nodes);
+            nodes,
+ readNodeIds(row, "decommissioned_node_ids"));
       }
     }
   }
@@ -90,11 +92,14 @@ public record ClusterStatus(
             statement.executeQuery(
                 "SELECT node_ids FROM cohash.partitions ORDER BY partition_index")) {
       while (row.next()) {
-        nodeIdsByPartition.add(
-            Arrays.stream((Long[]) row.getArray(1).getArray()).map(Math::toIntExact).toList());
+        nodeIdsByPartition.add(readNodeIds(row, "node_ids"));
       }
     }
     return nodeIdsByPartition;
+  }
+
+  private static List<Integer> readNodeIds(ResultSet row, String columnName) throws SQLException {
+    return Arrays.stream((Long[]) row.getArray(columnName).getArray()).map(Math::toIntExact).toList();
   }
 
   public boolean isFullyReplicated() {
@@ -104,6 +109,11 @@ public record ClusterStatus(
   public boolean isNodeReachable(int nodeId) {
     Node node = nodes.get(nodeId);
     return node != null && node.reachable();
+  }
+
+  /** Returns whether a node was decommissioned and has left, so that the coordinators refuse it. */
+  public boolean isNodeRemoved(int nodeId) {
+    return decommissionedNodeIds.contains(nodeId) && !nodes.containsKey(nodeId);
   }
 
   public String formatSummary() {

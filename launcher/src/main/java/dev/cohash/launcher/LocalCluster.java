@@ -1,5 +1,7 @@
 package dev.cohash.launcher;
 
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -117,7 +119,7 @@ public final class LocalCluster {
 
   /** Returns the URL of each coordinator. */
   public List<String> getSqlUrls() throws IOException {
-    return getProcesses().stream()
+    return readStartedFile().processes().stream()
         .filter(process -> process.role() == Role.COORDINATOR)
         .map(process -> requireNonNull(process.sqlUrl()))
         .toList();
@@ -125,7 +127,7 @@ public final class LocalCluster {
 
   /** Returns the address of the first coordinator's web console. */
   public String getConsoleUrl() throws IOException {
-    return requireNonNull(getProcesses().getFirst().httpUrl());
+    return requireNonNull(readStartedFile().processes().getFirst().httpUrl());
   }
 
   /** Starts those of {@code processIds} that are not running, and returns their ids at once. */
@@ -140,7 +142,7 @@ public final class LocalCluster {
     List<String> addedIds =
         withLock(
             () -> {
-              List<ProcessEntry> processes = new ArrayList<>(getProcesses());
+              List<ProcessEntry> processes = new ArrayList<>(readStartedFile().processes());
               int firstIndex = getSpec().nodeCount();
               List<String> ids =
                   IntStream.range(firstIndex, firstIndex + nodeCount)
@@ -155,7 +157,10 @@ public final class LocalCluster {
     return addedIds;
   }
 
-  /** Moves a node's replicas to other nodes, then stops and forgets it. Its files stay. */
+  /**
+   * Moves a node's replicas to other nodes, then stops and forgets it. Deletes its files, which no
+   * purge could reach, unless a partition has no current replica.
+   */
   public void removeNode(String processId, Duration timeout) throws IOException {
     ProcessEntry node = selectProcesses(List.of(processId)).getFirst();
     checkArgument(node.role() == Role.NODE, "%s is not a node", processId);
@@ -171,9 +176,9 @@ public final class LocalCluster {
     } catch (SQLException e) {
       throw new IOException(e.getMessage(), e);
     }
-    awaitStatus(
+    ClusterStatus finalStatus = awaitStatus(
         this::readStatus,
-        status -> !status.nodes().containsKey(node.getIndex()),
+        status -> status.isNodeRemoved(node.getIndex()),
         List.of(),
         timeout);
     stopProcesses(List.of(processId));
@@ -187,6 +192,10 @@ public final class LocalCluster {
               .writeFile(directory);
           return processId;
         });
+    Path dataDirectory = Path.of(node.dataDirectory());
+    if (finalStatus.unavailablePartitionCount() == 0 && Files.isDirectory(dataDirectory)) {
+      MoreFiles.deleteDirectoryContents(dataDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /** Sends {@code signal} to those of {@code processIds} that are running or paused. */
@@ -242,7 +251,6 @@ public final class LocalCluster {
   public void awaitStarted(Collection<String> processIds) throws IOException {
     List<ProcessEntry> started = selectProcesses(processIds);
     Duration timeout = Duration.ofSeconds(120 + 2L * started.size());
-    List<ProcessEntry> joined = started.stream().filter(LocalCluster::hasJoined).toList();
     Predicate<ClusterStatus> isReady =
         status ->
             status.quorumAvailable()
@@ -251,8 +259,7 @@ public final class LocalCluster {
                         process ->
                             process.role() != Role.NODE
                                 || status.isNodeReachable(process.getIndex())
-                                || (joined.contains(process)
-                                    && !status.nodes().containsKey(process.getIndex())));
+                                || status.isNodeRemoved(process.getIndex()));
     awaitStatus(this::readStatus, isReady, started, timeout);
     for (ProcessEntry process : started) {
       if (process.role() == Role.COORDINATOR) {
@@ -267,22 +274,18 @@ public final class LocalCluster {
 
   /** Stops the nodes that were decommissioned by SQL, which the coordinators refuse. */
   private void stopRemovedNodes(Collection<String> processIds) throws IOException {
-    List<ProcessEntry> joined =
-        selectProcesses(processIds).stream().filter(LocalCluster::hasJoined).toList();
     ClusterStatus status = readStatus();
-    if (status.quorumAvailable()) {
-      stopProcesses(
-          joined.stream()
-              .filter(node -> !status.nodes().containsKey(node.getIndex()))
-              .map(ProcessEntry::id)
-              .toList());
-    }
+    stopProcesses(
+        selectProcesses(processIds).stream()
+            .filter(process -> process.role() == Role.NODE && status.isNodeRemoved(process.getIndex()))
+            .map(ProcessEntry::id)
+            .toList());
   }
 
-  /** A node writes its identity after it has registered. */
-  private static boolean hasJoined(ProcessEntry process) {
-    return process.role() == Role.NODE
-        && Files.exists(Path.of(process.dataDirectory()).resolve("identity"));
+  private ClusterFile readStartedFile() throws IOException {
+    ClusterFile cluster = ClusterFile.readFile(directory);
+    cluster.checkPortsAssigned(directory);
+    return cluster;
   }
 
   private interface IoSupplier<T> {
@@ -358,7 +361,7 @@ public final class LocalCluster {
   }
 
   private List<String> launchProcesses(Collection<String> processIds) throws IOException {
-    ClusterFile cluster = ClusterFile.readFile(directory);
+    ClusterFile cluster = readStartedFile();
     ProcessLauncher launcher = new ProcessLauncher(directory, cluster);
     List<ProcessEntry> stopped =
         selectProcesses(processIds).stream()

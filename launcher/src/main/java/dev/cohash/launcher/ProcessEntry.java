@@ -1,5 +1,6 @@
 package dev.cohash.launcher;
 
+import java.nio.file.Path;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Locale;
 import java.util.Optional;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One process in {@code cluster.json}.
  *
  * @param pid of the most recent start; null before the first
- * @param rpcPort null for a node, which binds any free port and registers it
+ * @param rpcPort null for a node, which binds any free port and registers it, and for a
+ *     coordinator whose directory was copied or moved since its last start
  */
 public record ProcessEntry(
     String id,
@@ -50,6 +52,18 @@ public record ProcessEntry(
 
   String getDataDirectoryOption() {
     return "--data-directory=" + dataDirectory;
+  }
+
+  /** Returns the entry for another cluster directory, without a process or an internal port. */
+  ProcessEntry relocateTo(Path clusterDirectory, boolean keepsUrls) {
+    return new ProcessEntry(
+        id,
+        role,
+        null,
+        clusterDirectory.resolve(id).toString(),
+        null,
+        keepsUrls ? sqlUrl : null,
+        keepsUrls ? httpUrl : null);
   }
 
   ProcessEntry withPid(long newPid) {

@@ -342,6 +342,16 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     throw new AssertionError("this disk has no tables, but was asked to drop " + tableIds);
   }
 
+  @Override
+  public Set<Integer> getDroppedTableIds() {
+    return Set.of();
+  }
+
+  @Override
+  public void quarantineReplicas() {
+    dropPartitions(getContentIds().keySet());
+  }
+
   private synchronized boolean hasUnsyncedReplicas() {
     return !unsyncedReplicas.isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.cohash.metadata;
 
+import java.util.Set;
 import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
 import static dev.cohash.metadata.InProcessCluster.waitUntil;
@@ -40,6 +41,26 @@ class MetadataServiceTest {
       waitUntil(
           () ->
               IntStream.range(0, 5).allMatch(id -> cluster.getDisk(id).listStagingIds().isEmpty()));
+    }
+  }
+
+  @Test
+  void onlyTheBatchesOfAnEndedProcessAreOrphaned() {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 2, 4)) {
+      long orphanedId = cluster.getCoordinator(1).beginBatch();
+      long claimedId = cluster.getCoordinator(2).beginBatch();
+      cluster.stopCoordinator(1);
+      cluster.startCoordinator(1);
+      cluster.awaitReady();
+
+      assertThat(
+              cluster
+                  .getCoordinator(1)
+                  .openMaintenance(() -> false)
+                  .openBatches()
+                  .findOrphanedBatches(Set.of(orphanedId, claimedId), TIMEOUT)
+                  .join())
+          .containsExactly(orphanedId);
     }
   }
 

@@ -52,9 +52,9 @@ public final class DataNode implements AutoCloseable {
             store,
             readiness);
     resources.register(replication::close);
-    resources.register(new MaintenanceService(transport, config.id(), store, replication)::close);
+    StagingService staging = StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
+    resources.register(new MaintenanceService(transport, config.id(), store, replication, staging)::close);
     MetricsService.registerHandler(transport, config.dataDirectory());
-    StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
     EngineBackend backend = new EngineBackend(store, replication::awaitVersion);
     resources.register(backend::close);

@@ -248,7 +248,7 @@ public final class ReplicaStore implements AutoCloseable {
             new PartitionExport(
                 snapshot,
                 olderVersions,
-                Set.copyOf(replicas.getContext().droppedTableIds()),
+                getDroppedTableIds(),
                 () -> maintenance.requestVerification(snapshot.getPartitionIndex())));
   }
 
@@ -265,6 +265,19 @@ public final class ReplicaStore implements AutoCloseable {
     replicas.dropPartitions(partitionIndexes);
     replicas.saveManifest();
     maintenance.requestCompaction();
+  }
+
+  /**
+   * Drops every replica and forgets which tables are dropped. The files of a replica stay until its
+   * partition is refilled.
+   */
+  public void quarantineReplicas() {
+    replicas.quarantineReplicas();
+    replicas.saveManifest();
+  }
+
+  public Set<Integer> getDroppedTableIds() {
+    return Set.copyOf(replicas.getContext().droppedTableIds());
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import java.nio.file.Files;
 import dev.cohash.storage.file.Disk;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -11,9 +12,14 @@ import java.util.function.Consumer;
 final class TestDisk extends Disk {
   private long freeByteCount = Long.MAX_VALUE;
   private Consumer<Path> syncListener = _ -> {};
+  private boolean failsDeletions;
 
   void setFreeByteCount(long freeByteCount) {
     this.freeByteCount = freeByteCount;
+  }
+
+  void setFailsDeletions(boolean failsDeletions) {
+    this.failsDeletions = failsDeletions;
   }
 
   void setSyncListener(Consumer<Path> syncListener) {
@@ -38,5 +44,13 @@ final class TestDisk extends Disk {
   @Override
   public void syncPath(Path path) {
     syncListener.accept(path);
+  }
+
+  @Override
+  public void deleteFile(Path file) {
+    if (failsDeletions && Files.exists(file)) {
+      throw translateException(file, new IOException("Input/output error"));
+    }
+    super.deleteFile(file);
   }
 }

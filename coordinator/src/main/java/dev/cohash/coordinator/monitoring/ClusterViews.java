@@ -57,7 +57,8 @@ final class ClusterViews {
             createCount("load_version"),
             createCount("partition_count"),
             createCount("healthy_partition_count"),
-            createCount("unavailable_partition_count")),
+            createCount("unavailable_partition_count"),
+ new Column("decommissioned_node_ids", DataType.createArray(DataType.BIGINT), false)),
         createView(
             "nodes",
             views::listNodes,
@@ -96,7 +97,8 @@ final class ClusterViews {
             health.loadVersion(),
             (long) health.partitionCount(),
             (long) health.healthyPartitionCount(),
-            (long) health.getUnavailablePartitionCount()));
+            (long) health.getUnavailablePartitionCount(),
+ health.decommissionedNodeIds().stream().map(Long::valueOf).toList()));
   }
 
   private List<List<?>> listNodes() {

@@ -37,8 +37,9 @@ public record PurgeRunner(MaintenanceContext context) {
 
   /** Returns a summary for the user. Fails with 55000 if a process is down. */
   public String purgeRows() {
-    long loadVersion = context.inventorySupplier().get().state().getLoadVersion();
-    MetadataState state;
+    MetadataState state = context.inventorySupplier().get().state();
+    long loadVersion = state.getLoadVersion();
+    abortOrphanedBatches(state.staging().openStagingIds());
     do {
       state = awaitReleasedDeltas(loadVersion);
       PurgeReplicas request =
@@ -52,6 +53,28 @@ public record PurgeRunner(MaintenanceContext context) {
     purgeLogs(loadVersion);
     return "purged the rows that were deleted up to load version %d from %d nodes"
         .formatted(loadVersion, state.membership().nodes().size());
+  }
+
+  /** The first attempt at a batch that was resent has the same rows in its staged deltas. */
+  private void abortOrphanedBatches(Set<Long> openStagingIds) {
+    if (openStagingIds.isEmpty()) {
+      return;
+    }
+    Set<Long> orphanedIds;
+    try {
+      orphanedIds =
+          Futures.awaitResult(
+              context
+                  .openBatches()
+                  .findOrphanedBatches(openStagingIds, MaintenanceContext.REQUEST_TIMEOUT));
+    } catch (SqlException failure) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a coordinator is unreachable, so its open batches cannot be purged: "
+              + failure.getMessage(),
+          "Start it, and repeat the statement.");
+    }
+    orphanedIds.forEach(stagingId -> context.submitCommand(new Command.AbortBatch(stagingId)));
   }
 
   /**

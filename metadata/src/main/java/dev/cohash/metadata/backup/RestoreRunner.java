@@ -37,8 +37,7 @@ public record RestoreRunner(MaintenanceContext context) {
               : path;
       BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile);
       ReplicaInventory inventory = context.inventorySupplier().get();
-      if (!indexFile.toString().equals(inventory.state().restoreSource())
-          && !isRestored(inventory.state(), index, indexFile)) {
+      if (!isRestored(inventory.state(), index, indexFile)) {
         BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
         inventory.state().checkRestorable(metadata.partitionCount());
         List<PartitionBackup> incomplete =
@@ -62,7 +61,7 @@ public record RestoreRunner(MaintenanceContext context) {
     }
   }
 
-  /** Returns whether the nodes have finished this restore, and nothing has changed since. */
+  /** Returns whether this restore has committed, and nothing has changed since. */
   private boolean isRestored(MetadataState state, BackupIndex index, Path indexFile)
       throws IOException {
     return state.lastTableId() > 0

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.cluster;
 
+import java.util.Set;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  * @param quorumAvailable whether a quorum of coordinators confirmed {@code loadVersion}
  * @param healthyPartitionCount partitions that have their full count of current replicas
  * @param unavailablePartitionIndexes partitions that have no current replica
+ * @param decommissionedNodeIds nodes that are being drained, or were removed
  */
 public record ClusterHealth(
     boolean quorumAvailable,
@@ -15,11 +17,12 @@ public record ClusterHealth(
     List<NodeStatus> nodes,
     int partitionCount,
     int healthyPartitionCount,
-    List<Integer> unavailablePartitionIndexes) {
+    List<Integer> unavailablePartitionIndexes,
+    Set<Integer> decommissionedNodeIds) {
 
   /**
    * One registered node. A replica is current if it and the node's replicated tables are at the
-   * load version.
+   * load version, and not disputed.
    */
   public record NodeStatus(
       int nodeId, boolean reachable, int replicaCount, int currentReplicaCount) {}

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.raft;
 
+import org.apache.ratis.util.FileUtils;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class RaftDirectory {
   private static final Pattern SEGMENT_NAME =
       Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-\\d+)?");
+
+  /** Also matches the digest of a snapshot, and one that Ratis has renamed as corrupt. */
+  private static final Pattern TRANSFERRED_FILE_NAME = Pattern.compile("snapshot\\.\\d+_(\\d+).*");
 
   private final Path root;
   private final Path logDirectory;
@@ -55,6 +59,32 @@ final class RaftDirectory {
     repairDigests();
     checkLogStart();
     repairTermFile();
+    deleteTemporaryDirectories();
+  }
+
+  /** Ratis never deletes an interrupted transfer, or the snapshots that one was replacing. */
+  private void deleteTemporaryDirectories() throws IOException {
+    for (Path path : listEntries(root)) {
+      String name = path.getFileName().toString();
+      if (name.equals("tmp") || name.startsWith("sm.tmp")) {
+        FileUtils.deleteFully(path);
+      }
+    }
+  }
+
+  /**
+   * Deletes the transfers that their leader abandoned. Ratis continues none whose index an installed
+   * snapshot covers.
+   */
+  synchronized void deleteObsoleteTransfers() throws IOException {
+    long installedIndex = findInstalledIndex();
+    for (Path transfer : listEntries(root.resolve("tmp"))) {
+      if (listEntries(transfer).stream()
+          .map(file -> TRANSFERRED_FILE_NAME.matcher(file.getFileName().toString()))
+          .anyMatch(name -> name.matches() && Long.parseLong(name.group(1)) <= installedIndex)) {
+        FileUtils.deleteFully(transfer);
+      }
+    }
   }
 
   /** Ratis ignores all snapshots if a full disk truncated one digest. Each has its own checksum. */

@@ -56,6 +56,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       directory.recoverFiles();
       log = new RatisLog(config, transport, stateMachine, new HistoryGuard(store));
     } catch (IOException | RuntimeException exception) {
+      if (exception instanceof SqlException refusal
+          && refusal.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw refusal;
+      }
       throw new SqlException(
           SqlState.IO_ERROR,
           "cannot open the metadata in %s: %s".formatted(config.dataDirectory(), exception),

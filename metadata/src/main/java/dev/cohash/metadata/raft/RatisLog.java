@@ -1,5 +1,7 @@
 package dev.cohash.metadata.raft;
 
+import java.time.Duration;
+import com.google.common.base.Ticker;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -86,9 +88,22 @@ final class RatisLog implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
+      checkCoordinatorCount(config);
     } catch (IOException | RuntimeException exception) {
       server.close();
       throw exception;
+    }
+  }
+
+  /** Ratis uses the stored members, while reads would count a majority of the configured ones. */
+  private void checkCoordinatorCount(MetadataConfig config) {
+    int storedCount = division.getRaftConf().getCurrentPeers().size();
+    if (storedCount != config.coordinatorAddresses().size()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the cluster in %s has %d coordinators, but --coordinators lists %d"
+              .formatted(config.dataDirectory(), storedCount, config.coordinatorAddresses().size()),
+          "The number of coordinators is fixed. List all of them, in their original order.");
     }
   }
 
@@ -207,6 +222,18 @@ final class RatisLog implements AutoCloseable {
   /** Fails with 58030 unless the snapshot is stored. */
   void takeSnapshot() {
     try {
+      new SnapshotRequester(Duration.ofMillis(SNAPSHOT_TIMEOUT_MILLIS), Ticker.systemTicker()).requestSnapshot(this::sendSnapshotRequest);
+      stateMachine.deleteObsoleteTransfers();
+    } catch (IOException exception) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot write a snapshot of the metadata: " + exception.getMessage(),
+          "The coordinator's log has the cause, such as a full disk.",
+          exception);
+    }
+  }
+
+  private void sendSnapshotRequest() throws IOException {
       RaftClientReply reply =
           server.snapshotManagement(
               SnapshotManagementRequest.newCreate(
@@ -219,13 +246,6 @@ final class RatisLog implements AutoCloseable {
       if (!reply.isSuccess()) {
         throw new IOException(reply.getException());
       }
-    } catch (IOException exception) {
-      throw new SqlException(
-          SqlState.IO_ERROR,
-          "cannot write a snapshot of the metadata: " + exception.getMessage(),
-          "The coordinator's log has the cause, such as a full disk.",
-          exception);
-    }
   }
 
   @Override

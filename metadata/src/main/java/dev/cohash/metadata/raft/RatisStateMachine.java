@@ -157,4 +157,8 @@ final class RatisStateMachine extends BaseStateMachine {
     bytesSinceSnapshot.set(0);
     return position.getIndex();
   }
+
+  void deleteObsoleteTransfers() throws IOException {
+    directory.deleteObsoleteTransfers();
+  }
 }

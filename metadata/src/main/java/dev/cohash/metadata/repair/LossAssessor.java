@@ -1,5 +1,6 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.rpc.backup.CheckRestoreEnded;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
@@ -77,7 +78,20 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
       }
     }
     return checkNextDeltaLost(partitionIndex, bestVersion, replicas.keySet())
+        .thenCompose(_ -> checkRestoreEnded(partitionIndex, assignedIds))
         .thenCompose(_ -> findSurvivor(partitionIndex, replicas));
+  }
+
+  /** A backup that is being restored counts as a copy, until each node has failed to read it. */
+  private CompletableFuture<?> checkRestoreEnded(int partitionIndex, List<Integer> assignedIds) {
+    if (inventory.state().restoreSource() == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return CompletableFuture.allOf(
+        assignedIds.stream()
+            .filter(inventory.reports()::containsKey)
+            .map(nodeId -> sendRequest(nodeId, new CheckRestoreEnded(partitionIndex)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /**

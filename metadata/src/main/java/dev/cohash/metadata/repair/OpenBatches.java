@@ -1,5 +1,6 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.collect.Sets;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.Consensus;
@@ -27,7 +28,7 @@ public final class OpenBatches {
   private static final int MAX_UNCLAIMED_CHECK_COUNT = 12;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  private record ListClaims() implements Request<Claims> {}
+  private record ListClaims(boolean awaitsPendingClaims) implements Request<Claims> {}
 
   private record Claims(Set<Long> stagingIds) {}
 
@@ -36,6 +37,9 @@ public final class OpenBatches {
   private final List<Address> coordinatorAddresses;
   private final Set<Long> claimedStagingIds = ConcurrentHashMap.newKeySet();
 
+  /** The batches that may be open already, but whose ids this coordinator has yet to learn. */
+  private final Set<CompletableFuture<Void>> pendingClaims = ConcurrentHashMap.newKeySet();
+
   // Confined to the event loop.
   private final Map<Long, Integer> unclaimedCheckCounts = new TreeMap<>();
 
@@ -43,14 +47,14 @@ public final class OpenBatches {
     this.consensus = consensus;
     this.transport = transport;
     this.coordinatorAddresses = coordinatorAddresses;
-    transport.registerRequestHandler(
-        ListClaims.class,
-        _ -> CompletableFuture.completedFuture(new Claims(Set.copyOf(claimedStagingIds))));
+    transport.registerRequestHandler(ListClaims.class, this::listClaims);
     transport.getEventLoop().scheduleRepeatedly(CHECK_INTERVAL, this::checkClaims);
   }
 
   /** Opens a batch, which this coordinator claims until {@link #releaseClaim}. */
   public CompletableFuture<Long> beginBatch(int randomBits, Duration timeout) {
+    CompletableFuture<Void> pendingClaim = new CompletableFuture<>();
+    pendingClaims.add(pendingClaim);
     return consensus
         .submitCommand(new Command.BeginBatch(randomBits), timeout)
         .thenApply(
@@ -58,6 +62,11 @@ public final class OpenBatches {
               long stagingId = ((CommandResult.BatchOpened) result).stagingId();
               claimedStagingIds.add(stagingId);
               return stagingId;
+            })
+        .whenComplete(
+            (_, _) -> {
+              pendingClaims.remove(pendingClaim);
+              pendingClaim.complete(null);
             });
   }
 
@@ -71,6 +80,28 @@ public final class OpenBatches {
     }
   }
 
+  /**
+   * Returns those of {@code openStagingIds} that no coordinator is loading. They must have been open
+   * before this call. Fails unless every coordinator responds.
+   */
+  public CompletableFuture<Set<Long>> findOrphanedBatches(
+      Set<Long> openStagingIds, Duration timeout) {
+    CompletableFuture<Set<Long>> orphanedIds = CompletableFuture.completedFuture(openStagingIds);
+    for (Address address : coordinatorAddresses) {
+      orphanedIds =
+          orphanedIds.thenCombine(
+              transport.sendRequest(address, new ListClaims(true), timeout),
+              (ids, claims) -> Sets.difference(ids, claims.stagingIds()));
+    }
+    return orphanedIds;
+  }
+
+  private CompletableFuture<Claims> listClaims(ListClaims request) {
+    Set<CompletableFuture<Void>> awaitedClaims = request.awaitsPendingClaims() ? pendingClaims : Set.of();
+    return CompletableFuture.allOf(awaitedClaims.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> new Claims(Set.copyOf(claimedStagingIds)));
+  }
+
   private void checkClaims() {
     Set<Long> openStagingIds = consensus.getLocalState().staging().openStagingIds();
     if (!consensus.isLeader() || openStagingIds.isEmpty()) {
@@ -79,7 +110,7 @@ public final class OpenBatches {
     }
     Futures.collectSuccesses(
             coordinatorAddresses,
-            address -> transport.sendRequest(address, new ListClaims(), REQUEST_TIMEOUT))
+            address -> transport.sendRequest(address, new ListClaims(false), REQUEST_TIMEOUT))
         .thenAccept(claims -> abortUnclaimedBatches(openStagingIds, claims.values()));
   }
 

@@ -38,7 +38,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
       int currentCount = 0;
       for (int nodeId : partitions.get(partitionIndex).nodeIds()) {
         replicaCounts.merge(nodeId, 1, Integer::sum);
-        if (isCurrent(nodeId, partitionIndex)) {
+        if (isCurrent(nodeId, partitionIndex) && !isDisputed(nodeId, partitionIndex)) {
           currentCounts.merge(nodeId, 1, Integer::sum);
           currentCount++;
         }
@@ -65,7 +65,8 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         nodes,
         partitionCount,
         healthyCount,
-        unavailableIndexes);
+        unavailableIndexes,
+        state.membership().decommissionedNodeIds());
   }
 
   boolean isCurrent(int nodeId, int partitionIndex) {
@@ -73,6 +74,11 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
     return report != null
         && report.version().placementVersion() >= state.placement().version()
         && report.canServe(partitionIndex, state.getLoadVersion());
+  }
+
+  private boolean isDisputed(int nodeId, int partitionIndex) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.isDisputed(partitionIndex);
   }
 
   /** Returns the reachable nodes that take writes, and are not being decommissioned. */

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.raft;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -149,6 +150,42 @@ class RaftPowerLossTest {
 
     assertThatThrownBy(this::assertTablesExist)
         .hasMessageContaining("has the entries from index 0");
+  }
+
+  @Test
+  void deletesInterruptedTransfersAtStartup() throws IOException {
+    Path root = findFile("sm").getParent();
+    Path received = writeFile(root.resolve("tmp/snapshot-1/snapshot.1_900"));
+    Path replaced = writeFile(root.resolve("sm.tmp20270108/snapshot.1_3"));
+
+    assertTablesExist();
+
+    assertThat(received).doesNotExist();
+    assertThat(replaced).doesNotExist();
+  }
+
+  @Test
+  void snapshotDeletesOnlyTheTransfersThatItCovers() throws IOException {
+    Path transfers = findFile("sm").resolveSibling("tmp");
+
+    runCoordinator(
+        consensus -> {
+          Path abandoned = writeFile(transfers.resolve("snapshot-1/snapshot.1_3"));
+          Path active = writeFile(transfers.resolve("snapshot-2/snapshot.1_900"));
+          consensus.readLatestState(TIMEOUT).join();
+          consensus.takeSnapshot();
+          assertThat(abandoned).doesNotExist();
+          assertThat(active).exists();
+        });
+  }
+
+  private static Path writeFile(Path file) {
+    try {
+      MoreFiles.createParentDirectories(file);
+      return Files.writeString(file, "part of a snapshot");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** The restart closes the first segment, so that the snapshot purges it. */

@@ -1,5 +1,12 @@
 package dev.cohash.metadata.simulation;
 
+import dev.cohash.metadata.repair.ReplicaInventory;
+import java.util.concurrent.CompletableFuture;
+import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.SyncRequest;
+import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.Transport;
+import dev.cohash.metadata.state.MetadataState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.manifest.TableStatistics;
@@ -226,6 +233,43 @@ class RepairScenarioTest {
     cluster.runUntil(
         () -> disks.stream().allMatch(disk -> disk.getDisputedIndexes().isEmpty()), TIMEOUT);
     assertThat(disks).allMatch(disk -> disk.getReplica(5).equals(intact));
+  }
+
+  @Test
+  void disputedReplicaIsUnavailableAndNotCopiedToAnEmptyDisk() {
+    loader.loadBatches(2);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    List<Integer> nodeIds = cluster.getState().placement().getReplicaNodeIds(5);
+    List<MemoryReplicaStorage> disks = nodeIds.stream().map(cluster.disks::get).toList();
+    disks.getFirst().damageText(5);
+    cluster.runUntil(
+        () -> disks.stream().allMatch(disk -> disk.getDisputedIndexes().contains(5)),
+        Duration.ofHours(1));
+    assertThat(listUnavailablePartitions()).containsExactly(5);
+
+    MemoryReplicaStorage emptyDisk = new MemoryReplicaStorage();
+    cluster.stopNode(nodeIds.getLast());
+    cluster.disks.put(nodeIds.getLast(), emptyDisk);
+    cluster.startNode(nodeIds.getLast());
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(emptyDisk.getContentIds()).isNotEmpty().doesNotContainKey(5);
+    assertThat(listUnavailablePartitions()).containsExactly(5);
+  }
+
+  private List<Integer> listUnavailablePartitions() {
+    MetadataState state = cluster.getState();
+    Transport transport = cluster.coordinators.get(0).transport();
+    Map<Integer, NodeReport> reports = new TreeMap<>();
+    for (NodeInfo node : state.membership().nodes().values()) {
+      SyncRequest request =
+          new SyncRequest(node.id(), state.revision(), transport.getLocalAddress(), 1_000);
+      CompletableFuture<NodeReport> report =
+          transport.sendRequest(node.getAddress(), request, TIMEOUT);
+      cluster.runUntil(report::isDone, TIMEOUT);
+      reports.put(node.id(), report.join());
+    }
+    return new ReplicaInventory(state, reports).computeHealth(true).unavailablePartitionIndexes();
   }
 
   @Test

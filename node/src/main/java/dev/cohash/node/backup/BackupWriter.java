@@ -67,6 +67,7 @@ final class BackupWriter {
             (index, contentId) ->
                 store
                     .exportPartition(index, contentId)
+                    .filter(_ -> !store.getDisputedPartitions().containsPartition(index))
                     .ifPresent(export -> exports.put(index, export)));
     Path path = directory.resolve(fileName);
     List<PartitionBackup> partitions = new ArrayList<>();

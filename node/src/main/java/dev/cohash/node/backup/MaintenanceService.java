@@ -1,5 +1,6 @@
 package dev.cohash.node.backup;
 
+import dev.cohash.node.load.StagingService;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -32,6 +33,7 @@ public final class MaintenanceService implements AutoCloseable {
   private final int nodeId;
   private final ReplicaStore store;
   private final ReplicationService replication;
+  private final StagingService staging;
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("maintenance-", 0).factory());
@@ -42,10 +44,11 @@ public final class MaintenanceService implements AutoCloseable {
           .build();
 
   public MaintenanceService(
-      Transport transport, int nodeId, ReplicaStore store, ReplicationService replication) {
+      Transport transport, int nodeId, ReplicaStore store, ReplicationService replication, StagingService staging) {
     this.nodeId = nodeId;
     this.store = store;
     this.replication = replication;
+    this.staging = staging;
     transport.registerRequestHandler(
         WriteBackup.class, request -> pollJob(request.jobId(), () -> writeBackup(request)));
     transport.registerRequestHandler(
@@ -84,6 +87,7 @@ public final class MaintenanceService implements AutoCloseable {
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
     }
+    staging.discardTransfers(Futures.awaitResult(replication.readAssignment())::isBatchReleased);
     store.purgeReplicas(request.loadVersion());
     return List.of();
   }

@@ -1,5 +1,6 @@
 package dev.cohash.node.load;
 
+import java.util.function.LongPredicate;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -69,21 +70,28 @@ public final class StagingService {
   }
 
   /** Refuses deltas until {@code isRegistered}, since the disk may be another cluster's. */
-  public static void registerHandler(
+  public static StagingService registerHandler(
       Transport transport, int nodeId, ReplicaStore store, BooleanSupplier isRegistered) {
-    registerHandler(transport, nodeId, store, isRegistered, Thread::startVirtualThread);
+    return registerHandler(transport, nodeId, store, isRegistered, Thread::startVirtualThread);
   }
 
   /** {@code cleanupExecutor} discards the idle transfers, which blocks. */
-  static void registerHandler(
+  static StagingService registerHandler(
       Transport transport,
       int nodeId,
       ReplicaStore store,
       BooleanSupplier isRegistered,
       Executor cleanupExecutor) {
-    transport.registerBlockingHandler(
-        StageDeltas.class,
-        new StagingService(nodeId, store, transport, isRegistered, cleanupExecutor)::stagePiece);
+    StagingService service =
+        new StagingService(nodeId, store, transport, isRegistered, cleanupExecutor);
+    transport.registerBlockingHandler(StageDeltas.class, service::stagePiece);
+    return service;
+  }
+
+  /** Deletes the unfinished files of the batches whose staging id {@code isReleased}. Blocks. */
+  public void discardTransfers(LongPredicate isReleased) {
+    transfers.asMap().values().removeIf(transfer -> isReleased.test(transfer.stagingId));
+    transfers.cleanUp();
   }
 
   private Acknowledgement stagePiece(StageDeltas piece) {
@@ -102,7 +110,7 @@ public final class StagingService {
             ? transfers
                 .asMap()
                 .computeIfAbsent(
-                    piece.transferId(), _ -> new Transfer(store.beginStaging(piece.stagingId())))
+                    piece.transferId(), _ -> new Transfer(piece.stagingId()))
             : transfers.getIfPresent(piece.transferId());
     if (transfer == null) {
       throw createGapException(piece);
@@ -146,12 +154,14 @@ public final class StagingService {
   }
 
   private final class Transfer {
+    private final long stagingId;
     private final StagingWriter writer;
     private int pieceCount;
     private boolean closed;
 
-    Transfer(StagingWriter writer) {
-      this.writer = writer;
+    Transfer(long stagingId) {
+      this.stagingId = stagingId;
+      writer = store.beginStaging(stagingId);
     }
 
     synchronized void appendPiece(StageDeltas piece) {

@@ -1,5 +1,7 @@
 package dev.cohash.node.replication;
 
+import org.slf4j.LoggerFactory;
+import java.util.Collections;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
@@ -17,6 +19,33 @@ import java.util.stream.Collectors;
 /** Brings the disk as close to an assignment as local data allows. Blocks. */
 record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
   private record Batch(long stagingId, Map<Integer, Long> newContentIds) {}
+
+  /**
+   * Empties a disk without an identity, unless its content shows that it is this cluster's: a
+   * replica has a content id of the assignment, and no assigned table is marked as dropped. Another
+   * cluster's marks would delete rows here and on peers, and its replicas could survive a discard.
+   */
+  void quarantineForeignData() {
+    Map<Integer, Long> contentIds = storage.getContentIds();
+    Set<Integer> droppedTableIds = storage.getDroppedTableIds();
+    boolean hasCommittedContent =
+        ReplicaProgress.compareReplicas(assignment, contentIds).stream()
+            .anyMatch(
+                replica ->
+                    contentIds.containsKey(replica.getPartitionIndex()) && !replica.needsCopy());
+    if (hasCommittedContent && Collections.disjoint(droppedTableIds, assignment.tableIds())) {
+      return;
+    }
+    if (!contentIds.isEmpty() || !droppedTableIds.isEmpty()) {
+      LoggerFactory.getLogger(AssignmentApplier.class)
+          .warn(
+              "The data directory has no identity, and its content does not match this cluster; moving {} replicas to corrupt-partition-*",
+              contentIds.size());
+      storage.quarantineReplicas();
+    }
+    // An earlier pass may have failed to store the change.
+    storage.syncReplicas();
+  }
 
   /**
    * Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}, without

@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
@@ -22,7 +23,7 @@ final class BackupSource {
   private final Cache<String, BackupIndex> indexes =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(1).softValues().build();
 
-  /** By partition index, until a later attempt succeeds. */
+  /** By partition index, for as long as the replica is not current. */
   private final Map<Integer, String> failures = new ConcurrentHashMap<>();
 
   Acknowledgement checkBackup(CheckBackup request) {
@@ -37,6 +38,11 @@ final class BackupSource {
                       .formatted(failure.getKey(), failure.getValue()));
             });
     return new Acknowledgement();
+  }
+
+  /** Forgets the failures of other partitions, which a peer or a discard may have supplied. */
+  void retainFailures(Set<Integer> laggingIndexes) {
+    failures.keySet().retainAll(laggingIndexes);
   }
 
   PartitionBackup getPartition(String indexFile, int partitionIndex) {

@@ -218,6 +218,16 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
     store.dropTables(tableIds);
   }
 
+  @Override
+  public Set<Integer> getDroppedTableIds() {
+    return store.getDroppedTableIds();
+  }
+
+  @Override
+  public void quarantineReplicas() {
+    store.quarantineReplicas();
+  }
+
   private record DiskExport(PartitionExport export) implements Export {
     @Override
     public long getContentId() {

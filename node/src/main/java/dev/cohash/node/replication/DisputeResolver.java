@@ -35,9 +35,6 @@ final class DisputeResolver {
   /** Every node has the replicated tables. */
   private static final int MAX_PEER_COUNT = 4;
 
-  /** Sums of doubles in two orders differ by less than this, relative to their size. */
-  private static final double MAX_ROUNDING_ERROR = 1e-9;
-
   private record ReportDispute(int partitionIndex) implements Message {}
 
   private enum Verdict {
@@ -176,7 +173,7 @@ final class DisputeResolver {
   }
 
   private static boolean deviatesMore(AuditReplica.Audit first, AuditReplica.Audit second) {
-    return first.deviation() > MAX_ROUNDING_ERROR + 2 * second.deviation();
+    return first.deviation() > 2 * second.deviation();
   }
 
   private CompletableFuture<Void> applyVerdict(int partitionIndex, Verdict verdict) {
@@ -194,9 +191,11 @@ final class DisputeResolver {
                 LOGGER.error(
                     "Dropping the replica of partition {}, which differs from an intact one",
                     partitionIndex);
+                // The mark stays until the refill is checked, so that a disputed peer supplies it.
                 context.storage().dropPartitions(Set.of(partitionIndex));
+              } else {
+                context.storage().setDisputed(partitionIndex, false);
               }
-              context.storage().setDisputed(partitionIndex, false);
             });
   }
 }

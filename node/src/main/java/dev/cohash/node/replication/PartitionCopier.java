@@ -39,6 +39,10 @@ final class PartitionCopier {
   private final Set<Integer> activeIndexes = new TreeSet<>();
   private final Set<Integer> delayedIndexes = new TreeSet<>();
   private final Set<Integer> copiedIndexes = new TreeSet<>();
+
+  /** The partitions that the backup has failed to supply since it last supplied any. */
+  private final Set<Integer> failedRestoreIndexes = new TreeSet<>();
+
   private final Map<NodeInfo, Long> unreachableUntilNanos = new HashMap<>();
   private long nextPieceNanos;
 
@@ -62,6 +66,10 @@ final class PartitionCopier {
   /** Returns whether a partition was copied since it last fell behind. */
   boolean wasCopied(int partitionIndex) {
     return copiedIndexes.contains(partitionIndex);
+  }
+
+  boolean hasRestoreFailed(int partitionIndex) {
+    return failedRestoreIndexes.contains(partitionIndex);
   }
 
   void retainCopiedIndexes(Set<Integer> laggingIndexes) {
@@ -132,6 +140,14 @@ final class PartitionCopier {
                           backupSource.restorePartition(
                               indexFile, partition, context.storage(), assignment::isTableDropped));
             })
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                failedRestoreIndexes.clear();
+              } else {
+                failedRestoreIndexes.add(partitionIndex);
+              }
+            })
         .thenApply(_ -> true);
   }
 
@@ -140,7 +156,7 @@ final class PartitionCopier {
       return CompletableFuture.completedFuture(false);
     }
     NodeInfo source = sources.getFirst();
-    ReadPartition request = new ReadPartition(context.random().nextLong(), partitionIndex, 0);
+    ReadPartition request = new ReadPartition(context.random().nextLong(), partitionIndex, 0, context.storage().getDisputedIndexes().contains(partitionIndex));
     return readPiece(source, request)
         .thenCompose(
             piece -> {
@@ -196,7 +212,7 @@ final class PartitionCopier {
       return written;
     }
     ReadPartition nextRequest =
-        new ReadPartition(request.exportId(), request.partitionIndex(), nextOffset);
+        new ReadPartition(request.exportId(), request.partitionIndex(), nextOffset, request.acceptsDisputed());
     return written
         .thenCompose(_ -> readPiece(source, nextRequest))
         .thenCompose(nextPiece -> copyPieces(source, nextRequest, nextPiece, writer));

@@ -46,6 +46,7 @@ final class Reconciler {
   private final ReplicationContext context;
   private final EventLoop eventLoop;
   private final PartitionCopier copier;
+  private final BackupSource backupSource;
   private final Runnable refreshRequester;
   private final LongConsumer versionListener;
   private final CoalescedTask<Void> pass;
@@ -72,6 +73,7 @@ final class Reconciler {
       LongConsumer versionListener) {
     this.versionListener = versionListener;
     this.context = context;
+    this.backupSource = backupSource;
     this.refreshRequester = refreshRequester;
     eventLoop = context.getEventLoop();
     storedVersion = context.storage().readVersion();
@@ -112,6 +114,7 @@ final class Reconciler {
         replicas.stream().mapToInt(ReplicaProgress::getPartitionIndex).toArray(),
         replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray(),
         retirement.findUnassignedReplicas(assignment),
+        context.storage().getDisputedIndexes(),
         context.disk().hasRecentWriteFailure());
   }
 
@@ -128,6 +131,11 @@ final class Reconciler {
         .mapToLong(delta -> delta.loadVersion() - 1)
         .min()
         .orElse(assignment.copies().heldVersion());
+  }
+
+  /** Returns whether the backup that is being restored may still supply a partition. */
+  boolean isRestorePending(int partitionIndex) {
+    return assignment.restoreSource() != null && !copier.hasRestoreFailed(partitionIndex);
   }
 
   FindDeltas.Found findDeltas(FindDeltas request) {
@@ -184,6 +192,7 @@ final class Reconciler {
     NodeAssignment passAssignment = assignment;
     MetadataVersion version = passAssignment.version();
     boolean isVersionStored = version.equals(storedVersion);
+    boolean hasIdentity = storedVersion.clusterId() != 0;
     Set<Integer> copyingIndexes = copier.getActiveIndexes();
     Set<Integer> skippedIndexes = Set.copyOf(Sets.union(copyingIndexes, failedIndexes));
     Set<Integer> retiredIndexes = retirement.findRetiredPartitions(passAssignment);
@@ -195,6 +204,9 @@ final class Reconciler {
         .runWrite(
             () -> {
               try {
+                if (!hasIdentity) {
+                  applier.quarantineForeignData();
+                }
                 // After a restart, this keeps a lagging coordinator from undoing the pass.
                 if (!isVersionStored) {
                   context.storage().writeVersion(version);
@@ -243,10 +255,10 @@ final class Reconciler {
             .filter(replica -> replica.loadVersion() < passAssignment.version().loadVersion())
             .filter(replica -> !skippedIndexes.contains(replica.getPartitionIndex()))
             .toList();
-    copier.retainCopiedIndexes(
-        laggingReplicas.stream()
-            .map(ReplicaProgress::getPartitionIndex)
-            .collect(Collectors.toSet()));
+    Set<Integer> laggingIndexes =
+        laggingReplicas.stream().map(ReplicaProgress::getPartitionIndex).collect(Collectors.toSet());
+    copier.retainCopiedIndexes(laggingIndexes);
+    backupSource.retainFailures(Sets.union(laggingIndexes, skippedIndexes));
     ListMultimap<Integer, PendingDelta> heldDeltas = findMissingHeldDeltas(passAssignment);
     CopyAssignment copies = passAssignment.copies();
     if (laggingReplicas.isEmpty()

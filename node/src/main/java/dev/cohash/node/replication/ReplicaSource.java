@@ -63,6 +63,9 @@ final class ReplicaSource {
   ReadPartition.Piece readPartition(ReadPartition request) {
     int partitionIndex = request.partitionIndex();
     if (request.offset() == 0) {
+      if (!request.acceptsDisputed() && storage.getDisputedIndexes().contains(partitionIndex)) {
+        throw createMissingException("undisputed replica", partitionIndex);
+      }
       storage
           .exportPartition(partitionIndex)
           .ifPresent(export -> exports.asMap().putIfAbsent(request.exportId(), export));

@@ -103,6 +103,11 @@ public interface ReplicaStorage {
 
   void dropTables(Set<Integer> tableIds);
 
+  Set<Integer> getDroppedTableIds();
+
+  /** Drops every replica, and forgets which tables are dropped. */
+  void quarantineReplicas();
+
   /** Forgets that tables with an id above {@code lastTableId} are dropped. */
   void releaseTableIdsAfter(int lastTableId);
 }

@@ -1,5 +1,7 @@
 package dev.cohash.node.replication;
 
+import dev.cohash.rpc.backup.CheckRestoreEnded;
+import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
@@ -112,6 +114,7 @@ public final class ReplicationService implements AutoCloseable {
     transport.registerRequestHandler(
         CheckBackup.class,
         request -> context.disk().runRead(() -> backupSource.checkBackup(request)));
+    transport.registerRequestHandler(CheckRestoreEnded.class, this::checkRestoreEnded);
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }
@@ -174,6 +177,10 @@ public final class ReplicationService implements AutoCloseable {
         });
   }
 
+  public CompletableFuture<NodeAssignment> readAssignment() {
+    return CompletableFuture.supplyAsync(reconciler::getAssignment, context.getEventLoop());
+  }
+
   /** Returns whether a coordinator has accepted this process, and its disk as the cluster's. */
   public boolean isRegistered() {
     return isRegistered;
@@ -218,6 +225,17 @@ public final class ReplicationService implements AutoCloseable {
   private CompletableFuture<FindDeltas.Found> handleFindDeltas(FindDeltas request) {
     checkRecipient(request.nodeId());
     return CompletableFuture.completedFuture(reconciler.findDeltas(request));
+  }
+
+  private CompletableFuture<Acknowledgement> checkRestoreEnded(CheckRestoreEnded request) {
+    if (reconciler.isRestorePending(request.partitionIndex())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "partition %d is not lost: node %d is restoring it from a backup"
+              .formatted(request.partitionIndex(), context.nodeId()),
+          "Repeat RESTORE to wait for it.");
+    }
+    return CompletableFuture.completedFuture(new Acknowledgement());
   }
 
   private void checkRecipient(int nodeId) {

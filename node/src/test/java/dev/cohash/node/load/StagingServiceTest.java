@@ -27,6 +27,7 @@ class StagingServiceTest {
   private final ReplicaFixture fixture = new ReplicaFixture(simulation);
   private final Transport node = simulation.startProcess(new Address("node", 1));
   private ReplicaStore store;
+  private StagingService service;
   private boolean isRegistered = true;
 
   @AfterEach
@@ -37,7 +38,7 @@ class StagingServiceTest {
   @BeforeEach
   void startService() {
     store = ReplicaStore.open(directory);
-    StagingService.registerHandler(node, 0, store, () -> isRegistered, Runnable::run);
+    service = StagingService.registerHandler(node, 0, store, () -> isRegistered, Runnable::run);
   }
 
   @Test
@@ -87,6 +88,17 @@ class StagingServiceTest {
 
     simulation.runFor(Duration.ofMinutes(2));
     assertThat(stagedDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void discardsOnlyTheTransfersOfReleasedBatches() {
+    sendPiece(0, 0, false);
+
+    service.discardTransfers(stagingId -> stagingId != STAGING_ID);
+    assertThat(directory.resolve("staged")).isNotEmptyDirectory();
+
+    service.discardTransfers(stagingId -> stagingId == STAGING_ID);
+    assertThat(directory.resolve("staged")).isEmptyDirectory();
   }
 
   private void sendPiece(int nodeId, int pieceIndex, boolean isLast) {

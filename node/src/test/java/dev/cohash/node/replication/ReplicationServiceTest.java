@@ -1,5 +1,14 @@
 package dev.cohash.node.replication;
 
+import dev.cohash.common.manifest.PartitionEntry;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import dev.cohash.rpc.replication.DescribeReplica;
+import dev.cohash.rpc.backup.PartitionBackup;
+import dev.cohash.rpc.backup.BackupIndex;
+import dev.cohash.rpc.backup.CheckRestoreEnded;
+import dev.cohash.rpc.backup.CheckBackup;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import static dev.cohash.node.ReplicaFixture.CATALOG;
 import static dev.cohash.node.ReplicaFixture.TABLE_ID;
 import static dev.cohash.node.ReplicaFixture.computeContentId;
@@ -52,6 +61,7 @@ class ReplicationServiceTest {
   private final Transport[] transports = new Transport[NODES.size()];
   private long loadVersion;
   private long releasedVersion;
+  private @Nullable String restoreSource;
 
   @BeforeEach
   void startProcesses() {
@@ -135,6 +145,99 @@ class ReplicationServiceTest {
         .hasMessageContaining("belongs to node 0, not to node 1");
   }
 
+  @Test
+  void diskWithoutIdentityKeepsCommittedContent() throws IOException {
+    commitAndReleaseBatch();
+    stopNode(0);
+    stopNode(1);
+    Files.writeString(directory.resolve("1/identity"), "damaged");
+
+    startNode(1);
+
+    assertReplicaVersion(1, 1);
+    startNode(0);
+  }
+
+  @Test
+  void diskWithoutIdentityForgetsThatAnAssignedTableIsDropped() throws IOException {
+    commitAndReleaseBatch();
+    stores[1].dropTables(Set.of(TABLE_ID));
+    stores[1].compactReplicas();
+    stopNode(1);
+    Files.delete(directory.resolve("1/identity"));
+
+    startNode(1);
+
+    assertReplicaVersion(1, 1);
+    assertThat(stores[1].getTableIds()).containsExactly(TABLE_ID);
+  }
+
+  @Test
+  void diskWithoutIdentityOffersNoForeignContentToADiscard() {
+    long foreignStagingId = 77;
+    stageDelta(stores[1], foreignStagingId, encodeInsertion(5));
+    stores[1].applyBatch(
+        foreignStagingId, 9, Map.of(0, PartitionEntry.computeContentId(0, foreignStagingId)));
+    loadVersion = 1;
+    releasedVersion = 1;
+
+    assertThat(requestReport(1).getLoadVersion(0)).isEqualTo(NodeReport.UNKNOWN);
+
+    assertThat(fixture.sendRequest(transports[1], new DescribeReplica(0)))
+        .isEqualTo(DescribeReplica.Description.ABSENT);
+    assertThat(directory.resolve("1/corrupt-partition-0")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void restoreOfAPartitionEndsWhenItsBackupFails() throws IOException {
+    String indexFile = writeUnreadableBackup();
+    assertReplicaVersion(1, 0);
+    assertThatThrownBy(() -> fixture.sendRequest(transports[1], new CheckRestoreEnded(0)))
+        .hasMessageContaining("node 1 is restoring it");
+
+    loadVersion = 1;
+    releasedVersion = 1;
+    requestReport(1);
+
+    assertThatCode(() -> fixture.sendRequest(transports[1], new CheckRestoreEnded(0)))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> fixture.sendRequest(transports[1], new CheckBackup(indexFile)))
+        .hasMessageContaining("cannot restore partition 0");
+  }
+
+  @Test
+  void restoreFailureEndsWhenAPeerSuppliesThePartition() throws IOException {
+    commitAndReleaseBatch();
+    String indexFile = writeUnreadableBackup();
+    stopNode(1);
+    MoreFiles.deleteRecursively(directory.resolve("1"));
+
+    startNode(1);
+
+    assertReplicaVersion(1, 1);
+    assertThatCode(() -> fixture.sendRequest(transports[1], new CheckBackup(indexFile)))
+        .doesNotThrowAnyException();
+  }
+
+  /** Begins the restore of a backup of version 1 whose data file is absent; returns its index file. */
+  private String writeUnreadableBackup() throws IOException {
+    Path indexFile = directory.resolve("backup.index");
+    PartitionBackup partition =
+        new PartitionBackup(
+            0, computeContentId(1), 0, List.of(new PartitionBackup.Piece("absent", 0, 1, "")));
+    BackupIndex.FORMAT.writeRecord(indexFile, new BackupIndex(2, 1, Map.of(0, partition)));
+    restoreSource = indexFile.toString();
+    return restoreSource;
+  }
+
+  private void commitAndReleaseBatch() {
+    commitBatches(1);
+    assertReplicaVersion(1, 1);
+    releasedVersion = 1;
+    assertReplicaVersion(0, 1);
+    assertReplicaVersion(1, 1);
+  }
+
   /** Stages the batches on node 0 only. */
   private void commitBatches(int batchCount) {
     for (int index = 0; index < batchCount; index++) {
@@ -169,7 +272,7 @@ class ReplicationServiceTest {
         TABLE_ID,
         loadVersion,
         deltas.stream().map(PendingDelta::stagingId).collect(Collectors.toSet()),
-        null);
+        restoreSource);
   }
 
   private long getRevision() {

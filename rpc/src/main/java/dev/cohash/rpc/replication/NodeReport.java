@@ -1,5 +1,6 @@
 package dev.cohash.rpc.replication;
 
+import java.util.Set;
 import dev.cohash.common.manifest.PartitionEntry;
 import java.util.Arrays;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param partitionIndexes the assigned replicas, in ascending order
  * @param loadVersions for each, a load version up to which it has every batch, or {@link #UNKNOWN}
  * @param unassignedContentIds of the stored replicas that are not assigned, by partition index
+ * @param disputedIndexes the replicas that queries do not read, because a peer's differs
  * @param hasWriteFailure whether its disk was recently full or failing
  */
 public record NodeReport(
@@ -18,6 +20,7 @@ public record NodeReport(
     int[] partitionIndexes,
     long[] loadVersions,
     Map<Integer, Long> unassignedContentIds,
+    Set<Integer> disputedIndexes,
     boolean hasWriteFailure) {
   public static final long UNKNOWN = -1;
 
@@ -31,5 +34,11 @@ public record NodeReport(
   public boolean canServe(int partitionIndex, long loadVersion) {
     return getLoadVersion(partitionIndex) >= loadVersion
         && getLoadVersion(PartitionEntry.REPLICATED_PARTITION_INDEX) >= loadVersion;
+  }
+
+  /** Returns whether a replica, or that of the replicated tables, is disputed. */
+  public boolean isDisputed(int partitionIndex) {
+    return disputedIndexes.contains(partitionIndex)
+        || disputedIndexes.contains(PartitionEntry.REPLICATED_PARTITION_INDEX);
   }
 }

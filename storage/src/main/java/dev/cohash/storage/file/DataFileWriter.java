@@ -72,7 +72,7 @@ public final class DataFileWriter implements AutoCloseable {
   public void close() {
     output.close();
     if (!isKept) {
-      disk.deleteFile(file.getPath());
+      disk.deleteGarbage(file.getPath());
     }
   }
 }

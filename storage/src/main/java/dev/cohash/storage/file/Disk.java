@@ -1,5 +1,8 @@
 package dev.cohash.storage.file;
 
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.cohash.common.error.SqlException;
@@ -20,6 +23,8 @@ import java.util.stream.Stream;
 /** The file operations of a store, with I/O failures translated to SQLSTATEs. Tests override it. */
 public class Disk {
   private static final int DIRECT_READ_SIZE = 1 << 20;
+
+  private final Set<Path> undeletedFiles = ConcurrentHashMap.newKeySet();
 
   protected OutputStream openStream(Path file) throws IOException {
     return Files.newOutputStream(file);
@@ -63,6 +68,28 @@ public class Disk {
       Files.deleteIfExists(file);
     } catch (IOException exception) {
       throw translateException(file, exception);
+    }
+  }
+
+  /**
+   * Deletes a file whose name is never used again. After a failure, which it only logs, the file is
+   * left to {@link #deleteRemainingGarbage}.
+   */
+  public final void deleteGarbage(Path file) {
+    try {
+      deleteFile(file);
+    } catch (SqlException exception) {
+      LoggerFactory.getLogger(Disk.class).warn("Cannot delete {}", file, exception);
+      undeletedFiles.add(file);
+    }
+  }
+
+  /** Durably deletes the files that {@link #deleteGarbage} could not, or fails. */
+  public final void deleteRemainingGarbage() {
+    for (Path file : undeletedFiles) {
+      deleteFile(file);
+      syncPath(file.resolveSibling("."));
+      undeletedFiles.remove(file);
     }
   }
 

@@ -66,7 +66,7 @@ public final class Scratch implements AutoCloseable {
     } catch (IOException exception) {
       throw Disk.translateException(file, exception);
     } finally {
-      disk.deleteFile(file);
+      disk.deleteGarbage(file);
     }
   }
 

@@ -119,7 +119,7 @@ final class DataDirectory {
     garbage.removeAll(referenced);
     for (DataFile file : garbage) {
       deletionListener.accept(file);
-      disk.deleteFile(file.getPath());
+      disk.deleteGarbage(file.getPath());
       deletedFiles.add(
           new DeletedFile(new WeakReference<>(file.getMemory().scope()), file.getByteCount()));
     }

@@ -49,7 +49,7 @@ public final class ReplicaDigest {
 
   /**
    * Returns how far the rows are from the counts and sums that the loaders recorded, as a sum of
-   * relative differences. For intact rows that is only rounding error.
+   * relative differences. Rounding errors do not count, so it is 0 for intact rows.
    */
   public static double computeDeviation(
       PartitionStatistics recorded, PartitionStatistics measured) {
@@ -64,18 +64,18 @@ public final class ReplicaDigest {
         deviation +=
             computeDifference(
                     expected.getColumn(index).nullCount(), actual.getColumn(index).nullCount())
-                + computeDifference(expected.getColumn(index).sum(), actual.getColumn(index).sum());
+                + computeDifference(expected.getColumn(index).sum(), actual.getColumn(index).sum(), expected.getSumError(index));
       }
     }
     return deviation;
   }
 
   private static double computeDifference(long expected, long actual) {
-    return computeDifference((double) expected, (double) actual);
+    return computeDifference((double) expected, (double) actual, 0);
   }
 
-  private static double computeDifference(double expected, double actual) {
-    double difference = Math.abs(expected - actual) / Math.max(1, Math.abs(expected));
+  private static double computeDifference(double expected, double actual, double tolerance) {
+    double difference = Math.max(0, Math.abs(expected - actual) - tolerance) / Math.max(1, Math.abs(expected));
     return Double.isFinite(difference) ? difference : 0;
   }
 }

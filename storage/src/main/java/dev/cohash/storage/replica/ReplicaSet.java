@@ -282,6 +282,16 @@ public final class ReplicaSet {
     }
   }
 
+  /** Drops every replica, whose files stay in the quarantine, and the ids of dropped tables. */
+  public void quarantineReplicas() {
+    synchronized (updateLock) {
+      listCurrent().forEach(snapshot -> quarantine.addVersion(snapshot.getVersion()));
+      replicas.clear();
+      context.droppedTableIds().clear();
+      hasUnsavedChanges.set(true);
+    }
+  }
+
   public void dropTables(Set<Integer> tableIds) {
     synchronized (updateLock) {
       if (context.droppedTableIds().addAll(tableIds)) {
@@ -340,6 +350,7 @@ public final class ReplicaSet {
     replicas.replaceAll((_, replica) -> replica.removeVersionsSupersededBy(loadVersion));
     saveManifest();
     quarantine.deleteAllFiles();
+    disk.deleteRemainingGarbage();
     disk.syncPath(directory.getPath());
     System.gc();
   }

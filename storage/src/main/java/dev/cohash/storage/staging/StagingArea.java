@@ -95,7 +95,7 @@ public final class StagingArea {
       files = entries.remove(stagingId);
     }
     if (files != null) {
-      files.forEach(file -> disk.deleteFile(file.path));
+      files.forEach(file -> disk.deleteGarbage(file.path));
     }
   }
 

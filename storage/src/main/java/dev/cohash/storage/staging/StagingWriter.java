@@ -67,7 +67,7 @@ public final class StagingWriter implements AutoCloseable {
   public void close() {
     isWritable = false;
     output.close();
-    disk.deleteFile(temporaryPath);
+    disk.deleteGarbage(temporaryPath);
   }
 
   private void beginWrite() {
