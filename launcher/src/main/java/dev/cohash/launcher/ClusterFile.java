@@ -34,7 +34,8 @@ record ClusterFile(ClusterSpec spec, List<ProcessEntry> processes) {
           "%s holds no cluster; create one with: cohash cluster start --directory %s"
               .formatted(directory, directory));
     }
-    return MAPPER.readValue(Files.readString(getPath(directory)), ClusterFile.class)
+    return MAPPER
+        .readValue(Files.readString(getPath(directory)), ClusterFile.class)
         .relocateTo(directory.toRealPath());
   }
 

@@ -79,7 +79,7 @@ public record ClusterStatus(
             row.getInt("healthy_partition_count"),
             row.getInt("unavailable_partition_count"),
             nodes,
- readNodeIds(row, "decommissioned_node_ids"));
+            readNodeIds(row, "decommissioned_node_ids"));
       }
     }
   }
@@ -99,7 +99,9 @@ public record ClusterStatus(
   }
 
   private static List<Integer> readNodeIds(ResultSet row, String columnName) throws SQLException {
-    return Arrays.stream((Long[]) row.getArray(columnName).getArray()).map(Math::toIntExact).toList();
+    return Arrays.stream((Long[]) row.getArray(columnName).getArray())
+        .map(Math::toIntExact)
+        .toList();
   }
 
   public boolean isFullyReplicated() {

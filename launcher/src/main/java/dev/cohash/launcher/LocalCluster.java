@@ -1,10 +1,10 @@
 package dev.cohash.launcher;
 
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.MoreFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.launcher.ProcessEntry.Role;
 import dev.cohash.rpc.ChannelSecurity;
@@ -176,11 +176,9 @@ public final class LocalCluster {
     } catch (SQLException e) {
       throw new IOException(e.getMessage(), e);
     }
-    ClusterStatus finalStatus = awaitStatus(
-        this::readStatus,
-        status -> status.isNodeRemoved(node.getIndex()),
-        List.of(),
-        timeout);
+    ClusterStatus finalStatus =
+        awaitStatus(
+            this::readStatus, status -> status.isNodeRemoved(node.getIndex()), List.of(), timeout);
     stopProcesses(List.of(processId));
     withLock(
         () -> {
@@ -277,7 +275,8 @@ public final class LocalCluster {
     ClusterStatus status = readStatus();
     stopProcesses(
         selectProcesses(processIds).stream()
-            .filter(process -> process.role() == Role.NODE && status.isNodeRemoved(process.getIndex()))
+            .filter(
+                process -> process.role() == Role.NODE && status.isNodeRemoved(process.getIndex()))
             .map(ProcessEntry::id)
             .toList());
   }

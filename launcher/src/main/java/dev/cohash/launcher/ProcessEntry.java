@@ -1,7 +1,7 @@
 package dev.cohash.launcher;
 
-import java.nio.file.Path;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * One process in {@code cluster.json}.
  *
  * @param pid of the most recent start; null before the first
- * @param rpcPort null for a node, which binds any free port and registers it, and for a
- *     coordinator whose directory was copied or moved since its last start
+ * @param rpcPort null for a node, which binds any free port and registers it, and for a coordinator
+ *     whose directory was copied or moved since its last start
  */
 public record ProcessEntry(
     String id,

@@ -1,6 +1,5 @@
 package dev.cohash.metadata;
 
-import java.util.Set;
 import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.InProcessCluster.TIMEOUT;
 import static dev.cohash.metadata.InProcessCluster.waitUntil;
@@ -15,6 +14,7 @@ import dev.cohash.metadata.commit.CommitResult.Committed;
 import dev.cohash.metadata.commit.CommittedBatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -52,8 +52,10 @@ public final class DataNode implements AutoCloseable {
             store,
             readiness);
     resources.register(replication::close);
-    StagingService staging = StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
-    resources.register(new MaintenanceService(transport, config.id(), store, replication, staging)::close);
+    StagingService staging =
+        StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
+    resources.register(
+        new MaintenanceService(transport, config.id(), store, replication, staging)::close);
     MetricsService.registerHandler(transport, config.dataDirectory());
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
     EngineBackend backend = new EngineBackend(store, replication::awaitVersion);

@@ -1,10 +1,10 @@
 package dev.cohash.storage;
 
-import java.nio.file.Files;
 import dev.cohash.storage.file.Disk;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 

@@ -58,7 +58,7 @@ final class ClusterViews {
             createCount("partition_count"),
             createCount("healthy_partition_count"),
             createCount("unavailable_partition_count"),
- new Column("decommissioned_node_ids", DataType.createArray(DataType.BIGINT), false)),
+            new Column("decommissioned_node_ids", DataType.createArray(DataType.BIGINT), false)),
         createView(
             "nodes",
             views::listNodes,
@@ -98,7 +98,7 @@ final class ClusterViews {
             (long) health.partitionCount(),
             (long) health.healthyPartitionCount(),
             (long) health.getUnavailablePartitionCount(),
- health.decommissionedNodeIds().stream().map(Long::valueOf).toList()));
+            health.decommissionedNodeIds().stream().map(Long::valueOf).toList()));
   }
 
   private List<List<?>> listNodes() {

@@ -1,7 +1,7 @@
 package dev.cohash.metadata.cluster;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The replication state of the cluster, from the nodes' answers to one poll.

@@ -1,6 +1,5 @@
 package dev.cohash.metadata.raft;
 
-import org.apache.ratis.util.FileUtils;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +73,8 @@ final class RaftDirectory {
   }
 
   /**
-   * Deletes the transfers that their leader abandoned. Ratis continues none whose index an installed
-   * snapshot covers.
+   * Deletes the transfers that their leader abandoned. Ratis continues none whose index an
+   * installed snapshot covers.
    */
   synchronized void deleteObsoleteTransfers() throws IOException {
     long installedIndex = findInstalledIndex();

@@ -1,6 +1,5 @@
 package dev.cohash.metadata.raft;
 
-import java.time.Duration;
 import com.google.common.base.Ticker;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
@@ -10,6 +9,7 @@ import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.UUID;
@@ -222,7 +222,8 @@ final class RatisLog implements AutoCloseable {
   /** Fails with 58030 unless the snapshot is stored. */
   void takeSnapshot() {
     try {
-      new SnapshotRequester(Duration.ofMillis(SNAPSHOT_TIMEOUT_MILLIS), Ticker.systemTicker()).requestSnapshot(this::sendSnapshotRequest);
+      new SnapshotRequester(Duration.ofMillis(SNAPSHOT_TIMEOUT_MILLIS), Ticker.systemTicker())
+          .requestSnapshot(this::sendSnapshotRequest);
       stateMachine.deleteObsoleteTransfers();
     } catch (IOException exception) {
       throw new SqlException(
@@ -234,18 +235,18 @@ final class RatisLog implements AutoCloseable {
   }
 
   private void sendSnapshotRequest() throws IOException {
-      RaftClientReply reply =
-          server.snapshotManagement(
-              SnapshotManagementRequest.newCreate(
-                  clientId,
-                  server.getId(),
-                  GROUP_ID,
-                  CallId.getAndIncrement(),
-                  SNAPSHOT_TIMEOUT_MILLIS,
-                  1));
-      if (!reply.isSuccess()) {
-        throw new IOException(reply.getException());
-      }
+    RaftClientReply reply =
+        server.snapshotManagement(
+            SnapshotManagementRequest.newCreate(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                CallId.getAndIncrement(),
+                SNAPSHOT_TIMEOUT_MILLIS,
+                1));
+    if (!reply.isSuccess()) {
+      throw new IOException(reply.getException());
+    }
   }
 
   @Override

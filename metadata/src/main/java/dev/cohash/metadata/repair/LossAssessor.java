@@ -1,6 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.rpc.backup.CheckRestoreEnded;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
@@ -10,6 +9,7 @@ import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.backup.CheckRestoreEnded;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.DescribeReplica;

@@ -81,8 +81,8 @@ public final class OpenBatches {
   }
 
   /**
-   * Returns those of {@code openStagingIds} that no coordinator is loading. They must have been open
-   * before this call. Fails unless every coordinator responds.
+   * Returns those of {@code openStagingIds} that no coordinator is loading. They must have been
+   * open before this call. Fails unless every coordinator responds.
    */
   public CompletableFuture<Set<Long>> findOrphanedBatches(
       Set<Long> openStagingIds, Duration timeout) {
@@ -97,7 +97,8 @@ public final class OpenBatches {
   }
 
   private CompletableFuture<Claims> listClaims(ListClaims request) {
-    Set<CompletableFuture<Void>> awaitedClaims = request.awaitsPendingClaims() ? pendingClaims : Set.of();
+    Set<CompletableFuture<Void>> awaitedClaims =
+        request.awaitsPendingClaims() ? pendingClaims : Set.of();
     return CompletableFuture.allOf(awaitedClaims.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> new Claims(Set.copyOf(claimedStagingIds)));
   }

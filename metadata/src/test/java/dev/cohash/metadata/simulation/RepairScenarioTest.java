@@ -1,24 +1,24 @@
 package dev.cohash.metadata.simulation;
 
-import dev.cohash.metadata.repair.ReplicaInventory;
-import java.util.concurrent.CompletableFuture;
-import dev.cohash.rpc.cluster.NodeInfo;
-import dev.cohash.rpc.replication.SyncRequest;
-import dev.cohash.rpc.replication.NodeReport;
-import dev.cohash.rpc.Transport;
-import dev.cohash.metadata.state.MetadataState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
+import dev.cohash.metadata.repair.ReplicaInventory;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.SyncRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,11 +1,11 @@
 package dev.cohash.node.backup;
 
-import dev.cohash.node.load.StagingService;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.node.load.StagingService;
 import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
@@ -44,7 +44,11 @@ public final class MaintenanceService implements AutoCloseable {
           .build();
 
   public MaintenanceService(
-      Transport transport, int nodeId, ReplicaStore store, ReplicationService replication, StagingService staging) {
+      Transport transport,
+      int nodeId,
+      ReplicaStore store,
+      ReplicationService replication,
+      StagingService staging) {
     this.nodeId = nodeId;
     this.store = store;
     this.replication = replication;

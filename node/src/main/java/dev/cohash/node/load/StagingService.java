@@ -1,6 +1,5 @@
 package dev.cohash.node.load;
 
-import java.util.function.LongPredicate;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /** Writes the deltas that loaders send. A transfer that stops arriving is discarded. */
 public final class StagingService {
@@ -109,8 +109,7 @@ public final class StagingService {
         piece.pieceIndex() == 0
             ? transfers
                 .asMap()
-                .computeIfAbsent(
-                    piece.transferId(), _ -> new Transfer(piece.stagingId()))
+                .computeIfAbsent(piece.transferId(), _ -> new Transfer(piece.stagingId()))
             : transfers.getIfPresent(piece.transferId());
     if (transfer == null) {
       throw createGapException(piece);

@@ -1,11 +1,10 @@
 package dev.cohash.node.replication;
 
-import org.slf4j.LoggerFactory;
-import java.util.Collections;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.storage.ApplyOutcome;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /** Brings the disk as close to an assignment as local data allows. Blocks. */
 record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {

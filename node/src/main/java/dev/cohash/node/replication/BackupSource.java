@@ -1,6 +1,5 @@
 package dev.cohash.node.replication;
 
-import java.util.Set;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 

@@ -156,7 +156,12 @@ final class PartitionCopier {
       return CompletableFuture.completedFuture(false);
     }
     NodeInfo source = sources.getFirst();
-    ReadPartition request = new ReadPartition(context.random().nextLong(), partitionIndex, 0, context.storage().getDisputedIndexes().contains(partitionIndex));
+    ReadPartition request =
+        new ReadPartition(
+            context.random().nextLong(),
+            partitionIndex,
+            0,
+            context.storage().getDisputedIndexes().contains(partitionIndex));
     return readPiece(source, request)
         .thenCompose(
             piece -> {
@@ -212,7 +217,8 @@ final class PartitionCopier {
       return written;
     }
     ReadPartition nextRequest =
-        new ReadPartition(request.exportId(), request.partitionIndex(), nextOffset, request.acceptsDisputed());
+        new ReadPartition(
+            request.exportId(), request.partitionIndex(), nextOffset, request.acceptsDisputed());
     return written
         .thenCompose(_ -> readPiece(source, nextRequest))
         .thenCompose(nextPiece -> copyPieces(source, nextRequest, nextPiece, writer));

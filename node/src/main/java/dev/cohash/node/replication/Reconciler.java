@@ -256,7 +256,9 @@ final class Reconciler {
             .filter(replica -> !skippedIndexes.contains(replica.getPartitionIndex()))
             .toList();
     Set<Integer> laggingIndexes =
-        laggingReplicas.stream().map(ReplicaProgress::getPartitionIndex).collect(Collectors.toSet());
+        laggingReplicas.stream()
+            .map(ReplicaProgress::getPartitionIndex)
+            .collect(Collectors.toSet());
     copier.retainCopiedIndexes(laggingIndexes);
     backupSource.retainFailures(Sets.union(laggingIndexes, skippedIndexes));
     ListMultimap<Integer, PendingDelta> heldDeltas = findMissingHeldDeltas(passAssignment);

@@ -1,15 +1,15 @@
 package dev.cohash.node.replication;
 
-import dev.cohash.rpc.backup.CheckRestoreEnded;
-import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.backup.CheckBackup;
+import dev.cohash.rpc.backup.CheckRestoreEnded;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.AuditReplica;

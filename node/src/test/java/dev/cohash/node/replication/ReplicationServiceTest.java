@@ -1,30 +1,28 @@
 package dev.cohash.node.replication;
 
-import dev.cohash.common.manifest.PartitionEntry;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import dev.cohash.rpc.replication.DescribeReplica;
-import dev.cohash.rpc.backup.PartitionBackup;
-import dev.cohash.rpc.backup.BackupIndex;
-import dev.cohash.rpc.backup.CheckRestoreEnded;
-import dev.cohash.rpc.backup.CheckBackup;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Files;
 import static dev.cohash.node.ReplicaFixture.CATALOG;
 import static dev.cohash.node.ReplicaFixture.TABLE_ID;
 import static dev.cohash.node.ReplicaFixture.computeContentId;
 import static dev.cohash.node.ReplicaFixture.encodeInsertion;
 import static dev.cohash.node.ReplicaFixture.stageDelta;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.cohash.common.catalog.DistributionKeys;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.node.ReplicaFixture;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.backup.BackupIndex;
+import dev.cohash.rpc.backup.CheckBackup;
+import dev.cohash.rpc.backup.CheckRestoreEnded;
+import dev.cohash.rpc.backup.PartitionBackup;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.CopyAssignment;
+import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
@@ -34,6 +32,7 @@ import dev.cohash.rpc.replication.SyncRequest;
 import dev.cohash.simulation.Simulation;
 import dev.cohash.storage.ReplicaStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -219,7 +219,9 @@ class ReplicationServiceTest {
         .doesNotThrowAnyException();
   }
 
-  /** Begins the restore of a backup of version 1 whose data file is absent; returns its index file. */
+  /**
+   * Begins the restore of a backup of version 1 whose data file is absent; returns its index file.
+   */
   private String writeUnreadableBackup() throws IOException {
     Path indexFile = directory.resolve("backup.index");
     PartitionBackup partition =

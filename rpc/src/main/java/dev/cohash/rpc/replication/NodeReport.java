@@ -1,9 +1,9 @@
 package dev.cohash.rpc.replication;
 
-import java.util.Set;
 import dev.cohash.common.manifest.PartitionEntry;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The state of a node's replicas on stable storage.

@@ -1,8 +1,5 @@
 package dev.cohash.storage.file;
 
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.cohash.common.error.SqlException;
@@ -18,7 +15,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** The file operations of a store, with I/O failures translated to SQLSTATEs. Tests override it. */
 public class Disk {

@@ -64,7 +64,10 @@ public final class ReplicaDigest {
         deviation +=
             computeDifference(
                     expected.getColumn(index).nullCount(), actual.getColumn(index).nullCount())
-                + computeDifference(expected.getColumn(index).sum(), actual.getColumn(index).sum(), expected.getSumError(index));
+                + computeDifference(
+                    expected.getColumn(index).sum(),
+                    actual.getColumn(index).sum(),
+                    expected.getSumError(index));
       }
     }
     return deviation;
@@ -75,7 +78,8 @@ public final class ReplicaDigest {
   }
 
   private static double computeDifference(double expected, double actual, double tolerance) {
-    double difference = Math.max(0, Math.abs(expected - actual) - tolerance) / Math.max(1, Math.abs(expected));
+    double difference =
+        Math.max(0, Math.abs(expected - actual) - tolerance) / Math.max(1, Math.abs(expected));
     return Double.isFinite(difference) ? difference : 0;
   }
 }
