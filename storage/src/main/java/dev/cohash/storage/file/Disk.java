@@ -86,7 +86,7 @@ public class Disk {
 
   /** Durably deletes the files that {@link #deleteGarbage} could not, or fails. */
   public final void deleteRemainingGarbage() {
-    for (Path file : undeletedFiles) {
+    for (Path file : List.copyOf(undeletedFiles)) {
       deleteFile(file);
       syncPath(file.resolveSibling("."));
       undeletedFiles.remove(file);
