@@ -14,11 +14,12 @@ class ReplicaDigestTest {
   @Test
   void orderOfAFloatingPointSumIsNoDeviation() {
     double large = 1e17;
+    double negative = -large;
 
     assertThat(
             ReplicaDigest.computeDeviation(
-                createStatistics(large, large + 1 - large),
-                createStatistics(large, large - large + 1)))
+                createStatistics(large, large + 1 + negative),
+                createStatistics(large, large + negative + 1)))
         .isZero();
   }
 
