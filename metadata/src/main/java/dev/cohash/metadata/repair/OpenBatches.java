@@ -52,6 +52,7 @@ public final class OpenBatches {
   }
 
   /** Opens a batch, which this coordinator claims until {@link #releaseClaim}. */
+  @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity.
   public CompletableFuture<Long> beginBatch(int randomBits, Duration timeout) {
     CompletableFuture<Void> pendingClaim = new CompletableFuture<>();
     pendingClaims.add(pendingClaim);
