@@ -13,8 +13,9 @@
   - New streams have a CRC-32 beside their CRC-32C (`WideChecksum`).
   - The last stage of a range merge read replicated tables outside `readSnapshots`, so it skipped the check of change times too.
 - **Tests.** `MemoryDamageTest` (all three cases fail without the fix), `RepairScenarioTest` and `ReplicaStoreTest`.
-- **Replaced script.** `k5_k6_damage_enters_exact_answer.py` looked for its second value in the data files at once. A node that finds the first damage has
-  deleted them and not yet copied them again, so the script ended as "not tested". `undetected_damage_enters_exact_answer.py` adds one `cluster wait`.
+- **Replaced script.** `k5_k6_damage_enters_exact_answer.py` looked for its second value in the data files at once. A node that finds the first damage may have
+  deleted them and not yet copied them again, so the script ended as "not tested" in one run and passed in another. `undetected_damage_enters_exact_answer.py` adds one `cluster wait`.
+  A model that had not written it found it as strict: it shows both bugs on bb043029, and the node logs both detections.
 - **Cost.** A disputed partition is missing for all its tables, and is scanned every 20 s or with a tenth of a core. Every query computes
   a CRC-32C of the bytes that it reads. The page checksums take 12 bytes of heap for each page of the streams in use. The pricing mix takes 10% more CPU than
   on bb043029, with all fixes up to e91486a1: its ratio to DuckDB fell from 3.92 (3.80 to 4.03) to 3.55 (3.39 to 3.58). Those are three alternating runs on an idle AMD EPYC of

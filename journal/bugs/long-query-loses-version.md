@@ -15,3 +15,4 @@
   began, so it counts a decommissioned node that is stopped under it as down.
 - **Rejected.** Keeping tasks until the query's deadline would not reach the second replica, and would keep an hour of versions for a query that has ended.
 - **Changed test.** `ReplicaStoreTest` asserted that the 65th version is gone at once. `ReplicaTest` now asserts that, after the 8 s, with a given clock.
+  A reviewer found that nothing then checked the store itself, so `forgetsOlderVersionsUnlessTheyAreLeased` does.

@@ -122,6 +122,40 @@ class ReplicaStoreTest {
   }
 
   @Test
+  void forgetsOlderVersionsUnlessTheyAreLeased() throws InterruptedException {
+    List<Long> contentIds = new ArrayList<>();
+    store.setLeasedVersions(Set.of(1L));
+    for (int batchIndex = 0; batchIndex < 70; batchIndex++) {
+      loader.loadBatch(store, Map.of(0, model.insertRows(5)));
+      contentIds.add(loader.getContentId(0));
+    }
+
+    for (int index = 0;
+        index < 60 && store.findSnapshot(0, contentIds.get(1)).isPresent();
+        index++) {
+      Thread.sleep(500);
+      loader.loadBatch(store, Map.of(0, model.insertRows(5)));
+    }
+
+    assertThat(store.findSnapshot(0, contentIds.get(1))).isEmpty();
+    assertThat(store.findSnapshot(0, contentIds.get(0))).isPresent();
+  }
+
+  @Test
+  void exportsNoVersionThatPrecedesAPurge() {
+    loader.loadBatch(store, Map.of(0, model.insertRows(30)));
+    loader.loadBatch(store, Map.of(0, model.changeRows(10)));
+    long purgedContentId = loader.getContentId(0);
+    loader.loadBatch(store, Map.of(0, model.insertRows(5)));
+
+    store.purgeReplicas(2);
+
+    assertThat(store.findSnapshot(0, purgedContentId)).isPresent();
+    assertThat(store.exportPartition(0).orElseThrow().getByteCount())
+        .isEqualTo(store.exportPartition(0, loader.getContentId(0)).orElseThrow().getByteCount());
+  }
+
+  @Test
   void dropsPartitionsAndTablesDurably() {
     loader.loadBatch(
         store, Map.of(0, model.insertRows(50), 1, new ModelPartition(4).insertRows(50)));

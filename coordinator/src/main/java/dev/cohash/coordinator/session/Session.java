@@ -477,7 +477,11 @@ public final class Session implements ClientSession {
         List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
       ClusterState state = committedRead.state();
       long loadVersion = settings.getPinnedLoadVersion().orElse(state.getLoadVersion());
-      try (var _ = services.metadata().leaseVersion(loadVersion, state, receiptNanos)) {
+      // A purge waits for the deletion of moved replicas, which its own lease would prevent.
+      try (var _ =
+          parsed.isPurge()
+              ? null
+              : services.metadata().leaseVersion(loadVersion, state, receiptNanos)) {
         return bindAndExecute(parameters, receiptNanos, committedRead);
       }
     }

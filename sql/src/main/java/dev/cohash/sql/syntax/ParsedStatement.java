@@ -25,6 +25,10 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
     return command instanceof Command.Utility(Statement.ChangeRoles _);
   }
 
+  public boolean isPurge() {
+    return command instanceof Command.Utility(Statement.Purge _);
+  }
+
   public boolean returnsRows() {
     return switch (command) {
       case Command.Query _,

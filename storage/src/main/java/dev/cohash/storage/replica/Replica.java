@@ -32,6 +32,9 @@ record Replica(PartitionSnapshot current, List<RetainedVersion> retainedVersions
     private final long supersededAtNanos;
     private volatile WeakReference<@Nullable PartitionSnapshot> snapshot;
 
+    /** Such a version may map a deleted file with purged rows, so it must not be copied. */
+    private volatile boolean precedesPurge;
+
     private RetainedVersion(
         PartitionVersion version, @Nullable PartitionSnapshot snapshot, long supersededAtNanos) {
       this.version = version;
@@ -63,8 +66,12 @@ record Replica(PartitionSnapshot current, List<RetainedVersion> retainedVersions
             .toList());
   }
 
+  /** Returns the retained versions that may be copied to a peer. */
   List<PartitionVersion> listOlderVersions() {
-    return retainedVersions.stream().map(retained -> retained.version).toList();
+    return retainedVersions.stream()
+        .filter(retained -> !retained.precedesPurge)
+        .map(retained -> retained.version)
+        .toList();
   }
 
   /** Keeps the recent versions, and the one that is visible at each of {@code leasedVersions}. */
@@ -89,7 +96,9 @@ record Replica(PartitionSnapshot current, List<RetainedVersion> retainedVersions
     return values.stream().anyMatch(value -> value >= start && value < end);
   }
 
+  /** Ends a purge. The later versions stay readable here, for the statements that use them. */
   Replica removeVersionsSupersededBy(long loadVersion) {
+    retainedVersions.forEach(retained -> retained.precedesPurge = true);
     long visibleVersion =
         Stream.concat(
                 Stream.of(current.getVersion()),
