@@ -203,7 +203,11 @@ final class ApproximateRows {
         } else {
           columns.appendBounds(
               index,
-              getBounds(rowIndex, index, column),
+              ValueEncoding.allowForRounding(
+                  column.type(),
+                  rows.isEstimated(rowIndex)
+                      ? getBounds(rowIndex, index, column)
+                      : getNearMissBounds(rowIndex, index, column)),
               estimates,
               rowIndex,
               column.encodedEstimates()[rowIndex]);
@@ -260,6 +264,23 @@ final class ApproximateRows {
     return getHardBounds(rowIndex, outputIndex).high() > high
         ? new Range(low, high + resolution)
         : new Range(low - resolution, high);
+  }
+
+  /**
+   * A row that narrowly fails a filter or a limit exists only if its estimate is off, by up to its
+   * margin. An error that has come so far exceeds a further margin no more often than any error
+   * exceeds the first.
+   */
+  private Range getNearMissBounds(int rowIndex, int outputIndex, EstimatedRows.Column column) {
+    Range bounds = getBounds(rowIndex, outputIndex, column);
+    double estimate = column.encodedEstimates()[rowIndex];
+    return Double.isFinite(estimate) && column.isUnseen()[rowIndex] != 1
+        ? bounds
+            .scaleRange(2)
+            .addOffset(-estimate)
+            .intersectRange(getHardBounds(rowIndex, outputIndex))
+            .spanRange(bounds)
+        : bounds;
   }
 
   private Range getHardBounds(int rowIndex, int outputIndex) {

@@ -225,6 +225,9 @@ public enum ScalarFunction {
   /** (constant bigint partitionCount, key...) -> bigint: the partition that the key hashes to. */
   PARTITION_INDEX,
 
+  /** (key...) -> bigint: the bucket that the key hashes to, within its partition. */
+  BUCKET_INDEX,
+
   /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */
   REQUIRE_SINGLE_ROW,
 

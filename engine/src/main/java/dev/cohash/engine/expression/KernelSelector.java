@@ -84,7 +84,7 @@ final class KernelSelector {
               ? new TextCaseNode(factory, call)
               : new CaseNode(factory, call);
       case REQUIRE_SINGLE_ROW -> new SingleRowCheckNode(factory, call);
-      case PARTITION_INDEX -> new PartitionIndexNode(factory, call);
+      case PARTITION_INDEX, BUCKET_INDEX -> new PartitionIndexNode(factory, call);
       case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           new ComparisonNode(factory, call);

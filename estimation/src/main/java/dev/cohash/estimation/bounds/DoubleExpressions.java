@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.common.plan.Expressions.createComparison;
 import static dev.cohash.common.plan.Expressions.createDouble;
@@ -93,6 +94,17 @@ public final class DoubleExpressions {
       return condition.equals(Literal.TRUE) ? result : otherwise;
     }
     return Call.createCall(result.type(), ScalarFunction.CASE, condition, result, otherwise);
+  }
+
+  /** Returns {@code high}, or a larger value if rounding has made it equal to {@code low}. */
+  static Expression separateEnds(Expression low, Expression high) {
+    return selectCase(
+        createAnd(
+            isEqual(low, high), isLess(applyFunction(ScalarFunction.ABS, high), PLUS_INFINITY)),
+        createSum(
+            high,
+            createProduct(applyFunction(ScalarFunction.ABS, high), createDouble(Math.ulp(1.0)))),
+        high);
   }
 
   /** Returns {@code value} where {@code condition} holds, and NULL elsewhere. */

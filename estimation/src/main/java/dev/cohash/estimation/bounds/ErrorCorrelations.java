@@ -29,7 +29,8 @@ record ErrorCorrelations(ReplicatePlan plan, VariantRunner runner) {
         runner
             .executeVariant(
                 input ->
-                    input.replaceSigns(
+                    GroupReplicator.replaceSigns(
+                        input.getEstimates(),
                         Arrays.stream(input.getErrors().clustering().groupValues())
                             .map(Math::cbrt)
                             .toArray()))[firstProbe + 1];

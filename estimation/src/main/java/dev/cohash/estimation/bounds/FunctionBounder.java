@@ -21,6 +21,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.DoubleExpressions.separateEnds;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.Call;
@@ -180,7 +181,7 @@ final class FunctionBounder {
       case POWER -> boundPower(first);
       case AT_TIME_ZONE -> boundTemporalFunction(0);
       case DATE_TRUNC, DATE_BIN -> boundTemporalFunction(1);
-      case EXTRACT -> isMonotonicField() ? openForMonths(boundTemporalFunction(1), 1) : null;
+      case EXTRACT -> isMonotonicField() ? openForMonths(boundField(), 1) : null;
       default -> null;
     };
   }
@@ -216,6 +217,10 @@ final class FunctionBounder {
     }
     Expression margin =
         selectCase(hasMonths(1), createDouble(ValueEncoding.getUnit(DataType.DATE)), ZERO);
+    return widenEnds(ends, margin);
+  }
+
+  private static Ends widenEnds(Ends ends, Expression margin) {
     return new Ends(createDifference(ends.low(), margin), createSum(ends.high(), margin));
   }
 
@@ -236,7 +241,18 @@ final class FunctionBounder {
     }
     Ends sum = new Ends(createSum(left.low(), right.low()), createSum(left.high(), right.high()));
     if (shiftsTime) {
-      return openForMonths(sum, 1);
+      Expression margin =
+          createSum(
+              MonthIntervals.boundShiftError(getAbsoluteEnds(right).high()),
+              createDouble(ZoneOffsets.getMaxShift(call)));
+      return openForMonths(widenEnds(sum, binder.apply(margin)), 1);
+    }
+    if (call.type().kind().isNumber() && rightType.kind().isNumber()) {
+      Ends bound = bindEnds(sum);
+      Expression hasWidth =
+          createOr(isLess(left.low(), left.high()), isLess(right.low(), right.high()));
+      return new Ends(
+          bound.low(), selectCase(hasWidth, separateEnds(bound.low(), bound.high()), bound.high()));
     }
     return rightType.kind() == TypeKind.DATE ? mapEnds(sum, end -> createQuotient(end, day)) : sum;
   }
@@ -287,6 +303,20 @@ final class FunctionBounder {
         selectCase(mayBeNegative, PLUS_INFINITY, power.high()));
   }
 
+  private @Nullable Ends boundField() {
+    Ends ends = boundTemporalFunction(1);
+    if (ends == null || call.arguments().get(1).type().kind() != TypeKind.INTERVAL) {
+      return ends;
+    }
+    boolean isEpoch =
+        call.arguments().getFirst() instanceof Literal field && "epoch".equals(field.value());
+    Ends interval = getEnds(1);
+    return new Ends(
+        createDifference(
+            ends.low(), MonthIntervals.boundFieldError(negateEnds(interval).high(), isEpoch)),
+        createSum(ends.high(), MonthIntervals.boundFieldError(interval.high(), isEpoch)));
+  }
+
   private boolean isMonotonicField() {
     return call.arguments().getFirst() instanceof Literal field
         && ("epoch".equals(field.value()) || "year".equals(field.value()));
@@ -308,8 +338,11 @@ final class FunctionBounder {
       return null;
     }
     DataType type = call.arguments().get(argumentIndex).type();
+    Ends ends = getEnds(argumentIndex);
     return mapEnds(
-        getEnds(argumentIndex),
+        type.kind() == TypeKind.DATE
+            ? ends
+            : bindEnds(widenEnds(ends, createDouble(ZoneOffsets.getMaxShift(call)))),
         end -> {
           List<Expression> operands = new ArrayList<>();
           arguments.forEach(argument -> operands.add(argument.estimate()));

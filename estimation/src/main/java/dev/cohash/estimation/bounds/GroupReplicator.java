@@ -136,9 +136,8 @@ final class GroupReplicator {
     return createRows(GroupErrors.Column::estimates, _ -> true);
   }
 
-  /** Returns the estimates with {@code values} in the column of {@link #getSign}. */
-  Batch replaceSigns(double[] values) {
-    Batch rows = getEstimates();
+  /** Returns a variant of all groups with {@code values} in the column of {@link #getSign}. */
+  static Batch replaceSigns(Batch rows, double[] values) {
     List<Vector> vectors = new ArrayList<>(rows.columns());
     vectors.set(vectors.size() - 1, new DoubleVector(values, null));
     return new Batch(rows.types(), vectors, rows.rowCount());
@@ -352,6 +351,27 @@ final class GroupReplicator {
               .forEach(group -> values[group] += amount / rowCount);
           return values;
         });
+  }
+
+  /** Adds as much of one end of each unseen amount as one row can hold to the selected groups. */
+  Batch addLargestRow(boolean isHigh, IntPredicate isSelected) {
+    return changeTotals(
+        column -> {
+          Range overall = column.unseen().overall();
+          double amount =
+              Math.clamp(
+                  isHigh ? overall.high() : overall.low(),
+                  -column.unseen().perRow(),
+                  column.unseen().perRow());
+          return IntStream.range(0, errors.getGroupCount())
+              .mapToDouble(
+                  group -> column.estimates()[group] + (isSelected.test(group) ? amount : 0))
+              .toArray();
+        });
+  }
+
+  boolean hasNegativeUnseenAmount() {
+    return columns.stream().anyMatch(column -> column.unseen().overall().low() < 0);
   }
 
   /**

@@ -61,6 +61,7 @@ record IncompleteBroadcastJoin(
                         weight,
                         isSameFamily,
                         Literal.TRUE,
+                        Literal.FALSE,
                         Double.POSITIVE_INFINITY,
                         1,
                         right.unseenRows().getFirst()));
@@ -130,9 +131,9 @@ record IncompleteBroadcastJoin(
     Expression unmatchedWeight =
         Double.isFinite(matches.countedWeight())
             ? selectCase(
-                isPlaceholder,
-                ZERO,
-                selectCase(hasKeys, createDouble(matches.countedWeight()), ONE))
+                hasKeys,
+                selectCase(matches.isCounted(), createDouble(matches.countedWeight()), ZERO),
+                ONE)
             : ONE;
     Expression weight =
         selectCase(

@@ -1,8 +1,13 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
@@ -21,7 +26,33 @@ import dev.cohash.common.type.TypeKind;
  * how far they move a date, so interval arithmetic does not apply to them.
  */
 final class MonthIntervals {
+  private static final double DAY_SECONDS = ValueEncoding.getUnit(DataType.DATE);
+  private static final double MONTH_SECONDS = 30 * DAY_SECONDS;
+  private static final double YEAR_SECONDS = 12 * MONTH_SECONDS;
+
   private MonthIntervals() {}
+
+  /**
+   * An interval of up to {@code magnitude} seconds may have months although its estimate has none.
+   * Returns by how much its effect on a time then differs from its encoding: 2 days for each month.
+   */
+  static Expression boundShiftError(Expression magnitude) {
+    return createProduct(countUnits(magnitude, MONTH_SECONDS), createDouble(2 * DAY_SECONDS));
+  }
+
+  /**
+   * Returns what the years of such an interval add to its field, which is the epoch or the year.
+   */
+  static Expression boundFieldError(Expression magnitude, boolean isEpoch) {
+    return createProduct(
+        countUnits(magnitude, YEAR_SECONDS), isEpoch ? createDouble(5.25 * DAY_SECONDS) : ONE);
+  }
+
+  private static Expression countUnits(Expression seconds, double unitSeconds) {
+    return applyFunction(
+        ScalarFunction.FLOOR,
+        createQuotient(createGreatest(seconds, ZERO), createDouble(unitSeconds)));
+  }
 
   /** Returns whether {@code expression} is an interval that gets months from a literal. */
   static boolean hasMonthLiteral(Expression expression) {

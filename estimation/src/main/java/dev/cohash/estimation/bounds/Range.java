@@ -42,6 +42,14 @@ public record Range(double low, double high) {
     return new Range(low + offset, high + offset);
   }
 
+  /** As {@link #addOffset}, but a huge {@code offset} does not round the width away. */
+  public Range addOffsetOutward(double offset) {
+    Range sum = addOffset(offset);
+    return low < high && sum.low == sum.high
+        ? new Range(Math.nextDown(sum.low), Math.nextUp(sum.high))
+        : sum;
+  }
+
   /** Returns the range of {@code factor} times a value; zero times infinity is zero. */
   public Range scaleRange(double factor) {
     double first = low == 0 || factor == 0 ? 0 : low * factor;

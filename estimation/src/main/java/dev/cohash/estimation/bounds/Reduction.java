@@ -23,6 +23,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.DoubleExpressions.separateEnds;
 
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -272,6 +273,7 @@ public final class Reduction {
       sum = expandSample(sum, terms, sampleRange);
       sum = sum.replaceEstimate(ValueEncoding.decodeExpression(sum.estimate(), estimate.type()));
     }
+    boolean mayGrow = false;
     for (UnseenRows rows : unseenRows) {
       Range range = ranges.apply(rows);
       if (!range.isEmpty()) {
@@ -287,9 +289,15 @@ public final class Reduction {
                     createCoalesce(sum.low(), ZERO), selectCase(isExcluded, ZERO, added.low())),
                 createSum(
                     createCoalesce(sum.high(), ZERO), selectCase(isExcluded, ZERO, added.high())));
+        mayGrow |=
+            !exclusions.containsKey(rows)
+                && range.getMagnitude() > 0
+                && rows.frequency().maxCount() > 0;
       }
     }
-    return sum;
+    return mayGrow && !isCount
+        ? sum.replaceBounds(sum.low(), separateEnds(sum.low(), sum.high()))
+        : sum;
   }
 
   private Expression isExcluded(UnseenRows rows) {

@@ -132,6 +132,7 @@ final class ReplicateEnvelope {
                 input -> input.addUnseenAmounts(isHigh, prefersNoisyGroups, random.nextLong())));
       }
     }
+    plan.inputs().forEach(this::measureInfluentialRows);
     long seed = random.nextLong();
     boolean hasUnseenGroups =
         plan.inputs().stream().anyMatch(input -> input.getErrors().unseenGroupCount() > 0);
@@ -146,6 +147,20 @@ final class ReplicateEnvelope {
             : new double[values.length][estimates.rowCount()];
     noiseShares =
         Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
+  }
+
+  private void measureInfluentialRows(GroupReplicator input) {
+    for (int group : new InfluentialGroups(plan, context).findGroups(input)) {
+      for (boolean isHigh :
+          input.hasNegativeUnseenAmount() ? List.of(true, false) : List.of(true)) {
+        unseenShifts.add(
+            runner.measureChanges(
+                other ->
+                    other.equals(input)
+                        ? input.addLargestRow(isHigh, index -> index == group)
+                        : other.getEstimates()));
+      }
+    }
   }
 
   /** Returns the keys and the results at the estimates. */

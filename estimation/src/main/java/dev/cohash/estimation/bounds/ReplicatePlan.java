@@ -8,6 +8,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
@@ -282,8 +283,30 @@ record ReplicatePlan(
 
   /** Returns the plan over the given variant of each input. */
   PlanNode readVariant(Function<GroupReplicator, Batch> variants) {
+    return readVariant(node, variants);
+  }
+
+  /** Returns whether the rows of the Aggregate have the sign column of {@code input}. */
+  boolean passesSign(GroupReplicator input) {
+    return getAggregate().input().getOutputs().contains(input.getSign());
+  }
+
+  /** Returns the sign column of {@code input}, and by its values the Σa of each later probe. */
+  PlanNode sumTermsBySign(GroupReplicator input, Function<GroupReplicator, Batch> variants) {
+    List<AggregateCall> calls = getAggregate().calls();
+    int probeCount = node.getOutputs().size() - keyCount - results.size();
+    List<AggregateCall> sums =
+        Lists.partition(calls.subList(calls.size() - probeCount, calls.size()), PROBE_SIZE).stream()
+            .skip(1)
+            .map(List::getLast)
+            .toList();
+    return readVariant(
+        new PlanNode.Aggregate(getAggregate().input(), List.of(input.getSign()), sums), variants);
+  }
+
+  private PlanNode readVariant(PlanNode root, Function<GroupReplicator, Batch> variants) {
     return Plans.transformBottomUp(
-        node,
+        root,
         leaf ->
             leaf instanceof PlanNode.Input input
                 ? new PlanNode.Values(

@@ -19,8 +19,10 @@ public sealed interface UnseenMatches {
    * The right rows of one join key are in one unit, so a left row has all its matches or none.
    *
    * @param mayBeMissing a predicate over the left keys, false if their unit was counted
-   * @param countedWeight the inverse of the share of keys for which {@code mayBeMissing} is false,
-   *     which is infinite if there is none
+   * @param isCounted a predicate over the left keys that selects a random part of those whose unit
+   *     was counted
+   * @param countedWeight the inverse of the share of keys that satisfy {@code isCounted}, which is
+   *     infinite if there is none
    * @param maxMatchCount the most matches that one left row can have
    * @param rightRows the missing right rows
    */
@@ -28,6 +30,7 @@ public sealed interface UnseenMatches {
       double matchWeight,
       Expression isSameFamily,
       Expression mayBeMissing,
+      Expression isCounted,
       double countedWeight,
       int maxMatchCount,
       UnseenRows rightRows)

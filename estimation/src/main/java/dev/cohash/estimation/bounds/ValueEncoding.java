@@ -32,6 +32,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,6 +247,19 @@ public final class ValueEncoding {
       return (long) Math.rint(units);
     }
     return (long) (rounding == RoundingMode.FLOOR ? Math.floor(units) : Math.ceil(units));
+  }
+
+  /** Returns {@code bounds}, widened if a double cannot hold each value of {@code type} there. */
+  public static Range allowForRounding(DataType type, Range bounds) {
+    double limit = MAX_EXACT_UNITS / Math.pow(10, Math.max(0, type.scale()));
+    DoubleUnaryOperator margin =
+        end ->
+            type.kind().isNumber() && Double.isFinite(end) && Math.abs(end) > limit
+                ? getMinimumMargin(end)
+                : 0;
+    return new Range(
+        bounds.low() - margin.applyAsDouble(bounds.low()),
+        bounds.high() + margin.applyAsDouble(bounds.high()));
   }
 
   /** Returns a margin around {@code encoded} that survives the rounding of {@link #decodeValue}. */

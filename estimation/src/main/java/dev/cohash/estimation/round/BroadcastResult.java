@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -19,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The relation of a {@link PlanNode.Broadcast}, on the coordinator. Not thread-safe. */
 final class BroadcastResult {
@@ -28,6 +33,7 @@ final class BroadcastResult {
   private final Optional<BitSet> completePartitions;
   private final BoundingContext context;
   private final Map<List<Variable>, GroupSizes> sizesByKeys = new HashMap<>();
+  private final Map<Expression, List<Literal>> valuesByExpression = new HashMap<>();
 
   /**
    * @param rows materialized
@@ -56,6 +62,32 @@ final class BroadcastResult {
   /** Returns the range of each of {@code variables} in the seen rows. */
   Map<Expression, Range> measureRanges(List<Variable> variables) {
     return RangeEvaluator.measureRanges(rows.replaceUnseenRows(List.of()), variables, context);
+  }
+
+  /**
+   * Returns the least {@code maxCount} values, other than NULL, of {@code value} in the seen rows.
+   */
+  List<Literal> listValues(Expression value, long maxCount) {
+    return valuesByExpression.computeIfAbsent(value, _ -> computeValues(value)).stream()
+        .limit(maxCount)
+        .toList();
+  }
+
+  private List<Literal> computeValues(Expression value) {
+    Variable output = context.createVariable("value", value.type());
+    PlanNode values =
+        new PlanNode.Aggregate(
+            new PlanNode.Project(rows.node(), List.of(new Assignment(output, value))),
+            List.of(output),
+            List.of());
+    Batch sorted =
+        context.executePlan(
+            new PlanNode.Sort(
+                new PlanNode.Filter(values, Expressions.createIsNotNull(output)),
+                List.of(new SortKey(output, false, false))));
+    return IntStream.range(0, sorted.rowCount())
+        .mapToObj(row -> new Literal(value.type(), sorted.getValue(row, 0)))
+        .toList();
   }
 
   private GroupSizes computeSizes(List<Variable> keys) {

@@ -1,10 +1,13 @@
 package dev.cohash.estimation.round;
 
+import static dev.cohash.common.plan.Expressions.createArithmetic;
 import static dev.cohash.common.plan.Expressions.createBigint;
+import static dev.cohash.common.plan.Expressions.createNot;
 
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.analysis.PlanProperties;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -33,6 +36,12 @@ import java.util.Optional;
 final class UnseenMatchAnalysis {
   /** Limits the placeholder rows per left row, on average, and so the cost of the bounds. */
   private static final int MAX_PLACEHOLDER_FACTOR = 64;
+
+  /** Limits the size of a fragment; any number of buckets gives an unbiased estimate. */
+  private static final long MAX_LISTED_BUCKET_COUNT = 8192;
+
+  /** The random {@code share} of the left keys that satisfy {@code predicate}. */
+  private record CountedKeys(Expression predicate, double share) {}
 
   private final PlanNode.Join join;
   private final BroadcastResult right;
@@ -73,11 +82,18 @@ final class UnseenMatchAnalysis {
               : 0;
       double maxMatchCount = properties.hasOneMatch(join) ? 1 : computeMaxMatchCount(hashKeys);
       if (maxMatchCount * (1 - countedShare) <= MAX_PLACEHOLDER_FACTOR) {
+        Expression mayBeMissing =
+            countedShare > 0 ? createIsMissing(hashKeys.orElseThrow()) : Literal.TRUE;
+        CountedKeys counted =
+            hashKeys.isPresent() && complete.isEmpty()
+                ? findSeenBuckets(hashKeys.get())
+                : new CountedKeys(createNot(mayBeMissing), countedShare);
         return new UnseenMatches.WholeKeys(
             weight,
             SelfJoins.createIsSameFamily(join),
-            countedShare > 0 ? createIsMissing(hashKeys.orElseThrow()) : Literal.TRUE,
-            1 / countedShare,
+            mayBeMissing,
+            counted.predicate(),
+            1 / counted.share(),
             (int) maxMatchCount,
             narrowAggregates(hashKeys));
       }
@@ -108,13 +124,41 @@ final class UnseenMatchAnalysis {
     return Optional.empty();
   }
 
-  private Expression createIsMissing(List<JoinKey> hashKeys) {
-    List<Expression> hashArguments =
+  /** A round does not report which buckets it counted, but those of its rows are among them. */
+  private CountedKeys findSeenBuckets(List<JoinKey> hashKeys) {
+    List<Literal> buckets =
+        right.listValues(
+            createBucketId(hashKeys.stream().map(JoinKey::right).toList()),
+            MAX_LISTED_BUCKET_COUNT);
+    List<Expression> arguments =
+        new ArrayList<>(List.of(createBucketId(hashKeys.stream().map(JoinKey::left).toList())));
+    arguments.addAll(buckets);
+    return new CountedKeys(
+        buckets.isEmpty()
+            ? Literal.FALSE
+            : new Call(DataType.BOOLEAN, ScalarFunction.IN, arguments),
+        (double) buckets.size() / scope.catalog().partitionCount() / Buckets.COUNT);
+  }
+
+  private Expression createBucketId(List<Variable> keys) {
+    return createArithmetic(
+        ScalarFunction.ADD,
+        createArithmetic(
+            ScalarFunction.MULTIPLY, createPartitionIndex(keys), createBigint(Buckets.COUNT)),
+        new Call(DataType.BIGINT, ScalarFunction.BUCKET_INDEX, List.copyOf(keys)));
+  }
+
+  private Expression createPartitionIndex(List<Variable> keys) {
+    List<Expression> arguments =
         new ArrayList<>(List.of(createBigint(scope.catalog().partitionCount())));
-    hashKeys.forEach(key -> hashArguments.add(key.left()));
+    arguments.addAll(keys);
+    return new Call(DataType.BIGINT, ScalarFunction.PARTITION_INDEX, arguments);
+  }
+
+  private Expression createIsMissing(List<JoinKey> hashKeys) {
     List<Expression> arguments =
         new ArrayList<>(
-            List.of(new Call(DataType.BIGINT, ScalarFunction.PARTITION_INDEX, hashArguments)));
+            List.of(createPartitionIndex(hashKeys.stream().map(JoinKey::left).toList())));
     missing.stream().forEach(partitionIndex -> arguments.add(createBigint(partitionIndex)));
     return new Call(DataType.BOOLEAN, ScalarFunction.IN, arguments);
   }

@@ -175,7 +175,8 @@ public final class GroupEstimator {
             ? sample.getSource().findRecordedTotal(origin)
             : Range.UNBOUNDED;
     IntFunction<Range> hardRanges =
-        group -> clampRange(recorded, bounds.getHardRange().addOffset(total.getSeenTotal(group)));
+        group ->
+            clampRange(recorded, bounds.getHardRange().addOffsetOutward(total.getSeenTotal(group)));
     IntToDoubleFunction estimates =
         group -> {
           double estimate = findMidpoint(recorded).orElse(total.getStratifiedEstimate(group));

@@ -133,7 +133,7 @@ final class ValueSetEstimator {
       Range hardRange = TotalBounds.getBounds(origins.apply(call), sample).getHardRange();
       return new CallEstimate(
           group -> seen[group],
-          group -> hardRange.addOffset(Double.isNaN(seen[group]) ? 0 : seen[group]));
+          group -> hardRange.addOffsetOutward(Double.isNaN(seen[group]) ? 0 : seen[group]));
     }
     if (helpers.isEmpty() || ValueEncoding.isOpaque(call.output().type())) {
       return new CallEstimate(group -> seen[group], _ -> Range.UNBOUNDED);

@@ -340,6 +340,26 @@ final class GroupEstimatorTest {
                 MissingReason.CUT_OFF));
   }
 
+  /** Run time depends only on the matching rows, which are few or of very unequal customers. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.0005, 0.005, 0.05, 0.5})
+  void allowsForCutOffPartitionsWithTheMostMatchingRows(double matchingShare) {
+    addCustomers(
+        8000,
+        _ ->
+            createSale(
+                random.nextDouble() < matchingShare ? 0 : 1,
+                1,
+                Math.min(300, 20 / Math.sqrt(random.nextDouble()))));
+    SimulatedSales table = storeSales();
+    assertCovers(
+        sumFirstProduct(table, AMOUNT)
+            .drawSamples(
+                keepSmallest(
+                    table, PARTITION_COUNT - 3, sale -> sale.product() == 0 ? sale.price() : 0),
+                MissingReason.CUT_OFF));
+  }
+
   @Test
   void usesHardBoundsIfManyPartitionsWereCutOff() {
     addOrdinaryCustomers(2000, 2);

@@ -115,6 +115,9 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
       }
     }
     return new TableStatistics(
-        table.rowCount(), table.maxFamilyRowCount() - excess.rowCount(), List.copyOf(columns));
+        table.rowCount(),
+        table.maxFamilyRowCount() - excess.rowCount(),
+        List.copyOf(columns),
+        table.removedRowCount());
   }
 }

@@ -5,9 +5,11 @@ import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Flattens statistics for the log and for snapshots. As named CBOR fields, a column's statistics
@@ -16,10 +18,11 @@ import java.util.TreeMap;
  * <pre>
  * counts:  per table: id, row count, max family row count, column count, per column: NULL count
  * numbers: per column: min, max, sum, max family absolute sum
+ * removed: per table: removed row count; absent if all are 0, and before format version 3
  * </pre>
  */
 final class StatisticsCodec {
-  record FlatStatistics(long[] counts, double[] numbers) {}
+  record FlatStatistics(long[] counts, double[] numbers, long @Nullable [] removed) {}
 
   private static final int COUNTS_PER_TABLE = 4;
   private static final int NUMBERS_PER_COLUMN = 4;
@@ -51,12 +54,17 @@ final class StatisticsCodec {
         numbers[numberIndex++] = column.maxFamilyAbsoluteSum();
       }
     }
-    return new FlatStatistics(counts, numbers);
+    long[] removed =
+        new TreeMap<>(statistics.tables())
+            .values().stream().mapToLong(TableStatistics::removedRowCount).toArray();
+    return new FlatStatistics(
+        counts, numbers, Arrays.stream(removed).anyMatch(count -> count > 0) ? removed : null);
   }
 
   static PartitionStatistics restoreStatistics(FlatStatistics flat) {
     long[] counts = flat.counts();
     double[] numbers = flat.numbers();
+    long[] removed = flat.removed();
     Map<Integer, TableStatistics> tables = new TreeMap<>();
     int countIndex = 0;
     int numberIndex = 0;
@@ -76,7 +84,13 @@ final class StatisticsCodec {
                 numbers[numberIndex + 3]));
         numberIndex += NUMBERS_PER_COLUMN;
       }
-      tables.put(tableId, new TableStatistics(rowCount, maxFamilyRowCount, List.copyOf(columns)));
+      tables.put(
+          tableId,
+          new TableStatistics(
+              rowCount,
+              maxFamilyRowCount,
+              List.copyOf(columns),
+              removed == null ? 0 : removed[tables.size()]));
     }
     return new PartitionStatistics(ImmutableMap.copyOf(tables));
   }

@@ -47,7 +47,7 @@ final class CoverageSweepTest {
 
   /** The first rows of many rows and of one row per group, and the pairs of a row with itself. */
   @ParameterizedTest
-  @CsvSource({"first_rows, 1|10|12, 100", "self_joins, [1-6], 100", "self_joins, [1-6], 8"})
+  @CsvSource({"first_rows, 1|10|12, 100", "self_joins, [1-7], 100", "self_joins, [1-7], 8"})
   void estimatesRowsThatAreNoPlainSample(String name, String queryNumbers, int partitionCount)
       throws IOException {
     Scenario scenario = Scenario.readScript(name, SEED).selectQueries(".*/(" + queryNumbers + ")");

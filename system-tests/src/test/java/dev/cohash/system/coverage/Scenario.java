@@ -46,6 +46,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "cohashed_joins",
           "bulk_orders",
           "contract_items",
+          "deciding_groups",
           "distinct_products",
           "empty_groups",
           "first_rows",

@@ -2,10 +2,12 @@ package dev.cohash.engine.expression.number;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
@@ -16,29 +18,41 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Hashes keys to their partitions, for a batch without a NULL key. */
+/** Hashes keys to their partitions or buckets, for a batch without a NULL key. */
 public final class PartitionIndexNode extends CallNode {
-  private final int partitionCount;
+  private final boolean selectsBucket;
+  private final int firstKeyIndex;
+  private final int indexCount;
   private final List<DataType> keyTypes;
 
   public PartitionIndexNode(NodeFactory factory, Call call) {
     super(factory, call);
-    partitionCount =
-        Math.toIntExact((Long) requireNonNull(((Literal) call.arguments().getFirst()).value()));
-    keyTypes = call.arguments().stream().skip(1).map(Expression::type).toList();
+    selectsBucket = call.function() == ScalarFunction.BUCKET_INDEX;
+    firstKeyIndex = selectsBucket ? 0 : 1;
+    indexCount =
+        selectsBucket
+            ? Buckets.COUNT
+            : Math.toIntExact(
+                (Long) requireNonNull(((Literal) call.arguments().getFirst()).value()));
+    keyTypes = call.arguments().stream().skip(firstKeyIndex).map(Expression::type).toList();
   }
 
   @Override
   protected @Nullable Vector runKernel(int rowCount) {
     List<Vector> keys =
-        IntStream.rangeClosed(1, keyTypes.size()).mapToObj(this::evaluateArgument).toList();
+        IntStream.range(firstKeyIndex, firstKeyIndex + keyTypes.size())
+            .mapToObj(this::evaluateArgument)
+            .toList();
     if (keys.stream().anyMatch(key -> key.nulls() != null)) {
       return null;
     }
     long[] values = PartitionHash.hashKeys(new Batch(keyTypes, keys, rowCount));
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-      values[rowIndex] = PartitionHash.getPartition(values[rowIndex], partitionCount);
+      values[rowIndex] =
+          selectsBucket
+              ? PartitionHash.getBucket(values[rowIndex])
+              : PartitionHash.getPartition(values[rowIndex], indexCount);
     }
-    return new LongVector(values, null, 0, partitionCount - 1L);
+    return new LongVector(values, null, 0, indexCount - 1L);
   }
 }

@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.decimal.NumericMath;
 import java.time.DateTimeException;
 import java.time.ZoneOffset;
@@ -106,6 +107,15 @@ public final class ScalarFunctions {
     ScalarFunction function = arguments.getFunction();
     return switch (function) {
       case NOT -> !(Boolean) arguments.getValue(0);
+      case BUCKET_INDEX ->
+          (long)
+              PartitionHash.getBucket(
+                  PartitionHash.hashKeys(
+                      Batch.fromRows(
+                          IntStream.range(0, arguments.getCount())
+                              .mapToObj(arguments::getType)
+                              .toList(),
+                          List.of(arguments.getValuesFrom(0))))[0]);
       case PARTITION_INDEX ->
           (long)
               PartitionHash.computePartition(

@@ -1,0 +1,62 @@
+package dev.cohash.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The error of a manifest sum depends on the rows that were removed, too. */
+final class RemovedRowCountTest {
+  private static final double PRICE = 19_999.99;
+
+  @Test
+  void allowsForTheRoundingOfRemovedRows() {
+    TableStatistics table =
+        describeRows(200_000).merge(describeRows(200_000)).merge(describeRows(-399_990));
+
+    assertThat(Math.abs(table.getColumn(0).sum() - 10 * PRICE))
+        .isGreaterThan(describeRows(10).getSumError(0))
+        .isLessThan(table.getSumError(0));
+  }
+
+  @Test
+  void countsReplacedRowsInAnyOrderOfMerging() {
+    TableStatistics update = describeRows(-7).merge(describeRows(5));
+
+    assertThat(describeRows(10).merge(update).removedRowCount()).isEqualTo(7);
+  }
+
+  @Test
+  void keepsTheCountInTheLogAndInSnapshots() {
+    PartitionStatistics statistics =
+        new PartitionStatistics(
+            Map.of(3, describeRows(4), 5, describeRows(10).merge(describeRows(-7))));
+
+    assertThat(StatisticsCodec.restoreStatistics(StatisticsCodec.flattenStatistics(statistics)))
+        .isEqualTo(statistics);
+  }
+
+  @Test
+  void readsStatisticsThatWereStoredWithoutTheCount() {
+    byte[] stored =
+        Cbor.encodeValue(Map.of("rowCount", 4, "maxFamilyRowCount", 1, "columns", List.of()));
+
+    assertThat(Cbor.decodeValue(stored, TableStatistics.class))
+        .isEqualTo(new TableStatistics(4, 1, List.of()));
+  }
+
+  /** A negative {@code rowCount} describes removed rows. */
+  private static TableStatistics describeRows(int rowCount) {
+    double sum = 0;
+    for (int index = 0; index < Math.abs(rowCount); index++) {
+      sum += Math.signum(rowCount) * PRICE;
+    }
+    return new TableStatistics(
+        rowCount, 1, List.of(new ColumnStatistics(0, PRICE, PRICE, sum, PRICE)));
+  }
+}
