@@ -1,5 +1,7 @@
 package dev.cohash.cli;
 
+import dev.cohash.common.CoreThrottle;
+import dev.cohash.common.Checkpoints;
 import dev.cohash.coordinator.Coordinator;
 import dev.cohash.coordinator.CoordinatorConfig;
 import dev.cohash.metadata.raft.MetadataConfig;
@@ -86,6 +88,8 @@ final class CoordinatorCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the password file %s is empty".formatted(adminPasswordFile));
     }
+    // A node has its own scheduler.
+    Checkpoints.setThrottle(new CoreThrottle(Runtime.getRuntime().availableProcessors()));
     return server.runServer(
         () ->
             Coordinator.start(

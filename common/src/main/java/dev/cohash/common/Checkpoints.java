@@ -31,13 +31,24 @@ public final class Checkpoints {
 
   private static final AtomicBoolean IS_TICK_SCHEDULED = new AtomicBoolean();
 
+  private static volatile @Nullable CoreThrottle coreThrottle;
+
   /** Confined to one thread. */
   private static final class Scope {
     final Runnable check;
     int checkedTickCount = TICK_COUNT.get();
 
+    /** Nested scopes are one computation. Null if this process has no throttle. */
+    final CoreThrottle.@Nullable Computation computation;
+
     Scope(Runnable check) {
       this.check = check;
+      CoreThrottle throttle = coreThrottle;
+      if (CURRENT_SCOPE.isBound()) {
+        computation = CURRENT_SCOPE.get().computation;
+      } else {
+        computation = throttle == null ? null : throttle.startComputation();
+      }
     }
   }
 
@@ -52,6 +63,11 @@ public final class Checkpoints {
   }
 
   private Checkpoints() {}
+
+  /** Makes the long computations of this process wait for {@code throttle} at their checkpoints. */
+  public static void setThrottle(CoreThrottle throttle) {
+    coreThrottle = throttle;
+  }
 
   /**
    * Runs {@code computation}, whose checkpoints on this thread run {@code check} every few
@@ -79,8 +95,8 @@ public final class Checkpoints {
   }
 
   /**
-   * Runs the check of the enclosing {@link #runWithCheck}, if there is one and it is due. On a node
-   * it may wait for a core, so the caller must hold no lock that other queries need.
+   * Runs the check of the enclosing {@link #runWithCheck}, if there is one and it is due. It
+   * may wait for a core, so the caller must hold no lock that other queries need.
    */
   public static void passCheckpoint() {
     if (CURRENT_SCOPE.isBound()) {
@@ -97,6 +113,9 @@ public final class Checkpoints {
     try {
       QueryComputation.checkHeap();
       scope.check.run();
+      if (scope.computation != null) {
+        scope.computation.awaitSlice(scope.check);
+      }
     } catch (SqlException reason) {
       // A class whose initializer fails stays unusable until the process ends.
       if (!isInClassInitializer()) {

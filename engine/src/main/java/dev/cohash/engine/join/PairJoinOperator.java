@@ -3,6 +3,7 @@ package dev.cohash.engine.join;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Vector;
@@ -91,7 +92,8 @@ final class PairJoinOperator implements Operator {
   public int nextChunk() {
     int rowCount = 0;
     while (rowCount == 0 && state != State.FINISHED) {
-      limits.checkCancellation();
+    limits.checkCancellation();
+Checkpoints.passCheckpoint();
       if (state == State.NEEDS_LEFT_CHUNK) {
         readLeftChunk();
       } else if (state == State.HAS_UNMATCHED_RIGHT_ROWS) {

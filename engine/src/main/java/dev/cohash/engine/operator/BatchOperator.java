@@ -2,6 +2,7 @@ package dev.cohash.engine.operator;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
@@ -60,6 +61,7 @@ public final class BatchOperator implements Operator {
   @Override
   public int nextChunk() {
     limits.checkCancellation();
+Checkpoints.passCheckpoint();
     int rowCount = Math.min(CHUNK_SIZE, totalRowCount - chunkEnd);
     chunkStart = chunkEnd;
     chunkEnd += rowCount;
