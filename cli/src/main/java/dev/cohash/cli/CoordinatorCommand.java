@@ -1,7 +1,7 @@
 package dev.cohash.cli;
 
-import dev.cohash.common.CoreThrottle;
 import dev.cohash.common.Checkpoints;
+import dev.cohash.common.CoreThrottle;
 import dev.cohash.coordinator.Coordinator;
 import dev.cohash.coordinator.CoordinatorConfig;
 import dev.cohash.metadata.raft.MetadataConfig;

@@ -95,8 +95,8 @@ public final class Checkpoints {
   }
 
   /**
-   * Runs the check of the enclosing {@link #runWithCheck}, if there is one and it is due. It
-   * may wait for a core, so the caller must hold no lock that other queries need.
+   * Runs the check of the enclosing {@link #runWithCheck}, if there is one and it is due. It may
+   * wait for a core, so the caller must hold no lock that other queries need.
    */
   public static void passCheckpoint() {
     if (CURRENT_SCOPE.isBound()) {

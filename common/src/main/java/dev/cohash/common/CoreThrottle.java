@@ -6,9 +6,10 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * Makes long computations take turns, so that about one for each core is runnable. The kernel shares
- * the cores by thread, so hundreds of slow statements would leave little to short ones, Raft and
- * loads. A turn is a span of time, not a lock, and so a computation may block in it. Thread-safe.
+ * Makes long computations take turns, so that about one for each core is runnable. The kernel
+ * shares the cores by thread, so hundreds of slow statements would leave little to short ones, Raft
+ * and loads. A turn is a span of time, not a lock, and so a computation may block in it.
+ * Thread-safe.
  */
 public final class CoreThrottle {
   /** The default deadline, within which no query waits. */

@@ -131,11 +131,13 @@ public final class JvmOptions {
                 "-XX:TrimNativeHeapInterval=30000",
                 "-XX:ActiveProcessorCount="
                     + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
-    if (coreCount > 2 * nodeCount) {
+    // In a larger heap, the serial collector's pauses for large results outlast a deadline.
+    boolean hasLargeHeap = heapMib > 4 * MAX_SERIAL_YOUNG_MIB;
+    if (coreCount > (hasLargeHeap ? nodeCount : 2 * nodeCount)) {
       options.addAll(G1_COLLECTOR_OPTIONS);
     } else {
       options.addAll(SERIAL_COLLECTOR_OPTIONS);
-      if (heapMib > 4 * MAX_SERIAL_YOUNG_MIB) {
+      if (hasLargeHeap) {
         options.add("-XX:MaxNewSize=%dm".formatted(MAX_SERIAL_YOUNG_MIB));
       }
     }

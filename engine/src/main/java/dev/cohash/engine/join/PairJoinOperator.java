@@ -92,8 +92,8 @@ final class PairJoinOperator implements Operator {
   public int nextChunk() {
     int rowCount = 0;
     while (rowCount == 0 && state != State.FINISHED) {
-    limits.checkCancellation();
-Checkpoints.passCheckpoint();
+      limits.checkCancellation();
+      Checkpoints.passCheckpoint();
       if (state == State.NEEDS_LEFT_CHUNK) {
         readLeftChunk();
       } else if (state == State.HAS_UNMATCHED_RIGHT_ROWS) {

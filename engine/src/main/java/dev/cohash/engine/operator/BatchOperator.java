@@ -61,7 +61,7 @@ public final class BatchOperator implements Operator {
   @Override
   public int nextChunk() {
     limits.checkCancellation();
-Checkpoints.passCheckpoint();
+    Checkpoints.passCheckpoint();
     int rowCount = Math.min(CHUNK_SIZE, totalRowCount - chunkEnd);
     chunkStart = chunkEnd;
     chunkEnd += rowCount;
