@@ -113,6 +113,7 @@ final class SqlParserTest {
         "SELECT '{}'::json",
         "SELECT random()",
         "SELECT sin(1)",
+        "SELECT date_trunc('day', interval '50 hours')",
         "SELECT 1 << 2",
         "WITH RECURSIVE r AS (SELECT * FROM s), s AS (SELECT 1) SELECT * FROM r",
       })
@@ -120,6 +121,14 @@ final class SqlParserTest {
     SqlException error = schema.catchError(sql);
     assertThat(error.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
     assertThat(error.getHint()).isNotBlank();
+  }
+
+  @Test
+  void distinguishesWithBeforeAWriteFromAWriteInWith() {
+    assertThat(schema.catchError("WITH x AS (SELECT 1) DELETE FROM orders"))
+        .hasMessage("WITH before DELETE is not supported");
+    assertThat(schema.catchError("WITH x AS (DELETE FROM orders) SELECT 1"))
+        .hasMessage("DELETE in WITH is not supported");
   }
 
   @Test

@@ -223,13 +223,16 @@ public final class Session implements ClientSession {
       return new StateRead(services.metadata().getLastKnownState(), false, 0);
     }
     if (currentRead == null || currentReceiptNanos != receiptNanos) {
-      currentRead =
-          parsed.category() == ParsedStatement.Category.QUERY
-              ? queryRunner.readState(receiptNanos)
-              : queryRunner.readStateForWrite();
+      currentRead = readLatestState(parsed, receiptNanos);
       currentReceiptNanos = receiptNanos;
     }
     return currentRead;
+  }
+
+  private StateRead readLatestState(ParsedStatement parsed, long receiptNanos) {
+    return parsed.hasDeadline()
+        ? queryRunner.readState(receiptNanos)
+        : queryRunner.readStateForWrite();
   }
 
   private BindContext createBindContext(ParsedStatement parsed, long receiptNanos) {
@@ -464,7 +467,7 @@ public final class Session implements ClientSession {
             throw e;
           }
           Set<Integer> earlierTableIds = listTableIds(read);
-          read = queryRunner.readState(System.nanoTime());
+          read = readLatestState(parsed, System.nanoTime());
           if (listTableIds(read).containsAll(earlierTableIds)) {
             throw e;
           }
@@ -554,17 +557,14 @@ public final class Session implements ClientSession {
     private <T> T runBinder(long receiptNanos, Function<BindContext, T> binder) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
       BindContext context = createBindContext(parsed, receiptNanos);
-      return queryRunner.runBindingStep(this::isQuery, receiptNanos, () -> binder.apply(context));
+      return queryRunner.runBindingStep(
+          parsed::hasDeadline, receiptNanos, () -> binder.apply(context));
     }
 
     @Override
     public <T> T decodeParameters(long receiptNanos, Supplier<T> decoder) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
-      return queryRunner.runBindingStep(this::isQuery, receiptNanos, decoder);
-    }
-
-    private boolean isQuery() {
-      return parsed.category() == ParsedStatement.Category.QUERY;
+      return queryRunner.runBindingStep(parsed::hasDeadline, receiptNanos, decoder);
     }
   }
 

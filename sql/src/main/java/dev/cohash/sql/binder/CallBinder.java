@@ -293,8 +293,9 @@ final class CallBinder {
     Expression condition = binder.bindExpression(new Operation("=", arguments));
     // A second binding gives a subquery in the value a plan of its own.
     Expression value = binder.bindExpression(arguments.getFirst());
-    // The result has the type in which the value is compared; PostgreSQL compares a real as it is.
-    if (!value.type().equals(DataType.REAL)) {
+    // The result has the type in which the value is compared. PostgreSQL has cross-type operators
+    // for real, date and timestamp, and so does not convert those.
+    if (!value.type().equals(DataType.REAL) && !value.type().kind().isTemporal()) {
       value =
           context
               .getCoercer()

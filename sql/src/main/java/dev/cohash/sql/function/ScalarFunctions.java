@@ -48,6 +48,12 @@ public final class ScalarFunctions {
           "volatile function " + name,
           "Every replica must compute the same result. To sample, SET cohash.sample_percent.");
     }
+    if (name.equals("date_trunc")
+        && arguments.size() == 2
+        && arguments.getLast().type().equals(DataType.INTERVAL)) {
+      throw Errors.createUnsupportedError(
+          "date_trunc of an interval", "Use extract to get its fields.");
+    }
     return OVERLOADS
         .findCall(name, arguments, context)
         .or(() -> findPolymorphicCall(name, arguments, context))

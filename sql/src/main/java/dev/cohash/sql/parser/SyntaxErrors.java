@@ -134,10 +134,13 @@ final class SyntaxErrors {
     if (first.equals("COPY") && (previous.equals("FROM") || previous.equals("TO"))) {
       return "COPY with a file or program on the server (use STDIN, STDOUT or psql's \\copy)";
     }
+    boolean isWrite = Set.of("INSERT", "UPDATE", "DELETE").contains(last);
+    if (first.equals("WITH") && previous.equals(")") && isWrite) {
+      return "WITH before " + last;
+    }
     if (CLAUSE_WORDS.contains(last)
         || (first.equals("CREATE") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("VIEW"))
-        || ((first.equals("EXPLAIN") || first.equals("WITH"))
-            && Set.of("INSERT", "UPDATE", "DELETE").contains(last))) {
+        || ((first.equals("EXPLAIN") || first.equals("WITH")) && isWrite)) {
       return last + " in " + first;
     }
     if (previous.equals("SET") && last.equals("(") && words.contains("UPDATE")) {

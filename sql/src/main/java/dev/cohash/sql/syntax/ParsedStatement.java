@@ -29,6 +29,12 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
     return command instanceof Command.Utility(Statement.Purge _);
   }
 
+  /** Returns whether {@code cohash.deadline} applies: to any query but the export of a table. */
+  public boolean hasDeadline() {
+    return category() == Category.QUERY
+        && !(command instanceof Command.CopyTo copy && copy.copiesTable());
+  }
+
   public boolean returnsRows() {
     return switch (command) {
       case Command.Query _,

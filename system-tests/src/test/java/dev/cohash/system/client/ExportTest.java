@@ -58,6 +58,16 @@ class ExportTest {
   }
 
   @Test
+  void exportsATableWithAnyDeadline() throws IOException, SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      execute(connection, "SET cohash.deadline = '1ms'");
+      for (int exportIndex = 0; exportIndex < 20; exportIndex++) {
+        assertThat(copyOut(connection, "COPY sales TO STDOUT")).hasLineCount(4000);
+      }
+    }
+  }
+
+  @Test
   void refusesToExportPartOfATable(@TempDir Path directory) throws IOException, SQLException {
     try (TestCluster damaged = TestCluster.start(directory, 4, 24);
         Connection connection = damaged.openConnection()) {
