@@ -36,8 +36,7 @@ nodes stop by time. But it protected two things, which the replacement did not c
 
 ## What no test shows
 
-A final plan that outlasts its time is refused at the deadline. That is better than the late error of `bd0cb08`, but the query had its
-partitions, and so is owed an answer. The final plan still gets a fixed quarter of the timeout (`QueryBudget.getRoundEndNanos`).
+A final plan that outlasted its time was refused at the deadline, although the query had its partitions. It now has [fallbacks](bugs/k2-final-plan-many-groups.md), which `FinalPlanDeadlineTest` requires.
 
 ## The width of a contrast
 

@@ -6,15 +6,20 @@
   estimate, where 6 cores have 60 ms for each query. On the nodes, a backlog of merges counted as occupying every core, so no first sample started.
 - **Fix.** `OverloadDetector` compares the open queries with the cores, the timeout and the completion rate. `PlanThreads` then adds the smallest sample, or runs only that
   ([dispatch.md](../../docs/dispatch.md#overload)). `CoreScheduler` leaves one core to first samples.
-- **Tests.** `OverloadDetectorTest`, `PlanThreadsTest`, `CoreSchedulerTest.backlogOfMergesLeavesOneCoreToFirstSamples`, and the script `k3_burst.py`.
+- **Tests.** `OverloadDetectorTest`, `PlanThreadsTest`, `OverloadTest.answersEverySmallestSampleWithinCapacity`, `CoreSchedulerTest.backlogOfMergesLeavesOneCoreToFirstSamples`, and the script `k3_burst.py`.
 - **What failed.**
   - One threshold left bursts just under it refused, so the smallest sample now also runs beside the full query.
   - That alone did not help while the full queries kept the nodes in garbage collection, so a slow sample now stops them.
+  - Starting every query up to the limit cost the nodes the first second, for work that was then canceled.
+  - The [backup sample](k8-sample-on-slow-node.md) added work to every late query of a burst.
   - Counting shed queries in the completion rate ended the shedding too early.
   - Without a limit on concurrent samples, the event loop starved and took nodes for down.
   - Responses of 5 to 12 s were suspected in the server, which was idle: the script's client spent 13 to 21 s of CPU on answers of 30 rows, 20 of them possibly missing.
 - **P1 and P2.** The smallest sample is an ordinary execution on a fresh random sample, and no estimate decides whether it is returned. `RandomApproximationTest` checks such samples, with and without a group sample.
 - **Cost.** A burst of expensive queries over the limit gets answers from 1.25% of the partitions and some dozens of groups, which keep P3 but are rarely useful.
-  A burst of cheap ones over the limit waits up to 1/16 of its timeout.
-- **Limit.** A shed query of this kind still costs about 50 ms of CPU in new processes, 40% of it in the JIT compiler. No system answers more queries than its cores can parse, plan and run on one
-  partition by the deadline; for this script on 6 cores that is little more than 300, and it fails if other work shares the cores.
+  In a burst of over a quarter of the limit, a query may wait 1/32 of its timeout.
+- **Still open.** A shed query of this kind costs about 50 ms of CPU in new processes, 40% of it in the JIT compilers, so the script needs nearly all of its 18 core-seconds. It was not run on an idle machine.
+  Beside a load average of 30 to 100 on 32 virtual CPUs, 72 to 300 of its queries were answered, and the script passed once in 13 runs of the successive versions.
+  A single pass of worst-case bounds, and sampling the groups on the nodes, would lower the cost; neither was tried.
+- **Limit.** No system answers more queries than its cores can parse, plan and run on 1% of the partitions by the deadline. `OverloadTest.smallestSamplesBeyondCapacityStillCompleteAtCapacity`
+  offers 200 a second to nodes that can execute 100, and so must allow refusals.

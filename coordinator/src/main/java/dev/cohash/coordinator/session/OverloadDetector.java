@@ -23,7 +23,7 @@ public final class OverloadDetector {
   /** The competition for the coordinator, relative to one query's timeout. */
   enum Load {
     NORMAL,
-    /** A burst has just begun, and is an overload unless its queries turn out to be cheap. */
+    /** A burst has just begun, and its first queries have yet to show their cost. */
     UNMEASURED,
     /** The query may lack the core time for its final plan. */
     HIGH,
@@ -54,7 +54,7 @@ public final class OverloadDetector {
   private static final int MAX_COMPLETION_COUNT = 1_024;
 
   /** Enough that the cores stay busy while some of these samples wait for the nodes. */
-  private static final int SAMPLES_PER_CORE = 6;
+  private static final int SAMPLES_PER_CORE = 4;
 
   private final int coreCount;
   private final Semaphore samplePermits;
@@ -101,14 +101,16 @@ public final class OverloadDetector {
       return Load.NORMAL;
     }
     long backlogAgeNanos = nowNanos - recent.get((int) highCount).budget.startNanos();
-    long windowNanos = Math.min(backlogAgeNanos, timeoutNanos / MAX_WINDOW_DIVISOR);
+    long minWindowNanos = timeoutNanos / MIN_WINDOW_DIVISOR;
+    long windowNanos =
+        Math.max(minWindowNanos, Math.min(backlogAgeNanos, timeoutNanos / MAX_WINDOW_DIVISOR));
     long completionCount =
         completionNanos.stream().filter(timeNanos -> nowNanos - timeNanos <= windowNanos).count();
-    if (windowNanos < timeoutNanos / MIN_WINDOW_DIVISOR) {
-      return competitorCount > overloadCount ? Load.UNMEASURED : Load.NORMAL;
-    }
     if (competitorCount * windowNanos <= completionCount * timeoutNanos / 2) {
       return Load.NORMAL;
+    }
+    if (backlogAgeNanos < minWindowNanos) {
+      return recent.indexOf(query) < highCount ? Load.NORMAL : Load.UNMEASURED;
     }
     if (competitorCount > overloadCount) {
       return Load.OVERLOADED;

@@ -8,6 +8,7 @@ import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
 import dev.cohash.coordinator.session.OverloadDetector.Load;
 import dev.cohash.estimation.ExecutionPhase;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,8 @@ final class PlanThreads<T> {
     void shedQuery();
   }
 
+  private static final Duration UNMEASURED_POLL_INTERVAL = Duration.ofMillis(20);
+
   private final QueryBudget budget;
   private final Alternatives<T> alternatives;
   private @Nullable CompletableFuture<Optional<T>> groupSample;
@@ -61,9 +64,11 @@ final class PlanThreads<T> {
     while (alternatives.getPhase() != ExecutionPhase.IRREDUCIBLE
         && alternatives.getLoad() == Load.UNMEASURED
         && !isPast(budget.getSampleDueNanos(budget.startNanos()))) {
-      long nowNanos = System.nanoTime();
-      Uninterruptibles.sleepUninterruptibly(
-          budget.getNextCheckNanos(nowNanos) - nowNanos, TimeUnit.NANOSECONDS);
+      Uninterruptibles.sleepUninterruptibly(UNMEASURED_POLL_INTERVAL);
+    }
+    if (alternatives.getPhase() != ExecutionPhase.IRREDUCIBLE && alternatives.getLoad().isHigh()) {
+      // If the burst goes on, the plan would only delay the smallest samples.
+      awaitCompletion(startSmallestSample(), smallestSampleDueNanos);
     }
     if (mustShed()) {
       return shedQuery();
@@ -102,14 +107,19 @@ final class PlanThreads<T> {
     if (phase == ExecutionPhase.IRREDUCIBLE) {
       return false;
     }
-    if (smallestSample == null) {
-      return !isPast(budget.getHalfTimeNanos()) && alternatives.getLoad() == Load.OVERLOADED;
+    if (smallestSample != null && smallestSample.isCompletedExceptionally()) {
+      return false;
     }
-    return !smallestSample.isDone()
+    Load load = alternatives.getLoad();
+    if (load == Load.OVERLOADED && !isPast(budget.getHalfTimeNanos())) {
+      return true;
+    }
+    return smallestSample != null
+        && !smallestSample.isDone()
         && phase != ExecutionPhase.LARGE_FINAL_PLAN
         && isPast(smallestSampleDueNanos)
         && !isPast(budget.getFallbackStartNanos())
-        && alternatives.getLoad().compareTo(Load.SEVERE) >= 0;
+        && load.compareTo(Load.SEVERE) >= 0;
   }
 
   private T shedQuery() throws TimeoutException {

@@ -21,8 +21,6 @@ class OverloadDetectorTest {
     "12, 3000, 1000, NORMAL",
     "20, 3000, 1000, HIGH",
     "40, 3000, 1000, SEVERE",
-    "40, 3000, 10, NORMAL",
-    "300, 3000, 10, UNMEASURED",
     "300, 3000, 100, OVERLOADED",
     "12, 100, 50, NORMAL",
     "300, 120000, 30000, NORMAL"
@@ -40,6 +38,17 @@ class OverloadDetectorTest {
     List<OpenQuery> queries = addQueries("analyst", 300, 0, 3_000);
     queries.subList(0, 30).forEach(query -> detector.removeQuery(query, wereShed, toNanos(50)));
     assertThat(getLoad(queries.getLast(), 100)).isEqualTo(expected);
+  }
+
+  @Test
+  void burstStartsFewQueriesAtATimeUntilTheirRateIsKnown() {
+    List<OpenQuery> queries = addQueries("analyst", 300, 0, 3_000);
+    assertThat(getLoad(queries.get(14), 10)).isEqualTo(Load.NORMAL);
+    assertThat(getLoad(queries.get(15), 10)).isEqualTo(Load.UNMEASURED);
+    detector.removeQuery(queries.getFirst(), false, toNanos(10));
+    assertThat(getLoad(queries.get(15), 10)).isEqualTo(Load.NORMAL);
+    queries.subList(1, 20).forEach(query -> detector.removeQuery(query, false, toNanos(20)));
+    assertThat(getLoad(queries.getLast(), 20)).isEqualTo(Load.NORMAL);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +35,7 @@ class PlanThreadsTest {
   private Supplier<String> smallestSample = result::join;
   private ExecutionPhase phase = ExecutionPhase.LARGE_FINAL_PLAN;
   private Load load = Load.NORMAL;
+  private @Nullable Load loadAfterPlanStart;
   private volatile boolean hasStartedPlan;
 
   @AfterEach
@@ -125,12 +127,20 @@ class PlanThreadsTest {
   }
 
   @Test
-  void slowSmallestSampleStopsThePlanUnderASevereLoad() throws TimeoutException {
+  void slowSmallestSampleReplacesThePlanUnderASevereLoad() throws TimeoutException {
     phase = ExecutionPhase.GATHERING;
     load = Load.SEVERE;
     smallestSample = () -> shedding.thenApply(_ -> "smallest").join();
     assertThat(runQuery(35_000)).isEqualTo("smallest");
-    assertThat(hasStartedPlan).isTrue();
+    assertThat(hasStartedPlan).isFalse();
+  }
+
+  @Test
+  void overloadStopsARunningPlan() throws TimeoutException {
+    phase = ExecutionPhase.GATHERING;
+    loadAfterPlanStart = Load.OVERLOADED;
+    smallestSample = () -> shedding.thenApply(_ -> "smallest").join();
+    assertThat(runQuery(TIMEOUT_MILLIS)).isEqualTo("smallest");
   }
 
   @Test
@@ -186,7 +196,7 @@ class PlanThreadsTest {
 
     @Override
     public Load getLoad() {
-      return load;
+      return hasStartedPlan && loadAfterPlanStart != null ? loadAfterPlanStart : load;
     }
 
     @Override

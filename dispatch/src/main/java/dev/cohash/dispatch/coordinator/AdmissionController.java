@@ -77,6 +77,14 @@ final class AdmissionController {
     return !waiting.isEmpty();
   }
 
+  /** Returns whether so many queries lack their answer that further work would only delay all. */
+  boolean isSaturated() {
+    return running.keySet().stream()
+            .filter(query -> query.isInFlight() && !query.isAnswerable())
+            .count()
+        > WINDOW_QUERY_COUNT;
+  }
+
   private boolean hasOverdueQuery() {
     long nowNanos = eventLoop.getTimeNanos();
     return waiting.values().stream()

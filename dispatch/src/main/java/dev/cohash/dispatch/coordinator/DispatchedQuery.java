@@ -114,6 +114,17 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
+    // Decoding it in vain would take the nodes' cores from the query's smallest sample.
+    long remainingNanos = Math.max(0, demand.budget().deadlineNanos() - eventLoop.getTimeNanos());
+    if (!demand.requiresExact()
+        && Task.estimateDeliveryTime(encoded.length).toNanos() > remainingNanos) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "a broadcast of %d bytes cannot reach the nodes before the deadline"
+                  .formatted(encoded.length),
+              "Increase cohash.deadline."));
+    }
     // The fragment, and its copy in the message that is being sent.
     long chargedBytes = Math.max(0, 2L * encoded.length - UNCHARGED_FRAGMENT_BYTES);
     context.memory().reserveAllocatedBytes(chargedBytes, this::checkCancellation);

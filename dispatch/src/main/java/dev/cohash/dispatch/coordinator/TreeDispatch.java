@@ -349,7 +349,7 @@ final class TreeDispatch implements Dispatch {
 
   /** Asks more nodes if an earlier request has not sufficed either. */
   private void requestBackup() {
-    if (!hasTooFewPartitions()) {
+    if (!hasTooFewPartitions() || query.admission().isSaturated()) {
       return;
     }
     int redundancy = backup == null ? BACKUP_REDUNDANCY : BACKUP_REDUNDANCY * BACKUP_REDUNDANCY;

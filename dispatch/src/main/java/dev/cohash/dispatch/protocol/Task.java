@@ -25,6 +25,10 @@ public record Task(
 
   /** Returns how long a healthy peer may be silent while it receives and decodes the fragment. */
   public Duration estimateDeliveryTime() {
-    return Duration.ofMillis(fragment.length / BYTES_PER_MILLISECOND);
+    return estimateDeliveryTime(fragment.length);
+  }
+
+  public static Duration estimateDeliveryTime(int fragmentBytes) {
+    return Duration.ofMillis(fragmentBytes / BYTES_PER_MILLISECOND);
   }
 }

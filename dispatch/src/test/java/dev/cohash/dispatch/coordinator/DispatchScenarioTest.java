@@ -70,14 +70,27 @@ class DispatchScenarioTest {
     }
   }
 
-  @Test
-  void waitsForTheDeliveryOfALargeFragmentAndThenFailsOver() {
+  /** Returns a fragment of 20 MB. */
+  private static Fragment createLargeFragment() {
     long[] values = new SplittableRandom(1).longs(2_500_000).toArray();
     Batch broadcast =
         new Batch(List.of(DataType.BIGINT), List.of(new LongVector(values, null)), values.length);
-    Fragment fragment =
-        new Fragment(
-            SimulatedCluster.PARTITIONED_FRAGMENT.plan(), null, List.of(), List.of(broadcast));
+    return new Fragment(
+        SimulatedCluster.PARTITIONED_FRAGMENT.plan(), null, List.of(), List.of(broadcast));
+  }
+
+  @Test
+  void sendsNoFragmentThatCannotArriveInTime() {
+    SimulatedCluster cluster = createCluster(4);
+    SimulatedQuery query =
+        cluster.submitBudgetedQuery("analyst", 100, createLargeFragment(), ofMillis(300));
+    assertThat(getSqlState(cluster.awaitQuery(query))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(cluster.getExecutionCount()).isZero();
+  }
+
+  @Test
+  void waitsForTheDeliveryOfALargeFragmentAndThenFailsOver() {
+    Fragment fragment = createLargeFragment();
     SimulatedCluster cluster = createCluster(4);
 
     cluster.nodes[3].pauseProcess();

@@ -84,7 +84,13 @@ class MassRestartTest {
       }
       cluster.simulation.runFor(ofSeconds(4));
       SimulatedQuery query = cluster.submitGrouping(false, ofSeconds(3));
-      assertThat(cluster.awaitQuery(query).getIncludedCount()).isPositive();
+      assertThat(cluster.awaitQuery(query).getResult().includedPartitions().stream())
+          .containsExactlyElementsOf(
+              IntStream.range(0, cluster.partitionCount)
+                  .filter(index -> cluster.getReplicas(index).contains(SURVIVOR_ID))
+                  .boxed()
+                  .toList());
+      assertThat(query.getLatency()).isLessThan(ofMillis(2_400));
     }
   }
 

@@ -164,6 +164,27 @@ class OverloadTest {
         .hasSizeGreaterThan(50);
   }
 
+  /** An overloaded coordinator asks for these samples, of which the nodes finish 80 a second. */
+  @ParameterizedTest(name = "{0} queries, {1} ms apart, from {2} users")
+  @CsvSource({"400, 14, 1", "400, 14, 300", "180, 0, 1", "180, 0, 300"})
+  void answersEverySmallestSampleWithinCapacity(int queryCount, int intervalMillis, int userCount) {
+    setCapacity(1);
+    List<SimulatedQuery> queries = new ArrayList<>();
+    for (int index = 0; index < queryCount; index++) {
+      queries.add(
+          cluster.submitBudgetedQuery(
+              "user" + index % userCount, 1.25, PARTITIONED_FRAGMENT, ofSeconds(3)));
+      cluster.simulation.runFor(Duration.ofMillis(intervalMillis));
+    }
+    cluster.simulation.runFor(ofSeconds(3));
+    assertThat(
+            queries.stream()
+                .filter(query -> query.getIncludedCount() < PARTITION_COUNT / 100)
+                .count())
+        .as("refusals")
+        .isZero();
+  }
+
   @Test
   void smallestSamplesBeyondCapacityStillCompleteAtCapacity() {
     setCapacity(1);
