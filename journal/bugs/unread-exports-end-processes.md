@@ -18,7 +18,7 @@ only after the nodes had built their results. Meanwhile:
 
 ## Fix
 
-`LargeResultQueue` runs a role's queries with large estimated results two at a time, and none while its unsent results exceed its share. A query
+`LargeResultQueue` runs a role's queries with large estimated results only as far as they fit its share of the pool, and none while its unsent results exceed its share. A query
 waits at most until 3 s before its deadline, so it is still answered, and one with the default deadline never waits. Queued merges leave a core
 to first samples. A node with a heap over 1 GiB and more than one core uses G1, and otherwise the serial collector's young generation is at most 256 MiB.
 
@@ -27,10 +27,11 @@ The wrong guess was that the queue would suffice. Failed queries of the other ro
 | Version | Of 10 |
 |---|---|
 | Before | 3 and 4 |
-| The queue | 3 |
+| The queue, with at least two exports at a time | 3 |
 | Also a core beside the merges | 3 |
 | Also the smaller young generation | 0, then 5 and 1 on a busier machine |
-| G1 instead | 0 and 0; the slowest answer took 2.7 s |
+| G1 instead | 0 and 0, with answers of up to 2.7 s; 2 on shared cores |
+| Also one export at a time | 0 on shared cores, with answers of up to 0.7 s |
 
 ## Test
 
@@ -38,6 +39,6 @@ The regression script `unread_exports_end_processes.py`, `LargeResultQueueTest` 
 
 ## Cost
 
-A role's third large export waits for the first two. The size is the planner's coarse estimate, so a selective listing of a huge table may
+A role's large export may wait for its earlier ones. The size is the planner's coarse estimate, so a selective listing of a huge table may
 wait needlessly, and a cross join may not wait. Each coordinator has its own queue. G1 needs more memory than the serial collector. The effect of either change of the collectors on
 throughput was not measured.

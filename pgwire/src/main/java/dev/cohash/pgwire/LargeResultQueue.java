@@ -25,9 +25,6 @@ final class LargeResultQueue {
   /** A result is large above the role's limit divided by this. */
   private static final int LARGE_RESULT_DIVISOR = 20;
 
-  /** A size is only an estimate, so this many queries of any size may run together. */
-  private static final int MIN_CONCURRENT_COUNT = 2;
-
   private static final class Entry {
     final long byteCount;
     final long startNanos = System.nanoTime();
@@ -63,7 +60,7 @@ final class LargeResultQueue {
     if (estimatedBytes <= limitBytes / LARGE_RESULT_DIVISOR) {
       return query.get();
     }
-    Entry entry = new Entry(Math.min(estimatedBytes, limitBytes / MIN_CONCURRENT_COUNT));
+    Entry entry = new Entry(Math.min(estimatedBytes, limitBytes));
     addEntry(user, entry);
     try {
       while (canWait(deadlineNanos)

@@ -16,18 +16,18 @@ class LargeResultQueueTest {
   private final ClientMemory memory = new ClientMemory(new MemoryPool(300 * MEGABYTE));
 
   @Test
-  void thirdLargeQueryOfARoleWaits() {
+  void largeQueryWaitsIfItDoesNotFitBesideThoseOfItsRole() {
     BooleanSupplier third =
         () -> {
-          assertThat(startsQuery("maria", 500, LONG_TIMEOUT, () -> true)).isFalse();
+          assertThat(startsQuery("maria", 30, LONG_TIMEOUT, () -> true)).isFalse();
           assertThat(startsQuery("maria", 4, LONG_TIMEOUT, () -> true)).isTrue();
           assertThat(startsQuery("maria", 500, Duration.ofSeconds(3), () -> true)).isTrue();
           return startsQuery("pablo", 500, LONG_TIMEOUT, () -> true);
         };
-    BooleanSupplier second = () -> startsQuery("maria", 500, LONG_TIMEOUT, third);
+    BooleanSupplier second = () -> startsQuery("maria", 40, LONG_TIMEOUT, third);
 
-    assertThat(startsQuery("maria", 500, LONG_TIMEOUT, second)).isTrue();
-    assertThat(startsQuery("maria", 500, LONG_TIMEOUT, second)).as("after the others").isTrue();
+    assertThat(startsQuery("maria", 40, LONG_TIMEOUT, second)).isTrue();
+    assertThat(startsQuery("maria", 500, LONG_TIMEOUT, third)).as("after the others").isTrue();
   }
 
   @Test
