@@ -17,7 +17,7 @@ but not one with five such lines among ordinary ones.
 
 ## Test
 
-`proportional_column_allowance.py`, and `hidden_products.sql` in `CoverageSweepTest`. The module's test that required the estimated width now only requires coverage.
+`proportional_column_allowance.py`, and `hidden_products.sql` in `CoverageSweepTest`. The module's test that required the estimated width now allows a half-width of 150% instead of 30%; the proven bound gives 117%.
 
 ## Cost
 

@@ -305,7 +305,10 @@ final class GroupEstimatorTest {
   void allowsForALargeCustomerInAProductOfColumns() {
     addOrdinaryCustomers(2000, 2);
     addLargeCustomer(200, index -> createSale(0, index == 0 ? 20 : 2, index == 1 ? 200 : 20));
-    assertCovers(sumFirstProduct(storeSales(), createProduct(QUANTITY, PRICE)).drawSamples(50));
+    Intervals intervals =
+        sumFirstProduct(storeSales(), createProduct(QUANTITY, PRICE)).drawSamples(50);
+    assertCovers(intervals);
+    assertThat(intervals.getHalfWidth()).isLessThan(1.5);
   }
 
   /** The price is constant, so it is not the product of two columns with outliers. */
