@@ -341,4 +341,17 @@ public final class Plans {
   public static List<Variable> getSortVariables(List<SortKey> keys) {
     return keys.stream().map(SortKey::variable).toList();
   }
+
+  /** Returns the definitions of an output of a UnionAll or Expand; none for any other node. */
+  public static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
+    return switch (node) {
+      case PlanNode.UnionAll union ->
+          union.inputs().stream()
+              .<Expression>map(input -> input.getOutputs().get(outputIndex))
+              .toList();
+      case PlanNode.Expand expand ->
+          expand.projections().stream().map(row -> row.get(outputIndex)).toList();
+      default -> List.of();
+    };
+  }
 }

@@ -7,7 +7,6 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
-import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,7 +55,7 @@ final class CombinedEstimates {
         for (int index = 0; index < node.getOutputs().size(); index++) {
           eventsByVariable.put(
               node.getOutputs().get(index),
-              PlanFacts.getBranchValues(node, index).stream()
+              Plans.getBranchValues(node, index).stream()
                   .map(value -> collectEvents(List.of(value)))
                   .max(Comparator.comparingInt(Set::size))
                   .orElse(Set.of()));

@@ -3,6 +3,7 @@ package dev.cohash.estimation.manifest;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import java.util.BitSet;
 import java.util.Collection;
@@ -50,7 +51,7 @@ record OutlierAnalysis(PlanFacts facts, RowCountBounds rowCounts, ManifestProfil
             case PlanNode.Project project -> List.of(project.assignments().get(index).expression());
             case PlanNode.Window window ->
                 window.calls().get(index - window.input().getOutputs().size()).arguments();
-            default -> PlanFacts.getBranchValues(node, index);
+            default -> Plans.getBranchValues(node, index);
           };
       operands.forEach(operand -> collectCovariates(operand, covariates));
     }

@@ -94,19 +94,6 @@ public final class PlanFacts {
     return Optional.empty();
   }
 
-  /** Returns the definitions of an output of a UnionAll or Expand; none for any other node. */
-  public static List<Expression> getBranchValues(PlanNode node, int outputIndex) {
-    return switch (node) {
-      case PlanNode.UnionAll union ->
-          union.inputs().stream()
-              .<Expression>map(input -> input.getOutputs().get(outputIndex))
-              .toList();
-      case PlanNode.Expand expand ->
-          expand.projections().stream().map(row -> row.get(outputIndex)).toList();
-      default -> List.of();
-    };
-  }
-
   static int getColumnIndex(PlanNode.Scan scan, Variable variable) {
     return scan.columnIndexes().get(scan.outputs().indexOf(variable));
   }

@@ -17,6 +17,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
@@ -277,7 +278,7 @@ public final class RowSource {
             summary);
       }
       case PlanNode.UnionAll _, PlanNode.Expand _ ->
-          PlanFacts.getBranchValues(node, index).stream()
+          Plans.getBranchValues(node, index).stream()
               .map(value -> getRange(value, summary))
               .reduce(Range.EMPTY, Range::spanRange);
       default -> broadcastRanges.getOrDefault(variable, Range.UNBOUNDED);

@@ -11,6 +11,7 @@ import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
@@ -178,7 +179,7 @@ record SumBounds(RowSource rows, PlanFacts facts, RowCountBounds rowCounts) {
         yield getAbsoluteSum(aggregate.input(), argument, summary, extent);
       }
       case PlanNode.UnionAll _, PlanNode.Expand _ -> {
-        List<Expression> values = PlanFacts.getBranchValues(source, index);
+        List<Expression> values = Plans.getBranchValues(source, index);
         double sum = 0;
         for (int branch = 0; branch < values.size(); branch++) {
           PlanNode input = source.getInputs().get(source instanceof PlanNode.Expand ? 0 : branch);

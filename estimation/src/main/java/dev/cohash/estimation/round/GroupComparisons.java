@@ -12,7 +12,6 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.ExtremeCalls;
 import dev.cohash.estimation.bounds.ValueEncoding;
-import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -200,7 +199,7 @@ final class GroupComparisons {
         case PlanNode.Project project ->
             assignValue(output, project.assignments().get(index).expression());
         case PlanNode.UnionAll _, PlanNode.Expand _ ->
-            PlanFacts.getBranchValues(node, index).forEach(value -> assignValue(output, value));
+            Plans.getBranchValues(node, index).forEach(value -> assignValue(output, value));
         default -> {
           if (node.getInputs().stream().noneMatch(input -> input.getOutputs().contains(output))) {
             estimates.add(output);
