@@ -19,3 +19,6 @@ SELECT count(*) AS products FROM (SELECT sale_id, max(sale_id) OVER (PARTITION B
 SELECT count(*) AS receipts FROM (SELECT DISTINCT ON (receipt_id) price FROM sales ORDER BY receipt_id, sale_id) AS r;
 SELECT count(*) AS duplicates FROM (SELECT count(*) OVER (PARTITION BY sale_id / 2) AS copies FROM sales) AS r WHERE copies >= 2;
 SELECT sum(price) AS total FROM products p, LATERAL (SELECT price FROM sales s WHERE s.product_id = p.product_id ORDER BY sale_id DESC LIMIT 1) AS l;
+-- Where the manifest rules out an unseen row among the first three, the sum must not be scaled.
+SELECT sum(CASE WHEN position <= 3 THEN sale_id ELSE 0 END) / 100.0 AS total, avg(CASE WHEN position <= 2 THEN sale_id ELSE 0 END) AS mean
+FROM (SELECT sale_id, rank() OVER (ORDER BY sale_id DESC) AS position FROM sales) AS r;

@@ -55,6 +55,9 @@ public final class Reduction {
 
   private static final Literal ANY_ROW = createBigint(1);
 
+  /** Exceeds the relative error of bounds that were summed as doubles. */
+  private static final double ROUNDING_ERROR = 1e-9;
+
   private final Reducer reducer;
   private final RowState state;
   private final List<UnseenRows> unseenRows;
@@ -295,9 +298,30 @@ public final class Reduction {
                 && rows.frequency().maxCount() > 0;
       }
     }
+    if (state.isWeighted() || !sampleRange.isEmpty()) {
+      sum = confineEstimate(sum);
+    }
     return mayGrow && !isCount
         ? sum.replaceBounds(sum.low(), separateEnds(sum.low(), sum.high()))
         : sum;
+  }
+
+  /**
+   * Scaling ignores that the unseen rows may add nothing, and equal bounds vouch for the estimate.
+   */
+  private static BoundedValue confineEstimate(BoundedValue sum) {
+    DataType type = sum.estimate().type();
+    Expression encoded = ValueEncoding.encodeExpression(sum.estimate());
+    Expression confined = createLeast(createGreatest(encoded, sum.low()), sum.high());
+    Expression isOutside =
+        isLess(
+            createProduct(applyFunction(ScalarFunction.ABS, encoded), createDouble(ROUNDING_ERROR)),
+            applyFunction(ScalarFunction.ABS, createDifference(confined, encoded)));
+    return sum.replaceEstimate(
+        selectCase(
+            createAnd(isOutside, ValueEncoding.isDecodable(confined, type)),
+            ValueEncoding.decodeExpression(confined, type),
+            sum.estimate()));
   }
 
   private Expression isExcluded(UnseenRows rows) {
