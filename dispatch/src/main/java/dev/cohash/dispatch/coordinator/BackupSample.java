@@ -26,7 +26,11 @@ final class BackupSample {
   /** The partitions of one node and cell. A result must not span cells, which merge its ranges. */
   private record Block(NodeInfo node, List<Integer> partitionIndexes) {}
 
+  /** Each attempt has its own copy of the fragment, on the heap and on the network. */
+  private static final int MAX_SENT_BYTES = 16 << 20;
+
   private final QueryContext query;
+  private final int maxAttemptCount;
   private final AttemptGroup group;
   private final int minIncludedCount;
   private final int maxIncludedCount;
@@ -36,8 +40,14 @@ final class BackupSample {
    * @param group has no attempts yet
    * @param maxIncludedCount the size of the requested sample, which no answer exceeds
    */
-  BackupSample(QueryContext query, AttemptGroup group, int minIncludedCount, int maxIncludedCount) {
+  BackupSample(
+      QueryContext query,
+      AttemptGroup group,
+      int fragmentBytes,
+      int minIncludedCount,
+      int maxIncludedCount) {
     this.query = query;
+    maxAttemptCount = MAX_SENT_BYTES / fragmentBytes;
     this.group = group;
     this.minIncludedCount = minIncludedCount;
     this.maxIncludedCount = maxIncludedCount;
@@ -63,6 +73,9 @@ final class BackupSample {
       // A result cannot be divided, and the last one that is needed must fit into the sample.
       for (List<Integer> chunk :
           Lists.partition(selected, maxIncludedCount - minIncludedCount + 1)) {
+        if (group.getAllAttempts().size() == maxAttemptCount) {
+          return;
+        }
         PartitionSet partitions = PartitionSet.fromIndexes(Ints.toArray(chunk));
         requested = requested.plus(partitions);
         group.setRequired(requested);

@@ -52,6 +52,7 @@ final class TreeDispatch implements Dispatch {
   private final boolean requiresExact;
   private final int minIncludedCount;
   private final int maxSampleSize;
+  private final int fragmentBytes;
   private PartitionSet requested = PartitionSet.EMPTY;
   private PartitionSet inFlight = PartitionSet.EMPTY;
 
@@ -73,6 +74,7 @@ final class TreeDispatch implements Dispatch {
       Runnable listener) {
     this.query = query;
     this.sample = sample;
+    fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
     requiresExact = demand.requiresExact();
     detector = query.requester().getDetector();
@@ -354,7 +356,9 @@ final class TreeDispatch implements Dispatch {
     }
     int redundancy = backup == null ? BACKUP_REDUNDANCY : BACKUP_REDUNDANCY * BACKUP_REDUNDANCY;
     if (backup == null) {
-      backup = new BackupSample(query, backupGroupFactory.get(), minIncludedCount, maxSampleSize);
+      backup =
+          new BackupSample(
+              query, backupGroupFactory.get(), fragmentBytes, minIncludedCount, maxSampleSize);
     }
     backup.requestPartitions(group.getIncluded(), unavailable.getPartitions(), redundancy);
   }

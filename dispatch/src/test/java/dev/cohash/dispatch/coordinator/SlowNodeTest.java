@@ -5,7 +5,10 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +77,18 @@ class SlowNodeTest {
             query ->
                 assertThat(query.getResult().missingPartitions())
                     .containsOnlyKeys(MissingReason.SAMPLED));
+  }
+
+  @Test
+  void sendsFewCopiesOfALargeFragment() {
+    Batch broadcast = Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat(6 << 20))));
+    Fragment fragment =
+        new Fragment(PARTITIONED_FRAGMENT.plan(), null, List.of(), List.of(broadcast));
+    SimulatedCluster cluster = new SimulatedCluster(1, 16, 100).warmUp();
+    cluster.configureBackends(backend -> backend.stepNanos = _ -> SLOW_NANOS);
+    SimulatedQuery query =
+        cluster.awaitQuery(cluster.submitBudgetedQuery("analyst", 1, fragment, ofSeconds(3)));
+    assertThat(query.getResult().executionCount()).isEqualTo(3);
   }
 
   private static List<SimulatedQuery> runQueries(
