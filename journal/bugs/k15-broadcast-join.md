@@ -8,5 +8,5 @@
 - **Tests.** `FinalPlanDeadlineTest.largeBroadcastIsEstimatedFromTheSmallestSample`, `PlanThreadsTest`, `DispatchScenarioTest.sendsNoFragmentThatCannotArriveInTime`, and the script `k15_broadcast_join.py`.
 - **What failed.** Starting at 1/3 left 2 of 8 refused: the large broadcast reached the nodes first, and took their cores. Starting at 1/8 left 1 or 2, since nodes still decoded the previous query's broadcast.
 - **Cost.** Each such query runs 1.25% of the partitions twice. The answer has the wide intervals of an [incomplete broadcast](../../docs/joins.md).
-- **Still open.** On a machine with a load average of 100, the script still failed: of 8 queries one was refused, and one answered after 1.28 s. It was not run on an idle machine.
+- **Still open.** On a machine with a load average of 75 to 100, the script failed in both runs: each refused 1 of 8 queries, and one answer took 1.28 s. It was not run on an idle machine.
   Garbage collection of the gathered rows on the coordinator is suspected, but was not measured. Ending the first round at the size that can still be broadcast was not tried.

@@ -19,7 +19,7 @@
 - **Cost.** A burst of expensive queries over the limit gets answers from 1.25% of the partitions and some dozens of groups, which keep P3 but are rarely useful.
   In a burst of over a quarter of the limit, a query may wait 1/32 of its timeout.
 - **Still open.** A shed query of this kind costs about 50 ms of CPU in new processes, 40% of it in the JIT compilers, so the script needs nearly all of its 18 core-seconds. It was not run on an idle machine.
-  Beside a load average of 30 to 100 on 32 virtual CPUs, 72 to 300 of its queries were answered, and the script passed in 2 of 14 runs of the successive versions, among them the only run of the last.
+  Beside a load average of 30 to 100 on 32 virtual CPUs, 72 to 300 of its queries were answered, and the script passed in 2 of 15 runs of the successive versions, and in 1 of 2 of the last.
   A single pass of worst-case bounds, and sampling the groups on the nodes, would lower the cost; neither was tried.
 - **Limit.** No system answers more queries than its cores can parse, plan and run on 1% of the partitions by the deadline. `OverloadTest.smallestSamplesBeyondCapacityStillCompleteAtCapacity`
   offers 200 a second to nodes that can execute 100, and so must allow refusals.
