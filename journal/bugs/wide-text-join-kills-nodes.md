@@ -35,6 +35,7 @@ Wrong guesses:
 
 Generated queries (`HeavyQueryTest`) then found allocations outside any computation. Formatting a row of 1,500 shared texts is now charged
 with the result. A node charges each attempt for its fragment, and survives a message that it has no room to encode or decode.
+With 32 workers on 256 MiB, a node still exited. The probable cause was 8 MiB of uncharged buffers for each worker, which now scale with the heap.
 
 ## Test
 
@@ -43,4 +44,5 @@ The regression script `wide_text_join_kills_nodes.py`; `OutOfMemoryHandlerTest`,
 ## Cost
 
 A process that has used half of its heap holds a reserve of a sixteenth, at most 128 MiB. Queries that held more than the pool, and
-survived, may now be refused. Without a checkpoint, a query that allocates many small objects can still make another thread fail first.
+survived, may now be refused: with 1 GiB, a sampled pivot of 40 columns and 15,000 groups now is, and one of 25 columns is not.
+Without a checkpoint, a query that allocates many small objects can still make another thread fail first.

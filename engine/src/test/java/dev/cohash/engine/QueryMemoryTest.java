@@ -58,6 +58,13 @@ class QueryMemoryTest {
   }
 
   @Test
+  void refusesToPackRowsThatNoMessageCanCarry() {
+    assertThatExceptionOfType(SqlException.class)
+        .isThrownBy(repeatText(4000)::toPackedBytes)
+        .withMessageContaining("too large to send");
+  }
+
+  @Test
   void chargesTheBuffersOfSubexpressions() {
     assertThat(executePlan(createFilter(100_000, 20)).rowCount()).isEqualTo(20);
     assertThat(executePlan(createFilter(100, 2000)).rowCount()).isEqualTo(100);

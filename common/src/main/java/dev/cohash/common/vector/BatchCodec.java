@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.memory.ArrayAllocator;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
@@ -53,7 +54,11 @@ final class BatchCodec {
 
   private static final List<TypeKind> KINDS = List.of(TypeKind.values());
 
+  /** Four times the largest message, since a merge may still shrink a result before it is sent. */
+  private static final int MAX_PACKED_BYTES = 256 << 20;
+
   private ByteBuffer buffer;
+  private boolean isPacked;
 
   private BatchCodec(ByteBuffer buffer) {
     this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
@@ -93,6 +98,7 @@ final class BatchCodec {
       return writeBatch(batch);
     }
     BatchCodec codec = new BatchCodec(ByteBuffer.allocate(20));
+    codec.isPacked = true;
     codec.buffer.putInt(PACKED_BATCH).putLong(0).putInt(rowCount).putInt(batch.columns().size());
     long decodedByteCount = 0;
     for (int columnIndex = 0; columnIndex < batch.columns().size(); columnIndex++) {
@@ -288,6 +294,7 @@ final class BatchCodec {
       }
       buffer.putInt(offset);
     }
+    checkPackedSize(offset);
     reserveBytes(offset);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
       if (!text.isNull(rowIndex)) {
@@ -325,6 +332,7 @@ final class BatchCodec {
         DataType elementType = requireNonNull(type.elementType());
         VectorBuilder builder = new VectorBuilder(elementType);
         elements.forEach(builder::appendValue);
+        checkPackedSize(0);
         reserveBytes(4).putInt(elements.size());
         writeVector(elementType, builder.build(), elements.size());
       }
@@ -368,6 +376,15 @@ final class BatchCodec {
 
   private void skipBytes(int byteCount) {
     buffer.position(buffer.position() + byteCount);
+  }
+
+  /** Refuses rows that no message could carry, before their text or arrays are copied. */
+  private void checkPackedSize(long addedBytes) {
+    long byteCount = buffer.position() + addedBytes;
+    if (isPacked && byteCount > MAX_PACKED_BYTES) {
+      throw MemoryPool.createLimitError(
+          "a partial result of at least %d bytes is too large to send".formatted(byteCount));
+    }
   }
 
   private ByteBuffer reserveBytes(long byteCount) {

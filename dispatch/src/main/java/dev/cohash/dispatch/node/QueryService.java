@@ -2,6 +2,7 @@ package dev.cohash.dispatch.node;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.attempt.CellAggregation;
 import dev.cohash.dispatch.attempt.Requester;
 import dev.cohash.dispatch.attempt.ResultMemory;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's side of the query protocol and of heartbeats. Confined to the event loop. */
 public final class QueryService {
   private static final int MAX_ATTEMPT_COUNT = 10_000;
+  private static final int FRAGMENT_POOL_DIVISOR = 8;
 
   /** The tasks that a restarted node executes as duplicates before it is preferred. */
   private static final int WARMUP_TASK_COUNT = 10;
@@ -42,6 +44,10 @@ public final class QueryService {
   private final MergeService merges;
   private final TaskRegistry tasks;
   private final Requester requester;
+
+  /** Is used first, so that a query that fills the main pool fails no ordinary broadcast. */
+  private final MemoryPool fragmentPool;
+
   private final Map<Long, PollResponder> responders = new HashMap<>();
   private Map<Integer, Integer> delayMillisByPartition = Map.of();
 
@@ -50,6 +56,8 @@ public final class QueryService {
       Transport transport, QueryBackend backend, RandomGenerator random, boolean faultInjection) {
     this.transport = transport;
     this.backend = backend;
+    fragmentPool =
+        new MemoryPool(backend.getMemoryPool().getCapacityBytes() / FRAGMENT_POOL_DIVISOR);
     CoreScheduler scheduler =
         new CoreScheduler(
             backend.getCoreCount(), backend.getMemoryPool(), transport.getEventLoop());
@@ -98,9 +106,11 @@ public final class QueryService {
   }
 
   private void openResponder(Address sender, Poll poll, Assignment assignment) {
-    ResultMemory memory =
-        new ResultMemory(backend.getMemoryPool(), "a plan and its broadcast rows");
-    RemoteError error = memory.setByteCount(assignment.task().fragment().length);
+    int byteCount = assignment.task().fragment().length;
+    MemoryPool pool =
+        byteCount <= fragmentPool.getAvailableBytes() ? fragmentPool : backend.getMemoryPool();
+    ResultMemory memory = new ResultMemory(pool, "a plan and its broadcast rows");
+    RemoteError error = memory.setByteCount(byteCount);
     if (error != null) {
       Progress progress = Progress.createIdle(PartitionSet.EMPTY, Usage.NONE);
       transport.sendMessage(

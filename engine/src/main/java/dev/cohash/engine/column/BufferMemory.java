@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BufferMemory {
   /** The heap outside the memory pool covers this much for every operator tree. */
-  private static final long UNCHARGED_BYTES = 8 << 20;
+  private static final long UNCHARGED_BYTES =
+      Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   private static final ScopedValue<BufferMemory> CURRENT = ScopedValue.newInstance();
 

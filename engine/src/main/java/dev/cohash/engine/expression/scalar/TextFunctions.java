@@ -87,6 +87,11 @@ final class TextFunctions {
   }
 
   static String joinTexts(String separator, List<@Nullable Object> texts) {
+    long length = -separator.length();
+    for (Object text : texts) {
+      length += text == null ? 0 : separator.length() + text.toString().length();
+    }
+    TextLimit.checkLength(length);
     return Joiner.on(separator).skipNulls().join(texts);
   }
 
