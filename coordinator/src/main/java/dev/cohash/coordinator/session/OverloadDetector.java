@@ -101,9 +101,15 @@ public final class OverloadDetector {
       return Load.NORMAL;
     }
     long backlogAgeNanos = nowNanos - recent.get((int) highCount).budget.startNanos();
-    long minWindowNanos = timeoutNanos / MIN_WINDOW_DIVISOR;
+    // A smaller burst needs less time for its smallest samples, so it can be measured for longer.
+    long maxWindowNanos = timeoutNanos / MAX_WINDOW_DIVISOR;
+    long minWindowNanos =
+        Math.clamp(
+            maxWindowNanos / competitorCount * overloadCount,
+            timeoutNanos / MIN_WINDOW_DIVISOR,
+            maxWindowNanos);
     long windowNanos =
-        Math.max(minWindowNanos, Math.min(backlogAgeNanos, timeoutNanos / MAX_WINDOW_DIVISOR));
+        Math.max(minWindowNanos, Math.min(backlogAgeNanos, maxWindowNanos));
     long completionCount =
         completionNanos.stream().filter(timeNanos -> nowNanos - timeNanos <= windowNanos).count();
     if (competitorCount * windowNanos <= completionCount * timeoutNanos / 2) {

@@ -21,6 +21,7 @@ class OverloadDetectorTest {
     "12, 3000, 1000, NORMAL",
     "20, 3000, 1000, HIGH",
     "40, 3000, 1000, SEVERE",
+    "70, 3000, 400, OVERLOADED",
     "300, 3000, 100, OVERLOADED",
     "12, 100, 50, NORMAL",
     "300, 120000, 30000, NORMAL"
@@ -49,6 +50,17 @@ class OverloadDetectorTest {
     assertThat(getLoad(queries.get(15), 10)).isEqualTo(Load.NORMAL);
     queries.subList(1, 20).forEach(query -> detector.removeQuery(query, false, toNanos(20)));
     assertThat(getLoad(queries.getLast(), 20)).isEqualTo(Load.NORMAL);
+  }
+
+  @Test
+  void smallBurstIsMeasuredUntilItsFirstQueriesCanComplete() {
+    List<OpenQuery> queries = addQueries("analyst", 70, 0, 3_000);
+    assertThat(getLoad(queries.getFirst(), 200)).isEqualTo(Load.NORMAL);
+    assertThat(getLoad(queries.getLast(), 200)).isEqualTo(Load.UNMEASURED);
+
+    queries.subList(0, 15).forEach(query -> detector.removeQuery(query, false, toNanos(250)));
+
+    assertThat(getLoad(queries.getLast(), 400)).isEqualTo(Load.NORMAL);
   }
 
   @Test
