@@ -108,8 +108,7 @@ public final class OverloadDetector {
             maxWindowNanos / competitorCount * overloadCount,
             timeoutNanos / MIN_WINDOW_DIVISOR,
             maxWindowNanos);
-    long windowNanos =
-        Math.max(minWindowNanos, Math.min(backlogAgeNanos, maxWindowNanos));
+    long windowNanos = Math.max(minWindowNanos, Math.min(backlogAgeNanos, maxWindowNanos));
     long completionCount =
         completionNanos.stream().filter(timeNanos -> nowNanos - timeNanos <= windowNanos).count();
     if (competitorCount * windowNanos <= completionCount * timeoutNanos / 2) {
