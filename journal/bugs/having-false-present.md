@@ -14,7 +14,7 @@ and a further condition on first rows (33%), ignored the lowered rate.
 
 ## Fix
 
-Every filter on estimates lowers the error rate by its selected share. A count of unseen values that is not negligible is at least 1. Windows compare the missing share with the lowered rate; for a
+Every filter on estimates lowers the error rate by its selected share. A count of unseen values that is not negligible is at least 1, and has the variance of at least one seen value; without that, a sweep still found 64% of a few `present` rows false at 90%. Windows compare the missing share with the lowered rate; for a
 filter on a rank, the share is that of the other conditions among the rows of that rank.
 
 ## Test

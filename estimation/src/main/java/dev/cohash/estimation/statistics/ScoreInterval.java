@@ -134,7 +134,10 @@ final class ScoreInterval {
     return widened;
   }
 
-  /** Returns an upper limit of the count in the missing partitions, given {@code seenCount}. */
+  /**
+   * Returns an upper limit of the count in the missing partitions, given {@code seenCount}. A seen
+   * count of 0 does not show that the variance is 0.
+   */
   double computeCountLimit(double seenCount, double ratio, double clusterSize) {
     return isRare((seenCount + 1) * ratio)
         ? 0
@@ -142,7 +145,11 @@ final class ScoreInterval {
             1,
             seenCount * ratio
                 + computeMargin(
-                    ratio, seenCount * clusterSize, MAX_DEGREES, clusterSize, clusterSize)
+                    ratio,
+                    Math.max(1, seenCount) * clusterSize,
+                    MAX_DEGREES,
+                    clusterSize,
+                    clusterSize)
                 + 0.5 / (1 + ratio));
   }
 }
