@@ -7,6 +7,8 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -121,6 +123,20 @@ public final class QueryExecutor {
     return rounds.stream().anyMatch(round -> round.isDiscarded() && round.rowCount() > 0)
         ? Optional.of(createAnswer(stage, rounds))
         : Optional.empty();
+  }
+
+  /** Returns whether the query has a percentile, which {@link #computeFallback} cannot estimate. */
+  public boolean hasPercentile() {
+    return Plans.containsMatch(
+        plan.root(),
+        node ->
+            node instanceof PlanNode.Aggregate aggregate
+                && aggregate.calls().stream()
+                    .map(AggregateCall::function)
+                    .anyMatch(
+                        function ->
+                            function == AggregateFunction.PERCENTILE_CONT
+                                || function == AggregateFunction.PERCENTILE_DISC));
   }
 
   /** Returns the lines of EXPLAIN for a planned query: its plan, rounds and bounds. */

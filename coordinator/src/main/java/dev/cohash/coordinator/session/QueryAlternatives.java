@@ -69,8 +69,7 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
 
   @Override
   public Optional<Answer> computeFromGroupSample() {
-    return requested.runComputation(
-        () -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT));
+    return requested.runComputation(() -> sampleGroups(executor, GroupSampler.DEFAULT_BYTE_COUNT));
   }
 
   @Override
@@ -84,7 +83,7 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
           DispatchedQuery query = openSmallest();
           QueryExecutor sampling = executorFactory.createExecutor(query, maxMissingGroups);
           return query.runComputation(
-              () -> sampling.computeFallback(maxSampleBytes).orElseGet(sampling::computeAnswer));
+              () -> sampleGroups(sampling, maxSampleBytes).orElseGet(sampling::computeAnswer));
         });
   }
 
@@ -120,6 +119,10 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
     if (smallest != null) {
       smallest.close();
     }
+  }
+
+  private static Optional<Answer> sampleGroups(QueryExecutor executor, long maxSampleBytes) {
+    return executor.hasPercentile() ? Optional.empty() : executor.computeFallback(maxSampleBytes);
   }
 
   private synchronized DispatchedQuery openSmallest() {

@@ -138,6 +138,10 @@ public final class Reduction {
             function == AggregateFunction.COUNT
                 ? negatePredicate(isAbsent(value.estimate()))
                 : isNonzero(value.estimate()));
+    if (state.isWeighted()
+        && (function == AggregateFunction.COUNT || function == AggregateFunction.SUM)) {
+      contributes = createAnd(contributes, isNonzero(state.weight()));
+    }
     Expression isSeen =
         createAnd(negatePredicate(value.unseen()), createOr(state.certain(), contributes));
     return new BoundedValue(
