@@ -14,6 +14,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.RemovalMeasurement;
+import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
@@ -52,13 +53,24 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
 
   /** Returns the notices. */
   List<String> discardPartitions() {
+    SqlException error =
+        LoadContext.createRetryableError(
+            "the statement conflicted with concurrent batches %d times"
+                .formatted(MAX_ATTEMPT_COUNT));
     try (PartitionRepairer repairer = new PartitionRepairer(context)) {
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
         ClusterState state = context.metadata().getLastKnownState();
         Map<Integer, Description> contents = findContents(state);
         repairer.claimPriority();
-        if (commitReplacement(state, contents)
-            instanceof CommitResult.Committed(long loadVersion)) {
+        CommitResult result;
+        try {
+          result = commitReplacement(state, contents);
+        } catch (ReplicaRefusalException refusal) {
+          // The node with the surviving rows may have been starting, and missed the deltas.
+          error = refusal;
+          continue;
+        }
+        if (result instanceof CommitResult.Committed(long loadVersion)) {
           LoggerFactory.getLogger(PartitionDiscarder.class)
               .warn("Discarded partitions {} at load version {}", contents.keySet(), loadVersion);
           List<String> notices = new ArrayList<>();
@@ -86,8 +98,7 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
         }
       }
     }
-    throw LoadContext.createRetryableError(
-        "the statement conflicted with concurrent batches %d times".formatted(MAX_ATTEMPT_COUNT));
+    throw error;
   }
 
   /** Makes the primary keys unique, declares the partitions complete, and returns the notices. */
