@@ -100,6 +100,11 @@ public enum ScalarFunction {
    */
   EXACT_NUMERIC,
   /**
+   * (numeric) -> double precision. It never fails, and neither does a product of two results,
+   * because a magnitude above 1e100 becomes infinite.
+   */
+  SATURATED_DOUBLE,
+  /**
    * (key, distance, fallback), all double precision: the bound of a RANGE frame. It is the sum of
    * the first two, which overflows to infinity, or the fallback if they are opposite infinities.
    */

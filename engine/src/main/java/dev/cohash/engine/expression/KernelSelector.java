@@ -91,7 +91,8 @@ final class KernelSelector {
       case GREATEST, LEAST -> call.type().hasLongEncoding() ? new ExtremeNode(factory, call) : null;
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
       case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
-      case CAST -> hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
+      case CAST, SATURATED_DOUBLE ->
+          hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
           new BitwiseNode(factory, call);
       case HISTOGRAM_BIN -> createHistogramBin();

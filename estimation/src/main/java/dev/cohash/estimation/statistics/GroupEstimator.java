@@ -3,6 +3,7 @@ package dev.cohash.estimation.statistics;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -360,6 +361,11 @@ public final class GroupEstimator {
     double[] seen = groups.readValues(call.output());
     VectorBuilder estimates = new VectorBuilder(type);
     for (int group = 0; group < seen.length; group++) {
+      // Bounds would take an overflowed numeric for infinity, and prove false comparisons.
+      if (type.kind() == TypeKind.NUMERIC && Double.isInfinite(seen[group])) {
+        throw TypeLimits.createRangeError(
+            DataType.DOUBLE, requireNonNull(seenVector.getValue(type, group)));
+      }
       double value =
           localGroups.get(group) || seenVector.isNull(group)
               ? seen[group]

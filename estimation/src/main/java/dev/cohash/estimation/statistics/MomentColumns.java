@@ -25,6 +25,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.DoubleExpressions;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
@@ -151,6 +152,9 @@ final class MomentColumns {
   }
 
   private static Expression encodeSafely(Variable value) {
+    if (value.type().kind() == TypeKind.NUMERIC) {
+      return applyFunction(ScalarFunction.SATURATED_DOUBLE, value);
+    }
     Expression encoded = ValueEncoding.encodeExpression(value);
     if (!value.type().kind().isFloatingPoint()) {
       return encoded;

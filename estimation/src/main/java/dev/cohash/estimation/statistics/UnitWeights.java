@@ -15,9 +15,13 @@ record UnitWeights(int unitCount, double sum, double squares, double ratio, doub
     return ratio / (1 + ratio);
   }
 
-  /** Returns the degrees of freedom of the residuals: Kish's effective unit count, less one. */
+  /**
+   * Returns the degrees of freedom of the residuals: Kish's effective unit count, less one. There
+   * are none if the squares overflow or underflow.
+   */
   double getDegrees() {
-    return sum > 0 ? sum * sum / squares - 1 + 1e-9 : 0;
+    double effectiveCount = sum * sum / squares;
+    return sum > 0 && Double.isFinite(effectiveCount) ? effectiveCount - 1 + 1e-9 : 0;
   }
 
   /** Returns whether there are enough units to estimate both a slope and its residuals. */

@@ -31,7 +31,9 @@ final class EstimateErrorTest {
                 "CREATE TABLE products (id integer PRIMARY KEY) DISTRIBUTED REPLICATED",
                 "INSERT INTO products SELECT i FROM generate_series(0, 49) i",
                 "CREATE TABLE sales (id integer PRIMARY KEY, product integer) DISTRIBUTED BY (id)",
-                "INSERT INTO sales SELECT i, i % 50 FROM generate_series(1, 999) i"));
+                "INSERT INTO sales SELECT i, i % 50 FROM generate_series(1, 999) i",
+                "CREATE TABLE readings (id integer PRIMARY KEY, huge float8, tiny float8)",
+                "INSERT INTO readings SELECT i, i * 1e300, i * 1e-300 FROM generate_series(1, 99) i"));
   }
 
   @AfterAll
@@ -51,7 +53,9 @@ final class EstimateErrorTest {
         "SELECT product, sum(100 / product) OVER () FROM sales GROUP BY 1 HAVING count(*) >= 20",
         "SELECT sum(100 / (id - 1)) FROM sales WHERE id > (SELECT count(*) - 998 FROM sales WHERE product >= 0)",
         "SELECT 100 / (id - 100) FROM (SELECT id + 100 AS id FROM products) p WHERE NOT EXISTS (SELECT 1 FROM sales WHERE sales.id = p.id)",
-        "SELECT (SELECT id FROM sales WHERE product = p.id AND id < 50) FROM products p"
+        "SELECT (SELECT id FROM sales WHERE product = p.id AND id < 50) FROM products p",
+        "SELECT product, sum(id * 1e200), avg(id * -1e200) FROM sales GROUP BY 1",
+        "SELECT id % 3, sum(huge), sum(tiny) FROM readings GROUP BY 1"
       })
   void answersAQueryThatSucceedsExactly(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);

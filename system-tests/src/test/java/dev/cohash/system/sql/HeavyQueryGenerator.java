@@ -49,7 +49,7 @@ final class HeavyQueryGenerator {
           "string_to_array(body || id, NULL)",
           "string_to_array(left(body, 400), 'a')",
           "ARRAY[body, body, id::text]",
-          "id * 1e120",
+          "(id || repeat('7', 900))::numeric",
           "id / 7.0",
           "(SELECT array_agg(id) FROM lines WHERE product_id < 20) || id::bigint",
           "(SELECT string_agg(body, '') FROM notes)");

@@ -59,7 +59,7 @@ public final class SplitDecimalNode extends CallNode {
               && (types.size() == 1
                   || (call.arguments().getLast() instanceof Literal(_, Long digits)
                       && digits == call.type().scale()));
-      case CAST ->
+      case CAST, SATURATED_DOUBLE ->
           readsVariableScale
               ? call.type().kind() == TypeKind.DOUBLE || hasFixedScale(call.type())
               : call.type().equals(DataType.NUMERIC) && hasFixedScale(types.getFirst());
@@ -80,7 +80,8 @@ public final class SplitDecimalNode extends CallNode {
                   first, call.arguments().getFirst().type(), rowCount, results, this::computeRow)
               ? new ObjectVector(results, first.nulls())
               : null;
-      case ROUND, CAST, FLOOR, CEIL, ABS, NEGATE -> convertValues(first, rowCount);
+      case ROUND, CAST, SATURATED_DOUBLE, FLOOR, CEIL, ABS, NEGATE ->
+          convertValues(first, rowCount);
       case DIVIDE -> divideValues(first, evaluateArgument(1), rowCount);
       default -> combineValues(first, evaluateArgument(1), rowCount);
     };

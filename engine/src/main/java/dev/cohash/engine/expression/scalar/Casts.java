@@ -26,7 +26,16 @@ final class Casts {
   private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
   private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
 
+  private static final double MAX_UNSATURATED_MAGNITUDE = 1e100;
+
   private Casts() {}
+
+  static double saturateNumeric(BigDecimal value) {
+    double converted = value.doubleValue();
+    return Math.abs(converted) > MAX_UNSATURATED_MAGNITUDE
+        ? Math.copySign(Double.POSITIVE_INFINITY, converted)
+        : converted;
+  }
 
   /** Returns {@code value} in the boxed class of {@code target}; the caller checks its range. */
   static Object castValue(Object value, DataType source, DataType target, ZoneId zone) {

@@ -138,6 +138,7 @@ public final class ScalarFunctions {
       case ABS, SIGN, FLOOR, CEIL, ROUND, TRUNC, SQRT, EXP, LN, LOG10, LOG, POWER, CBRT ->
           NumberFunctions.applyFunction(arguments);
       case EXACT_NUMERIC -> NumericMath.convertExactly(arguments.getDouble(0));
+      case SATURATED_DOUBLE -> Casts.saturateNumeric(arguments.getDecimal(0));
       case FRAME_BOUND -> {
         double bound = arguments.getDouble(0) + arguments.getDouble(1);
         yield Double.isNaN(bound) && !Double.isNaN(arguments.getDouble(0))
