@@ -1,8 +1,12 @@
-# A round stalls although the nodes are idle (open)
+# A round stalled although the nodes were idle
 
-- **Found by** `RandomQueryTest`, seed 148 of the schema "multiple roots with split keys".
-- **Symptom.** That schema's 200 queries took 18 s at 97318b67. Later they took 82 s and passed, and once 124 s, with fewer rows than expected for this query.
-  That is about the deadline of 2 minutes, so the answer was probably a labeled fallback; the test does not print the label.
-- **Cause.** Unknown; a regression between 97318b67 and b7ff659a. In a thread dump, the plan waits in `RoundScheduler.runSite`, and no node has a running worker.
-  It also stalled with the earlier `CoreScheduler`, and without the removal of fragments in `LocalTask`.
-- **Test.** `RandomQueryTest` skips this one query, and compares the next instead. `-Drandom.stallingSeed=-1` runs it. Remove the skip with the fix.
+- **Found by** `RandomQueryTest` on 32 cores, seed 148 of the schema "multiple roots with split keys".
+- **Symptom.** A query of 1 s took three quarters of its deadline, and lacked rows. In all reproductions the answer was labeled approximate, with 2 of 5 partitions and `_groups_possibly_missing`.
+  Other runs were prompt, but approximate from about half of the buckets. It needs many cores: `-XX:ActiveProcessorCount=32` showed it in 4 of 8 runs.
+- **Cause.** Each worker of this large plan is charged about 130 MB of buffers, so a node's workers filled the pool. The scheduler took that for a growing result and closed the job.
+  A closed job starts no further partition until its round has ended, so the coordinator waited for partitions that no node would start.
+- **Fix.** A shortage first only ends the workers. Large results close the job as before. With small results, the job restarts with one worker, or late in the round samples each partition at once.
+  A restart also reopens a closed job, whose new queues would otherwise have waited in the same way.
+- **Tests.** `CoreSchedulerTest.jobWhoseBuffersFillTheMemoryAsksForARestartWithOneWorker` and the three after it. The query was then exact in 80 of 80 runs, and `RandomQueryTest` includes it.
+- **What failed.** Halving the workers left 12 of 80 answers approximate: a prepared fragment keeps the buffers of idle executions, so only a new preparation frees them.
+- **Cost.** Such a job repeats up to a third of its round, on one core. A job with large results still leaves its unstarted partitions until the round ends.

@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -68,9 +70,7 @@ public final class CoreScheduler {
 
   /** Limits {@code job} to one worker from now on; returns whether that can save memory. */
   public synchronized boolean limitToOneWorker(Job job) {
-    boolean canSaveMemory = job.maxWorkerCount > 1 && job.hasHadSeveralWorkers;
-    job.maxWorkerCount = 1;
-    return canSaveMemory;
+    return job.limitToOneWorker();
   }
 
   /** Moves the end of the round of {@code job} to {@code timeNanos} if that is earlier. */
@@ -161,8 +161,8 @@ public final class CoreScheduler {
   private synchronized void handleTick() {
     isTickScheduled = false;
     long nowNanos = accountTime();
-    relieveMemory();
     for (Job job : List.copyOf(jobs)) {
+      job.relieveMemory();
       job.checkDeadlines(nowNanos);
       for (Worker worker : job.findOverrunningWorkers(nowNanos)) {
         worker.queue.cutOff = worker.queue.cutOff.plus(worker.getPartitions());
@@ -176,16 +176,6 @@ public final class CoreScheduler {
       completeQueues(job);
     }
     assignCores();
-  }
-
-  /** Before the pool is exhausted, a job that holds much of it returns the sample that it has. */
-  private void relieveMemory() {
-    long thresholdBytes = pool.getCapacityBytes() / 8;
-    if (pool.getAvailableBytes() < thresholdBytes) {
-      jobs.stream()
-          .filter(job -> job.memory.getReservedBytes() > thresholdBytes)
-          .forEach(Job::closeEarly);
-    }
   }
 
   /** Lets the parked workers of a job whose memory is revoked reach the check that fails them. */
@@ -273,16 +263,29 @@ public final class CoreScheduler {
     long nowNanos = accountTime();
     removeWorker(worker);
     if (rows == null) {
-      removeQueue(worker.job, worker.queue);
-      worker.queue.completion.completeExceptionally(error);
+      failQueue(worker.job, worker.queue, requireNonNull(error));
     } else {
       PartialResult result = worker.createResult(rows);
       worker.queue.results.add(result);
       worker.job.costs.recordResult(
           worker.steps.size(), worker.drainCoreNanos(nowNanos), result.getByteCount());
-      completeQueues(worker.job);
+      if (worker.job.needsRestart(nowNanos)) {
+        // The owner of the job responds to this SQLSTATE with limitToOneWorker.
+        failQueue(
+            worker.job,
+            worker.queue,
+            MemoryPool.createLimitError("the buffers of the query's workers exhaust the memory"));
+      } else {
+        worker.job.closeIfMemoryIsShort(worker.queue, nowNanos);
+        completeQueues(worker.job);
+      }
     }
     assignFreeCores(null, nowNanos);
+  }
+
+  private void failQueue(Job job, StepQueue queue, Throwable error) {
+    removeQueue(job, queue);
+    queue.completion.completeExceptionally(error);
   }
 
   private void completeQueues(Job job) {

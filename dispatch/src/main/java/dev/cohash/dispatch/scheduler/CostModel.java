@@ -47,6 +47,11 @@ final class CostModel {
     return maxResultBytes;
   }
 
+  /** Returns the decoded size of all results. */
+  long getResultBytes() {
+    return resultBytes;
+  }
+
   boolean hasResult() {
     return resultStepCount > 0;
   }

@@ -39,6 +39,9 @@ public final class Job {
   /** Similar jobs complete in order of arrival, which is the same on every node. */
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Results below the pool's capacity divided by this did not cause a shortage of memory. */
+  private static final int SMALL_RESULT_DIVISOR = 64;
+
   final SchedulingPolicy policy;
   final List<StepQueue> queues = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
@@ -53,8 +56,9 @@ public final class Job {
   /** What its executions are charged to. */
   MemoryPool.Reservation memory;
 
-  int maxWorkerCount = Integer.MAX_VALUE;
+  private int maxWorkerCount = Integer.MAX_VALUE;
   boolean hasHadSeveralWorkers;
+  private boolean hasExhaustedMemory;
 
   /** Whether its time or memory has run out, so that its started queues hand out no more steps. */
   private boolean hasClosed;
@@ -76,11 +80,15 @@ public final class Job {
 
   /** Closes the queues whose results are due. */
   void checkDeadlines(long nowNanos) {
-    boolean maySample = !policy.goal().requiresExact();
-    if (maySample && !hasClosed && costs.getFinishedStepCount() > 0) {
+    if (!policy.goal().requiresExact() && !hasClosed && costs.getFinishedStepCount() > 0) {
       closeIfDue(nowNanos);
       probeResult(nowNanos);
     }
+    closeQueues(nowNanos);
+  }
+
+  private void closeQueues(long nowNanos) {
+    boolean maySample = !policy.goal().requiresExact();
     for (StepQueue queue : queues) {
       if (queue.hasStarted && !queue.isClosed) {
         long ageNanos = nowNanos - queue.startNanos;
@@ -92,12 +100,74 @@ public final class Job {
     }
   }
 
-  /** Makes the job return the sample that it has, if a sample is of use. */
-  void closeEarly() {
-    if (!policy.goal().requiresExact() && !hasClosed && costs.getFinishedStepCount() > 0) {
+  /**
+   * Before the pool is exhausted, a job that holds much of it ends its workers after their current
+   * steps. Their results show what the memory is used for. An exact job continues.
+   */
+  void relieveMemory() {
+    if (!policy.goal().requiresExact()
+        && costs.getFinishedStepCount() > 0
+        && isExhaustingMemory()) {
+      hasExhaustedMemory = true;
+      workers.forEach(worker -> worker.isEnding = true);
+    }
+  }
+
+  /**
+   * Returns whether the idle buffers of several workers exhaust the memory, early enough in the
+   * round that a restart with one worker reads more than the job has read.
+   */
+  boolean needsRestart(long nowNanos) {
+    return isHoldingMemoryWithoutWorkers()
+        && !hasLargeResults()
+        && canRestart()
+        && nowNanos - budget.getProbeNanos() < 0;
+  }
+
+  /**
+   * After a shortage of memory, ends the job with its sample if its results are large. Otherwise
+   * only {@code queue} ends, so that the unstarted queues do not wait for the end of the round.
+   *
+   * @param queue has just received a result
+   */
+  void closeIfMemoryIsShort(StepQueue queue, long nowNanos) {
+    if (hasExhaustedMemory && !hasClosed && hasLargeResults()) {
       hasClosed = true;
       abandonNanos = budget.getStopNanos(0, 0, 0) + budget.getOverrunNanos();
+      closeQueues(nowNanos);
+    } else if (isHoldingMemoryWithoutWorkers()) {
+      queue.isClosed = true;
     }
+  }
+
+  private boolean hasLargeResults() {
+    return costs.getResultBytes() > memory.getPool().getCapacityBytes() / SMALL_RESULT_DIVISOR;
+  }
+
+  private boolean isHoldingMemoryWithoutWorkers() {
+    return hasExhaustedMemory && !hasClosed && workers.isEmpty() && isExhaustingMemory();
+  }
+
+  private boolean canRestart() {
+    return maxWorkerCount > 1 && hasHadSeveralWorkers;
+  }
+
+  private boolean isExhaustingMemory() {
+    MemoryPool pool = memory.getPool();
+    long thresholdBytes = pool.getCapacityBytes() / 8;
+    return pool.getAvailableBytes() < thresholdBytes && memory.getReservedBytes() > thresholdBytes;
+  }
+
+  /** See {@link CoreScheduler#limitToOneWorker}. */
+  boolean limitToOneWorker() {
+    boolean canSaveMemory = canRestart();
+    maxWorkerCount = 1;
+    if (canSaveMemory && hasExhaustedMemory) {
+      // The restart discards the sample, and a closed job would not start the new queues.
+      hasExhaustedMemory = false;
+      hasClosed = false;
+    }
+    return canSaveMemory;
   }
 
   /** A job that can become exact keeps no time for a large result, since no estimate follows. */

@@ -5,8 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
@@ -24,6 +26,9 @@ class CoreSchedulerTest {
   private static final long POOL_BYTES = 1 << 20;
   private static final Duration CHECKPOINT_INTERVAL = ofMillis(1);
   private static final byte[] NO_ROWS = Batch.fromRows(List.of(), List.of()).toBytes();
+  private static final byte[] LARGE_ROWS =
+      Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat((int) POOL_BYTES / 8))))
+          .toBytes();
 
   private final Simulation simulation = new Simulation(1);
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
@@ -40,6 +45,7 @@ class CoreSchedulerTest {
     int usedMillis;
     int workerCount;
     long endMillis = -1;
+    byte[] resultRows = NO_ROWS;
 
     Scan(String user, Goal goal, int bucketMillis, Duration timeout) {
       this.bucketMillis = bucketMillis;
@@ -48,10 +54,19 @@ class CoreSchedulerTest {
           scheduler.createJob(
               new SchedulingPolicy(0, user, goal, SchedulingPolicy.SAMPLE_FRACTION, 1),
               new RoundBudget(nowNanos, nowNanos + timeout.toNanos()));
-      queue = StepQueue.fromBuckets(0, nextQueryId++, this::startWorker);
+      queue = addPartition();
       queue.getCompletion().thenRun(() -> endMillis = simulation.getTimeNanos() / 1_000_000);
-      scheduler.addQueue(job, queue);
+    }
+
+    StepQueue addPartition() {
+      StepQueue added = StepQueue.fromBuckets(0, nextQueryId++, this::startWorker);
+      scheduler.addQueue(job, added);
       simulation.execute(scheduler::assignCores);
+      return added;
+    }
+
+    void fillMemory() {
+      scheduler.openReservation(job).tryReserveBytes(POOL_BYTES / 10 * 9);
     }
 
     private CompletableFuture<byte[]> startWorker(Worker worker) {
@@ -64,7 +79,7 @@ class CoreSchedulerTest {
     private void runStep(
         Worker worker, @Nullable Step step, int remainingMillis, CompletableFuture<byte[]> result) {
       if (step == null || worker.isCanceled()) {
-        result.complete(NO_ROWS);
+        result.complete(resultRows);
       } else if (remainingMillis > 0) {
         usedMillis++;
         simulation.scheduleTask(
@@ -88,11 +103,15 @@ class CoreSchedulerTest {
     }
 
     int getCountedBucketCount() {
-      return queue.getCompletion().resultNow().stream()
-          .flatMap(result -> result.units().stream())
-          .mapToInt(unit -> unit.bucketCount())
-          .sum();
+      return countBuckets(queue);
     }
+  }
+
+  private static int countBuckets(StepQueue queue) {
+    return queue.getCompletion().resultNow().stream()
+        .flatMap(result -> result.units().stream())
+        .mapToInt(unit -> unit.bucketCount())
+        .sum();
   }
 
   private Scan startScan(Goal goal, int bucketMillis) {
@@ -216,10 +235,59 @@ class CoreSchedulerTest {
   void jobThatFillsTheMemoryReturnsItsSample() {
     Scan large = startScan(Goal.ESTIMATE, 20);
     Scan small = startScan(Goal.ESTIMATE, 5);
+    large.resultRows = LARGE_ROWS;
     simulation.runFor(ofMillis(100));
-    scheduler.openReservation(large.job).tryReserveBytes(POOL_BYTES / 10 * 9);
+    large.fillMemory();
     simulation.runFor(ofSeconds(1));
     assertThat(large.getCountedBucketCount()).isBetween(1, Buckets.COUNT / 4);
     assertThat(small.getCountedBucketCount()).isEqualTo(Buckets.COUNT);
+  }
+
+  @Test
+  void jobWhoseBuffersFillTheMemoryAsksForARestartWithOneWorker() {
+    Scan scan = new Scan("analyst", Goal.ESTIMATE, 20, ofSeconds(60));
+    simulation.runFor(ofMillis(100));
+    scan.fillMemory();
+    simulation.runFor(ofMillis(100));
+
+    assertThat(scan.queue.getCompletion().exceptionNow())
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(scheduler.limitToOneWorker(scan.job)).isTrue();
+  }
+
+  @Test
+  void jobWhoseBuffersFillTheMemoryLateInItsRoundKeepsItsSample() {
+    Scan scan = startScan(Goal.ESTIMATE, 100);
+    simulation.runFor(ofSeconds(1));
+    scan.fillMemory();
+    simulation.runFor(ofMillis(200));
+
+    assertThat(scan.getCountedBucketCount()).isBetween(Buckets.COUNT / 4, Buckets.COUNT / 2);
+  }
+
+  @Test
+  void singleWorkerThatFillsTheMemorySamplesEveryPartitionAtOnce() {
+    Scan scan = new Scan("analyst", Goal.ESTIMATE, 5, ofSeconds(60));
+    scan.fillMemory();
+    StepQueue unstarted = scan.addPartition();
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(scan.getCountedBucketCount()).isBetween(1, Buckets.COUNT / 4);
+    assertThat(countBuckets(unstarted)).isBetween(1, Buckets.COUNT / 4);
+  }
+
+  @Test
+  void restartReopensAJobThatItsLargeResultsHadClosed() {
+    Scan scan = new Scan("analyst", Goal.ESTIMATE, 20, ofSeconds(60));
+    scan.resultRows = LARGE_ROWS;
+    simulation.runFor(ofMillis(100));
+    scan.fillMemory();
+    simulation.runFor(ofMillis(100));
+    scan.job.memory.close();
+
+    assertThat(scheduler.limitToOneWorker(scan.job)).isTrue();
+    StepQueue restarted = scan.addPartition();
+    simulation.runFor(ofSeconds(5));
+    assertThat(countBuckets(restarted)).isEqualTo(Buckets.COUNT);
   }
 }

@@ -35,11 +35,6 @@ final class RandomQueryTest {
   /** Every n-th query also runs on a sample, where it must give a labeled answer. */
   private static final int SAMPLED_QUERY_INTERVAL = 4;
 
-  /** An open bug, journal/bugs/round-stalls-on-idle-nodes.md. Set the property to -1 to show it. */
-  private static final long STALLING_SEED = Long.getLong("random.stallingSeed", 148);
-
-  private static final String STALLING_SCHEMA = "multiple roots with split keys";
-
   static Stream<Arguments> listSchemas() {
     return Stream.of(
         Arguments.of(SyntheticSchema.createRetailSchema(DATA_SEED), 7, false, false),
@@ -83,9 +78,6 @@ final class RandomQueryTest {
         Modifications.modifyTables(schema, cohash, true);
       }
       for (long seed = FIRST_SEED; comparedCount < QUERY_COUNT; seed++) {
-        if (seed == STALLING_SEED && schema.toString().equals(STALLING_SCHEMA)) {
-          continue;
-        }
         GeneratedQuery query = QueryGenerator.generateQuery(schema, seed);
         Optional<ResultTable> expected = reference.executeQuery(query.sql());
         assertThat(seed - FIRST_SEED - comparedCount)
