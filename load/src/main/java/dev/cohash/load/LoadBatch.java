@@ -100,7 +100,7 @@ public final class LoadBatch implements AutoCloseable {
         before.id(),
         (_, written) -> written.matchesTable(before) ? WrittenTable.fromTable(after) : written);
     if (after.columns().size() > before.columns().size()) {
-      rows.extendRows(after);
+      rows.extendRows(before, after);
     }
   }
 

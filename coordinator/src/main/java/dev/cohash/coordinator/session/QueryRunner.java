@@ -245,7 +245,7 @@ final class QueryRunner {
                         state.catalog(), version, services.metadata().listReplacedNames(version))
                     .checkPlan(query.root()));
     Runnable check = () -> checkPlanning(deadlineNanos);
-    QueryPlan overlaid = writeOverlay.apply(query, state.catalog());
+    QueryPlan overlaid = runPlanningStep(check, () -> writeOverlay.apply(query, state.catalog()));
     return runPlanningStep(
         check,
         () -> Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check));

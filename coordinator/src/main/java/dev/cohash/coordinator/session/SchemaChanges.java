@@ -49,6 +49,8 @@ final class SchemaChanges {
   /** The tables that a write statement has read, or any statement after their alteration. */
   private final Set<Integer> readTableIds = new HashSet<>();
 
+  private ReadTables readTables = ReadTables.EMPTY;
+
   SchemaChanges(MetadataService metadata) {
     this.metadata = metadata;
   }
@@ -68,17 +70,29 @@ final class SchemaChanges {
     if (preview.catalog().equals(before)) {
       return preview.notices();
     }
+    findAlteredTableId(change).ifPresent(id -> checkTarget(before.getTable(id)));
     if (change instanceof CatalogChange.DropTables drop) {
       dropTables(drop.names(), state, preview.catalog(), batch);
     }
     recordAlteration(change, state.getLoadVersion());
     overlay = overlay.appendChanges(resolveChange(change, before));
+    readTables = readTables.followChange(before, preview.catalog());
     if (batch != null) {
       batch.setCatalogOverlay(overlay);
       findAlteredTableId(change)
           .ifPresent(id -> batch.alterTable(before.getTable(id), preview.catalog().getTable(id)));
     }
     return preview.notices();
+  }
+
+  /** Records the names by which any statement reads {@code table}. */
+  void recordNames(Table table) {
+    readTables = readTables.addTable(table);
+  }
+
+  /** See {@link ReadTables#checkTarget}. */
+  void checkTarget(Table table) {
+    readTables.checkTarget(table);
   }
 
   /** Records that a write statement reads a table at {@code loadVersion}. */
@@ -96,6 +110,7 @@ final class SchemaChanges {
 
   /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
   void recordRemovals(List<Table> tables, long loadVersion) {
+    tables.forEach(this::checkTarget);
     Map<Integer, Long> versions = new TreeMap<>(removalVersions);
     tables.forEach(
         table ->
@@ -149,7 +164,9 @@ final class SchemaChanges {
     CatalogOverlay savedOverlay = overlay;
     Map<Integer, Long> savedVersions = removalVersions;
     Map<Integer, Long> savedColumnVersions = columnRemovalVersions;
+    ReadTables savedReadTables = readTables;
     return () -> {
+      readTables = savedReadTables;
       columnRemovalVersions = savedColumnVersions;
       overlay = savedOverlay;
       removalVersions = savedVersions;
@@ -167,6 +184,7 @@ final class SchemaChanges {
     columnRemovalVersions = Map.of();
     firstAccessVersions.clear();
     readTableIds.clear();
+    readTables = ReadTables.EMPTY;
     if (!reservedTableIds.isEmpty()) {
       metadata.releaseTableIds(List.copyOf(reservedTableIds));
       reservedTableIds.clear();

@@ -464,7 +464,7 @@ public final class Session implements ClientSession {
           return executeStatement(parameters, receiptNanos, read);
         } catch (SqlException e) {
           if (e.getSqlState() != SqlState.UNDEFINED_TABLE || !read.linearizable()) {
-            throw e;
+            throw qualifyCatalogError(e, read);
           }
           Set<Integer> earlierTableIds = listTableIds(read);
           read = readLatestState(parsed, System.nanoTime());
@@ -491,14 +491,11 @@ public final class Session implements ClientSession {
 
     private StatementResult bindAndExecute(
         List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
-      boolean usesTables =
-          parsed.category() == ParsedStatement.Category.QUERY
-              || parsed.category() == ParsedStatement.Category.WRITE;
-      if (usesTables) {
+      if (usesTables()) {
         transaction.fixAccessMode();
       }
       StateRead read =
-          usesTables
+          usesTables()
               ? new StateRead(
                   transaction.applySchemaChanges(committedRead.state()),
                   committedRead.linearizable(),
@@ -557,8 +554,32 @@ public final class Session implements ClientSession {
     private <T> T runBinder(long receiptNanos, Function<BindContext, T> binder) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
       BindContext context = createBindContext(parsed, receiptNanos);
-      return queryRunner.runBindingStep(
-          parsed::hasDeadline, receiptNanos, () -> binder.apply(context));
+      StateRead read = readState(parsed, receiptNanos);
+      try {
+        return queryRunner.runBindingStep(
+            parsed::hasDeadline, receiptNanos, () -> binder.apply(context));
+      } catch (SqlException e) {
+        throw qualifyCatalogError(e, read);
+      }
+    }
+
+    /** A catalog that no quorum has confirmed may lack an acknowledged table or column. */
+    private SqlException qualifyCatalogError(SqlException error, StateRead read) {
+      boolean isAbsence =
+          error.getSqlState() == SqlState.UNDEFINED_TABLE
+              || error.getSqlState() == SqlState.UNDEFINED_COLUMN;
+      return isAbsence && usesTables() && !read.linearizable()
+          ? new SqlException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "no quorum of coordinators has confirmed this coordinator's catalog, in which: "
+                  + error.getMessage(),
+              "Retry, or connect to another coordinator.")
+          : error;
+    }
+
+    private boolean usesTables() {
+      return parsed.category() == ParsedStatement.Category.QUERY
+          || parsed.category() == ParsedStatement.Category.WRITE;
     }
 
     @Override

@@ -25,6 +25,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -237,15 +238,25 @@ final class Transaction {
   /** Returns {@code query} as it reads the tables after the transaction's writes. */
   QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
     hasObservedState |= query.readsUserTable();
+    Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
+    catalog.tables().stream()
+        .filter(table -> tableIds.contains(table.id()))
+        .forEach(schemaChanges::recordNames);
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
-      for (int tableId : ScannedTables.listTableIds(query.root())) {
+      for (int tableId : tableIds) {
         schemaChanges.recordCopy(tableId, activeWriteVersion);
       }
     } else if (!schemaChanges.getOverlay().getChanges().isEmpty()) {
-      ScannedTables.listTableIds(query.root()).forEach(schemaChanges::recordQuery);
+      tableIds.forEach(schemaChanges::recordQuery);
     }
     return batch == null ? query : batch.applyWrites(query, catalog);
+  }
+
+  /** Returns the batch for a statement that writes rows of {@code target}. */
+  LoadBatch getBatchFor(Table target) {
+    schemaChanges.checkTarget(target);
+    return getBatch();
   }
 
   /** Returns {@code committed} with the transaction's schema changes. */

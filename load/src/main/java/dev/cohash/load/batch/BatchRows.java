@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -131,16 +132,25 @@ public final class BatchRows implements AutoCloseable {
     truncatedTableIds.add(table.id());
   }
 
-  /** Adds NULLs to the rows of {@code table} that lack its last columns. */
-  public void extendRows(Table table) {
-    flushBuffer(table.id());
+  /**
+   * Adds NULLs to the rows of {@code before} for the new columns of {@code after}. Rows that also
+   * lack a column of a concurrent transaction keep their table, so that the commit fails.
+   */
+  public void extendRows(Table before, Table after) {
+    Predicate<Table> isCurrent =
+        table -> table.id() == before.id() && table.columns().size() == before.columns().size();
+    flushBuffer(before.id());
     pagesByTableId
-        .get(table.id())
-        .replaceAll(page -> new SpooledPage(page.readPage().extendRows(table), spool));
+        .get(before.id())
+        .replaceAll(
+            page ->
+                isCurrent.test(page.getTable())
+                    ? new SpooledPage(page.readPage().extendRows(after), spool)
+                    : page);
     UnaryOperator<DeletedKeys.Page> replaceTable =
         page ->
-            page.table().id() == table.id()
-                ? new DeletedKeys.Page(table, page.keyCount(), page.spool(), page.keys())
+            isCurrent.test(page.table())
+                ? new DeletedKeys.Page(after, page.keyCount(), page.spool(), page.keys())
                 : page;
     deletions.replaceAll(replaceTable);
     skippedKeys.replaceAll(replaceTable);

@@ -377,6 +377,62 @@ class AtomicCommitTest {
     assertThat(readRows(other, "stage")).containsExactly("1 old", "2 new");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE TABLE archive AS TABLE stage | TRUNCATE stage",
+        "CREATE TABLE archive AS TABLE stage | DROP TABLE stage",
+        "CREATE TABLE archive AS TABLE stage | ALTER TABLE stage RENAME TO previous",
+        "TABLE stage | DELETE FROM stage",
+        "TABLE stage | UPDATE stage SET note = NULL",
+        "TABLE stage | ALTER TABLE stage DROP note"
+      })
+  void keepsATableThatReplacedOneThatWasRead(String read, String write) throws SQLException {
+    execute(other, "CREATE TABLE next (id integer PRIMARY KEY, note text)");
+    execute(other, "INSERT INTO next VALUES (2, 'new')");
+    execute(connection, "BEGIN; " + read);
+    execute(other, "DROP TABLE stage; ALTER TABLE next RENAME TO stage");
+
+    assertSqlState("40001", () -> execute(connection, write + "; COMMIT"));
+    assertThat(readRows(other, "stage")).containsExactly("2 new");
+  }
+
+  @Test
+  void keepsAColumnThatTookTheNameOfOneThatWasRead() throws SQLException {
+    execute(other, "ALTER TABLE stage ADD next text; UPDATE stage SET next = 'new'");
+    execute(connection, "BEGIN; CREATE TABLE archive AS SELECT id, note FROM stage");
+    execute(other, "ALTER TABLE stage DROP note; ALTER TABLE stage RENAME next TO note");
+
+    assertSqlState("40001", () -> execute(connection, "ALTER TABLE stage DROP note; COMMIT"));
+    assertThat(readRows(other, "stage")).containsExactly("1 new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE stage RENAME note TO kept; UPDATE stage SET kept = 'new'",
+        "DROP TABLE stage; CREATE TABLE stage (id integer, note text); INSERT INTO stage VALUES (1, 'new')",
+        "ALTER TABLE stage RENAME TO previous; CREATE TABLE stage AS SELECT id, 'new' AS note FROM previous; DROP TABLE previous",
+        "SAVEPOINT s; ALTER TABLE stage RENAME note TO kept; ROLLBACK TO s; UPDATE stage SET note = 'new'"
+      })
+  void writesATableThatItHasReadAndThenChangedItself(String statements) throws SQLException {
+    execute(connection, "BEGIN; TABLE stage; %s; COMMIT".formatted(statements));
+
+    assertThat(readRows(other, "stage")).containsExactly("1 new");
+  }
+
+  @Test
+  void keepsAConcurrentColumnBesideItsOwnAddColumn() throws SQLException {
+    execute(
+        connection,
+        "BEGIN; INSERT INTO stage VALUES (1, 'new') ON CONFLICT (id) DO UPDATE SET note = excluded.note");
+    execute(other, "ALTER TABLE stage ADD status text; UPDATE stage SET status = 'paid'");
+
+    assertSqlState("40001", () -> execute(connection, "ALTER TABLE stage ADD region text; COMMIT"));
+    assertThat(readRows(other, "stage")).containsExactly("1 old paid");
+  }
+
   @Test
   void commitsSchemaChangesThatExceedOneLogEntry() throws SQLException {
     String columns =

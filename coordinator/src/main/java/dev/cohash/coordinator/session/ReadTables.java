@@ -1,0 +1,57 @@
+package dev.cohash.coordinator.session;
+
+import com.google.common.collect.ImmutableMap;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.commit.WrittenTable;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What each table name meant when a transaction first read it. PostgreSQL's locks keep that meaning
+ * until the commit. Without them, a transaction that copies a table and then empties it could empty
+ * its replacement.
+ */
+record ReadTables(ImmutableMap<String, WrittenTable> tablesByName) {
+  static final ReadTables EMPTY = new ReadTables(ImmutableMap.of());
+
+  ReadTables addTable(Table table) {
+    return tablesByName.containsKey(table.name())
+        ? this
+        : new ReadTables(
+            ImmutableMap.<String, WrittenTable>builder()
+                .putAll(tablesByName)
+                .put(table.name(), WrittenTable.fromTable(table))
+                .buildOrThrow());
+  }
+
+  /** Fails with 40001 if the name or a column name of {@code target} has another meaning now. */
+  void checkTarget(Table target) {
+    WrittenTable read = tablesByName.get(target.name());
+    if (read != null && !read.matchesTable(target)) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent transaction altered or replaced relation \"%s\" after this one had read it"
+              .formatted(target.name()),
+          "Nothing was stored. Repeat the transaction.");
+    }
+  }
+
+  /** Follows the transaction's own change of the catalog from {@code before} to {@code after}. */
+  ReadTables followChange(Catalog before, Catalog after) {
+    Map<String, WrittenTable> followed = new HashMap<>();
+    tablesByName.forEach(
+        (name, read) -> {
+          if (before.findTable(name).filter(read::matchesTable).isEmpty()) {
+            followed.putIfAbsent(name, read);
+          } else {
+            after.tables().stream()
+                .filter(table -> table.id() == read.tableId())
+                .forEach(table -> followed.put(table.name(), WrittenTable.fromTable(table)));
+          }
+        });
+    return new ReadTables(ImmutableMap.copyOf(followed));
+  }
+}
