@@ -182,7 +182,8 @@ public final class AggregateBounder {
         switch (function) {
           case COUNT -> boundDistinctCount(call, estimate, value, reduction);
           case PERCENTILE_CONT, PERCENTILE_DISC ->
-              boundPercentile(call, estimate, argument, value, reduction);
+              RoundingErrors.widenBounds(
+                  boundPercentile(call, estimate, argument, value, reduction));
           // A key determines the value, so unseen rows cannot change it.
           case ANY_VALUE -> boundDeterminedValue(estimate, argument, value);
           case SINGLE_VALUE -> reduction.boundMember(estimate, argument, value);

@@ -123,11 +123,7 @@ final class ExpressionBounder {
                           .skip(1)
                           .map(candidate -> isEqual(arguments.getFirst(), candidate))
                           .toList()));
-          default ->
-              boundComparison(
-                  call.function(),
-                  boundExpression(arguments.getFirst()),
-                  boundExpression(arguments.getLast()));
+          default -> boundComparison(call.function(), arguments.getFirst(), arguments.getLast());
         };
     return new Truth(
         binder.apply(truth.estimate()),
@@ -187,17 +183,21 @@ final class ExpressionBounder {
         value.unseen());
   }
 
-  private Truth boundComparison(ScalarFunction comparison, BoundedValue left, BoundedValue right) {
+  private Truth boundComparison(ScalarFunction comparison, Expression first, Expression second) {
     return switch (comparison) {
-      case GREATER -> boundComparison(ScalarFunction.LESS, right, left);
-      case GREATER_OR_EQUAL -> boundComparison(ScalarFunction.LESS, left, right).negateTruth();
-      case LESS_OR_EQUAL -> boundComparison(ScalarFunction.LESS, right, left).negateTruth();
-      case NOT_EQUAL -> boundComparison(ScalarFunction.EQUAL, left, right).negateTruth();
+      case GREATER -> boundComparison(ScalarFunction.LESS, second, first);
+      case GREATER_OR_EQUAL -> boundComparison(ScalarFunction.LESS, first, second).negateTruth();
+      case LESS_OR_EQUAL -> boundComparison(ScalarFunction.LESS, second, first).negateTruth();
+      case NOT_EQUAL -> boundComparison(ScalarFunction.EQUAL, first, second).negateTruth();
       default -> {
+        BoundedValue firstValue = boundExpression(first);
+        BoundedValue secondValue = boundExpression(second);
+        BoundedValue left = RoundingErrors.widenForThreshold(first, firstValue);
+        BoundedValue right = RoundingErrors.widenForThreshold(second, secondValue);
         Expression estimate =
             binder.apply(createComparison(comparison, left.estimate(), right.estimate()));
         // Doubles cannot tell all values apart, so two points are compared in their own type.
-        Expression arePoints = binder.apply(createAnd(left.isPoint(), right.isPoint()));
+        Expression arePoints = binder.apply(createAnd(firstValue.isPoint(), secondValue.isPoint()));
         boolean isEquality = comparison == ScalarFunction.EQUAL;
         Expression mayBeTrue =
             isEquality
@@ -211,7 +211,7 @@ final class ExpressionBounder {
             estimate,
             isTrue(selectCase(arePoints, estimate, mayBeTrue)),
             isTrue(selectCase(arePoints, negatePredicate(estimate), mayBeFalse)),
-            createOr(left.isNullPossible(), right.isNullPossible()),
+            createOr(firstValue.isNullPossible(), secondValue.isNullPossible()),
             createOr(left.unseen(), right.unseen()));
       }
     };
@@ -301,22 +301,24 @@ final class ExpressionBounder {
         createLeast(keepWhere(mayTakeFirst, first.low()), keepWhere(mayTakeRest, rest.low()));
     Expression high =
         createGreatest(keepWhere(mayTakeFirst, first.high()), keepWhere(mayTakeRest, rest.high()));
+    Expression mayDiffer = createAnd(mayTakeFirst, mayTakeRest);
     if (ValueEncoding.isOpaque(call.type())) {
-      Expression mayDiffer = createAnd(mayTakeFirst, mayTakeRest);
       low = selectCase(mayDiffer, MINUS_INFINITY, low);
       high = selectCase(mayDiffer, PLUS_INFINITY, high);
     }
-    return bindValue(
-        new BoundedValue(
-            estimate,
-            low,
-            high,
-            createOr(
-                createAnd(mayTakeFirst, first.isNullPossible()),
-                createAnd(mayTakeRest, rest.isNullPossible())),
-            createOr(
-                condition.unseen(),
-                createAnd(mayTakeFirst, first.unseen()),
-                createAnd(mayTakeRest, rest.unseen()))));
+    BoundedValue merged =
+        bindValue(
+            new BoundedValue(
+                estimate,
+                low,
+                high,
+                createOr(
+                    createAnd(mayTakeFirst, first.isNullPossible()),
+                    createAnd(mayTakeRest, rest.isNullPossible())),
+                createOr(
+                    condition.unseen(),
+                    createAnd(mayTakeFirst, first.unseen()),
+                    createAnd(mayTakeRest, rest.unseen()))));
+    return bindValue(RoundingErrors.widenUnless(negatePredicate(mayDiffer), merged));
   }
 }

@@ -70,7 +70,9 @@ final class FunctionBounder {
       return boundCoalesce();
     }
     if (isExtreme() && !ValueEncoding.isOpaque(call.type())) {
-      return boundExtreme(unseen);
+      return RoundingErrors.widenUnless(
+          createAnd(arguments.stream().map(BoundedValue::isCertain).toList()),
+          boundExtreme(unseen));
     }
     BoundedValue certain = BoundedValue.createCertain(estimate);
     Ends ends = boundStrictFunction();
@@ -91,10 +93,18 @@ final class FunctionBounder {
                 arguments.stream().map(value -> negatePredicate(isAbsent(value.low()))).toList()));
     Expression arePoints =
         binder.apply(createAnd(arguments.stream().map(BoundedValue::isPoint).toList()));
+    // A result may have more digits than its operands, as a distant date with a time of day does.
+    BoundedValue result =
+        RoundingErrors.widenBounds(
+            certain.replaceBounds(
+                binder.apply(
+                    keepWhere(createAnd(hasBounds, negatePredicate(arePoints)), ends.low())),
+                binder.apply(
+                    keepWhere(createAnd(hasBounds, negatePredicate(arePoints)), ends.high()))));
     return new BoundedValue(
         estimate,
-        selectCase(arePoints, certain.low(), keepWhere(hasBounds, ends.low())),
-        selectCase(arePoints, certain.high(), keepWhere(hasBounds, ends.high())),
+        selectCase(arePoints, certain.low(), result.low()),
+        selectCase(arePoints, certain.high(), result.high()),
         createOr(arguments.stream().map(BoundedValue::mayBeNull).toList()),
         unseen);
   }
@@ -108,7 +118,13 @@ final class FunctionBounder {
     List<Expression> highs = new ArrayList<>();
     Expression isReachable = Literal.TRUE;
     Expression unseen = Literal.FALSE;
-    for (BoundedValue argument : arguments) {
+    for (int index = 0; index < arguments.size(); index++) {
+      // A value that may be NULL merges with the later ones.
+      BoundedValue argument =
+          index == arguments.size() - 1
+              ? arguments.get(index)
+              : RoundingErrors.widenUnless(
+                  negatePredicate(arguments.get(index).mayBeNull()), arguments.get(index));
       lows.add(keepWhere(isReachable, argument.low()));
       highs.add(keepWhere(isReachable, argument.high()));
       unseen = createOr(unseen, createAnd(isReachable, argument.unseen()));
@@ -166,10 +182,10 @@ final class FunctionBounder {
       }
       case NEGATE -> negateEnds(first);
       case ABS -> getAbsoluteEnds(first);
-      case CAST -> boundCast(first);
+      case CAST -> boundCast();
       case EXACT_NUMERIC -> first;
-      case FLOOR, CEIL, ROUND, TRUNC -> boundRounding(first);
-      case SIGN, CBRT -> mapEnds(first, end -> applyFunction(call.function(), end));
+      case FLOOR, CEIL, ROUND, TRUNC -> boundRounding(getThresholdEnds());
+      case SIGN, CBRT -> mapEnds(getThresholdEnds(), end -> applyFunction(call.function(), end));
       case SQRT -> mapEnds(first, end -> applyFunction(call.function(), createGreatest(end, ZERO)));
       case LN, LOG10 ->
           mapEnds(
@@ -187,8 +203,15 @@ final class FunctionBounder {
   }
 
   private Ends getEnds(int argumentIndex) {
-    BoundedValue argument = arguments.get(argumentIndex);
-    return new Ends(binder.apply(argument.low()), binder.apply(argument.high()));
+    BoundedValue argument = RoundingErrors.widenBounds(arguments.get(argumentIndex));
+    return bindEnds(new Ends(argument.low(), argument.high()));
+  }
+
+  /** Returns the ends of the first argument for a function that has steps. */
+  private Ends getThresholdEnds() {
+    BoundedValue argument =
+        RoundingErrors.widenForThreshold(call.arguments().getFirst(), arguments.getFirst());
+    return bindEnds(new Ends(argument.low(), argument.high()));
   }
 
   /** Opens {@code ends} in the rows in which an argument is an interval with months. */
@@ -251,13 +274,17 @@ final class FunctionBounder {
       Ends bound = bindEnds(sum);
       Expression hasWidth =
           createOr(isLess(left.low(), left.high()), isLess(right.low(), right.high()));
+      Ends negated = negateEnds(bound);
+      Expression low =
+          applyFunction(ScalarFunction.NEGATE, separateEnds(negated.low(), negated.high()));
       return new Ends(
-          bound.low(), selectCase(hasWidth, separateEnds(bound.low(), bound.high()), bound.high()));
+          selectCase(hasWidth, low, bound.low()),
+          selectCase(hasWidth, separateEnds(bound.low(), bound.high()), bound.high()));
     }
     return rightType.kind() == TypeKind.DATE ? mapEnds(sum, end -> createQuotient(end, day)) : sum;
   }
 
-  private @Nullable Ends boundCast(Ends argument) {
+  private @Nullable Ends boundCast() {
     DataType source = call.arguments().getFirst().type();
 
     if (ValueEncoding.isOpaque(source)) {
@@ -267,8 +294,8 @@ final class FunctionBounder {
       return boundTemporalFunction(0);
     }
     return ValueEncoding.isSmoothCast(call)
-        ? argument
-        : roundEnds(argument, ScalarFunction.ROUND, call.type().scale());
+        ? getEnds(0)
+        : roundEnds(getThresholdEnds(), ScalarFunction.ROUND, call.type().scale());
   }
 
   private @Nullable Ends boundRounding(Ends argument) {

@@ -60,7 +60,7 @@ public final class RangeEvaluator {
           new ExpressionBounder(values, RangeEvaluator::foldConstant).boundExpression(expression);
       return ConstantEvaluator.evaluateConstant(value.low()) instanceof Double low
               && ConstantEvaluator.evaluateConstant(value.high()) instanceof Double high
-          ? new Range(low, high)
+          ? RoundingErrors.widenRange(expression.type(), new Range(low, high))
           : Range.EMPTY;
     } catch (SqlException overflow) {
       // A bound left the domain of a function. That says nothing about the rows themselves.
@@ -102,7 +102,7 @@ public final class RangeEvaluator {
       Range range =
           ends.getValue(0, 2 * index) instanceof Double low
                   && ends.getValue(0, 2 * index + 1) instanceof Double high
-              ? new Range(low, high)
+              ? RoundingErrors.widenRange(measured.get(index).type(), new Range(low, high))
               : Range.EMPTY;
       for (UnseenRows unseen : plan.unseenRows()) {
         range = range.spanRange(unseen.getRange(measured.get(index)));

@@ -55,9 +55,6 @@ public final class Reduction {
 
   private static final Literal ANY_ROW = createBigint(1);
 
-  /** Exceeds the relative error of bounds that were summed as doubles. */
-  private static final double ROUNDING_ERROR = 1e-9;
-
   private final Reducer reducer;
   private final RowState state;
   private final List<UnseenRows> unseenRows;
@@ -108,7 +105,14 @@ public final class Reduction {
     BoundedValue bounds =
         switch (function) {
           case COUNT -> boundCount(estimate, argument, value);
-          case SUM -> boundSum(estimate, value, rows -> rows.getRange(argument), false);
+          case SUM ->
+              RoundingErrors.widenSummand(
+                  type,
+                  boundSum(
+                      estimate,
+                      RoundingErrors.widenSummand(type, value),
+                      rows -> rows.getRange(argument),
+                      false));
           case MIN, MAX -> boundExtreme(function, estimate, argument, value);
           default -> boundMember(estimate, argument, value);
         };
@@ -183,8 +187,11 @@ public final class Reduction {
     if (ValueEncoding.isOpaque(estimate.type())) {
       return boundOpaque(estimate, value);
     }
-    Expression low = reduceDouble(AggregateFunction.MIN, value.low(), Side.LOW);
-    Expression high = reduceDouble(AggregateFunction.MAX, value.high(), Side.HIGH);
+    BoundedValue member =
+        RoundingErrors.widenUnless(
+            createAnd(state.certain(), negatePredicate(value.mayBeNull())), value);
+    Expression low = reduceDouble(AggregateFunction.MIN, member.low(), Side.LOW);
+    Expression high = reduceDouble(AggregateFunction.MAX, member.high(), Side.HIGH);
     for (UnseenRows rows : unseenRows) {
       BoundedValue unseen = BoundedValue.createInRange(estimate, rows.getRange(argument));
       // An extreme is rarely in a sparse unseen row, unless no value was seen.
@@ -319,7 +326,8 @@ public final class Reduction {
     Expression confined = createLeast(createGreatest(encoded, sum.low()), sum.high());
     Expression isOutside =
         isLess(
-            createProduct(applyFunction(ScalarFunction.ABS, encoded), createDouble(ROUNDING_ERROR)),
+            createProduct(
+                applyFunction(ScalarFunction.ABS, encoded), createDouble(RoundingErrors.SUM_ERROR)),
             applyFunction(ScalarFunction.ABS, createDifference(confined, encoded)));
     return sum.replaceEstimate(
         selectCase(

@@ -61,7 +61,19 @@ public record UnseenRows(
      * Returns whether a given seen row is unlikely to have an unseen row beside it in any order.
      */
     boolean isSparse() {
-      return ratio < BoundingContext.ERROR_RATE / 2 || maxCount == 0;
+      return isSparse(1);
+    }
+
+    /** Returns whether an unseen row is unlikely at any of {@code span} positions of an order. */
+    boolean isSparse(double span) {
+      return getPresenceChance(span) < BoundingContext.ERROR_RATE / 2;
+    }
+
+    /** Returns an upper bound of the chance of an unseen row at any of {@code span} positions. */
+    double getPresenceChance(double span) {
+      return maxCount == 0 || ratio == 0
+          ? 0
+          : Math.min(ratio * span, Math.max(ratio, expectedCount));
     }
 
     /** Returns how many of the rows may lie together at any one position of an order. */

@@ -41,10 +41,12 @@ import org.jspecify.annotations.Nullable;
  * 0, so their bounds only tell a certain value from an uncertain one.
  */
 public final class ValueEncoding {
+  /** Up to so many units of a fixed-point number, rounding errors stay far below one unit. */
+  static final double MAX_EXACT_UNITS = 0x1p48;
+
   private static final double SECONDS_PER_DAY = 86_400;
   private static final double MICROS_PER_SECOND = 1e6;
   private static final double MAX_TEMPORAL_SECONDS = 2e11;
-  private static final double MAX_EXACT_UNITS = 0x1p48;
   private static final int SIGNIFICANT_DIGITS = 12;
   private static final Literal UTC = new Literal(DataType.TEXT, "UTC");
   private static final Literal EPOCH = new Literal(DataType.TEXT, "epoch");
@@ -258,8 +260,9 @@ public final class ValueEncoding {
                 ? getMinimumMargin(end)
                 : 0;
     return new Range(
-        bounds.low() - margin.applyAsDouble(bounds.low()),
-        bounds.high() + margin.applyAsDouble(bounds.high()));
+            bounds.low() - margin.applyAsDouble(bounds.low()),
+            bounds.high() + margin.applyAsDouble(bounds.high()))
+        .spanRange(RoundingErrors.widenRange(type, bounds));
   }
 
   /** Returns a margin around {@code encoded} that survives the rounding of {@link #decodeValue}. */

@@ -22,6 +22,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
 
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.ScalarFunction;
@@ -169,8 +170,12 @@ final class WindowBounder {
   }
 
   private Variable reducePartition(WindowCall.Function function, Expression term) {
-    return addCall(
-        allRowCalls, function, DataType.DOUBLE, List.of(term), WindowFrames.WHOLE_PARTITION);
+    return reduceRows(function, term, WindowFrames.WHOLE_PARTITION);
+  }
+
+  private Variable reduceRows(
+      WindowCall.Function function, Expression term, WindowCall.Frame frame) {
+    return addCall(allRowCalls, function, DataType.DOUBLE, List.of(term), frame);
   }
 
   /** Bounds ROW_NUMBER or RANK among the seen rows. */
@@ -321,14 +326,22 @@ final class WindowBounder {
                     createDouble(1 / (1 + ratio)))));
   }
 
-  private boolean hasSparseUnseenRows() {
-    return input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse());
+  private boolean hasSparseUnseenRows(double span) {
+    return input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse(span));
   }
 
-  /** Returns whether the neighbors of a row among the estimated rows are its true neighbors. */
-  private Expression hasTrueNeighbors() {
+  /** Returns whether an unseen row at one of {@code span} positions is too likely to be ignored. */
+  private boolean expectsShift(double span) {
+    return expectsDeviations
+        || !hasSparseUnseenRows(span)
+        || (span > 1 && deviations.exceedsRareEventRate(span));
+  }
 
-    if (hasUncertainOrder || !hasSparseUnseenRows() || expectsDeviations) {
+  /**
+   * Returns whether the rows that {@code call} reads among the estimated rows are the true ones.
+   */
+  private Expression hasTrueNeighbors(WindowCall call) {
+    if (hasUncertainOrder || expectsShift(WindowSpans.getSpan(call))) {
       return Literal.FALSE;
     }
     return input.state().isCertain()
@@ -361,7 +374,7 @@ final class WindowBounder {
     }
     BoundedValue neighbor = BoundedValue.fromParts(parts);
     // Among certain rows, a rare unseen neighbor resembles some seen row of its window partition.
-    boolean resemblesSeenRows = input.hasCertainRows() && hasSparseUnseenRows();
+    boolean resemblesSeenRows = input.hasCertainRows() && hasSparseUnseenRows(1);
     Range unseenRange =
         input.unseenRows().stream()
             .filter(_ -> !resemblesSeenRows)
@@ -370,37 +383,57 @@ final class WindowBounder {
     BoundedValue unseen =
         BoundedValue.createInRange(
             estimate, ValueEncoding.isOpaque(estimate.type()) ? Range.UNBOUNDED : unseenRange);
-    Expression isTrueNeighbor = hasTrueNeighbors();
+    Expression isTrueNeighbor = hasTrueNeighbors(call);
+    WindowCall.Frame candidates =
+        resemblesSeenRows ? findCandidateNeighbors(call) : WindowFrames.WHOLE_PARTITION;
     // Unseen rows can move such a value only from the seen neighbor's toward the row's own.
     Expression isBetween =
         readsLeadingSortKey(call)
             ? after.bindExpression(
                 negatePredicate(createOr(isAbsent(estimate), isAbsent(value.estimate()))))
             : Literal.FALSE;
-    return new BoundedValue(
-        estimate,
-        selectCase(
-            isTrueNeighbor,
-            neighbor.low(),
+    BoundedValue result =
+        new BoundedValue(
+            estimate,
             selectCase(
-                isBetween,
-                createLeast(neighbor.low(), value.low()),
-                createLeast(
-                    reducePartition(WindowCall.Function.MIN, value.low()),
-                    fallback.low(),
-                    unseen.low()))),
-        selectCase(
-            isTrueNeighbor,
-            neighbor.high(),
+                isTrueNeighbor,
+                neighbor.low(),
+                selectCase(
+                    isBetween,
+                    createLeast(neighbor.low(), value.low()),
+                    createLeast(
+                        reduceRows(WindowCall.Function.MIN, value.low(), candidates),
+                        fallback.low(),
+                        unseen.low()))),
             selectCase(
-                isBetween,
-                createGreatest(neighbor.high(), value.high()),
-                createGreatest(
-                    reducePartition(WindowCall.Function.MAX, value.high()),
-                    fallback.high(),
-                    unseen.high()))),
-        createOr(neighbor.mayBeNull(), negatePredicate(createOr(isTrueNeighbor, isBetween))),
-        neighbor.unseen());
+                isTrueNeighbor,
+                neighbor.high(),
+                selectCase(
+                    isBetween,
+                    createGreatest(neighbor.high(), value.high()),
+                    createGreatest(
+                        reduceRows(WindowCall.Function.MAX, value.high(), candidates),
+                        fallback.high(),
+                        unseen.high()))),
+            createOr(neighbor.mayBeNull(), negatePredicate(createOr(isTrueNeighbor, isBetween))),
+            neighbor.unseen());
+    return RoundingErrors.widenUnless(isTrueNeighbor, after.bindValue(result));
+  }
+
+  /** Returns the seen rows of which {@code call} reads one, unless it reads an unseen row. */
+  private WindowCall.Frame findCandidateNeighbors(WindowCall call) {
+    boolean isLag = call.function() == WindowCall.Function.LAG;
+    if (!expectsDeviations
+        && (isLag || call.function() == WindowCall.Function.LEAD)
+        && call.arguments().get(1) instanceof Literal(_, Long offset)
+        && offset != Long.MIN_VALUE) {
+      double span = WindowSpans.getSpan(call);
+      double shift = deviations.limitShift(span);
+      if (shift < span) {
+        return WindowSpans.findShiftedNeighbors(isLag ? -offset : offset, shift);
+      }
+    }
+    return WindowFrames.WHOLE_PARTITION;
   }
 
   /** Returns whether {@code call} is LAG or LEAD of the first sort key, among certain rows. */
@@ -419,33 +452,81 @@ final class WindowBounder {
     Expression argument = Reduction.getAggregatedValue(call.arguments(), null);
     RowState state = input.state();
     List<UnseenRows> addedRows = input.unseenRows();
+    Reduction.Reducer reducer =
+        (function, term, type, side) -> reduceFrame(call, function, term, type, side);
+    Reduction reduction = new Reduction(reducer, state, addedRows);
     if (WindowFrames.countsNeighbors(call.frame())) {
-      // Unseen rows replace neighbors rather than add to them.
-      state = new RowState(state.estimated(), state.certain(), ZERO);
-      addedRows =
-          addedRows.stream()
-              .filter(rows -> !rows.frequency().isSparse())
-              .map(rows -> rows.replaceFrequency(rows.frequency().dropSample()))
-              .toList();
+      double span = WindowSpans.getSpan(call);
+      if (expectsShift(span) && canShrinkFrame(call.frame())) {
+        reduction = createShiftedReduction(call.frame(), argument);
+      } else {
+        // Unseen rows replace neighbors rather than add to them.
+        reduction =
+            new Reduction(
+                reducer,
+                new RowState(state.estimated(), state.certain(), ZERO),
+                addedRows.stream()
+                    .filter(_ -> expectsShift(span))
+                    .map(rows -> rows.replaceFrequency(rows.frequency().dropSample()))
+                    .toList());
+      }
     }
-    Reduction reduction =
-        new Reduction(
-            (function, term, type, side) -> reduceFrame(call.frame(), function, term, type, side),
-            state,
-            addedRows);
+    BoundedValue value = bounder.boundExpression(argument);
+    // Even among certain rows, the frame may hold another one with the same encoding.
+    boolean hasUncertainFrame =
+        hasUncertainOrder && !WindowFrames.isWholePartition(call.frame(), window.orderBy());
     return reduction.boundCall(
         AggregateFunction.valueOf(call.function().name()),
         call.output().type(),
         argument,
-        bounder.boundExpression(argument));
+        hasUncertainFrame ? RoundingErrors.widenBounds(value) : value);
+  }
+
+  private boolean canShrinkFrame(WindowCall.Frame frame) {
+    return context.canExecute()
+        && !hasUncertainOrder
+        && input.state().isCertain()
+        && Double.isFinite(WindowSpans.getOffsetSpan(frame));
+  }
+
+  /**
+   * Reduces the seen rows that stay in {@code frame}, and allows any value, seen or not, at each
+   * position that unseen rows may shift. Toward an unbounded end, unseen rows add to the frame.
+   */
+  private Reduction createShiftedReduction(WindowCall.Frame frame, Expression argument) {
+    double shift = deviations.limitShift(WindowSpans.getOffsetSpan(frame));
+    WindowCall.Frame retained = WindowSpans.shrinkFrame(frame, shift);
+    RowState state = input.state();
+    List<UnseenRows> addedRows = new ArrayList<>();
+    if (WindowSpans.isUnbounded(frame)) {
+      addedRows.addAll(input.unseenRows());
+    } else {
+      state = new RowState(state.estimated(), state.certain(), ZERO);
+    }
+    addedRows.add(
+        new UnseenRows(
+            RangeEvaluator.measureRanges(
+                input, List.copyOf(Expressions.getVariables(argument)), context),
+            UnseenRows.Frequency.createLimited(WindowSpans.countShiftedRows(frame, shift)),
+            null));
+    return new Reduction(
+        (aggregate, term, type, side) -> {
+          WindowCall.Function function = WindowCall.Function.valueOf(aggregate.name());
+          return side == Reduction.Side.ESTIMATE
+              ? addCall(estimatedRowCalls, function, type, List.of(term), frame)
+              : addCall(allRowCalls, function, type, List.of(term), retained);
+        },
+        state,
+        addedRows);
   }
 
   private Expression reduceFrame(
-      WindowCall.Frame frame,
+      WindowCall call,
       AggregateFunction aggregate,
       Expression term,
       DataType type,
       Reduction.Side side) {
+    WindowCall.Frame frame = call.frame();
     WindowCall.Function function = WindowCall.Function.valueOf(aggregate.name());
     if (side == Reduction.Side.ESTIMATE) {
       return addCall(estimatedRowCalls, function, type, List.of(term), frame);
@@ -474,7 +555,7 @@ final class WindowBounder {
       anyFrame = reducePartition(function, term);
     }
     return selectCase(
-        hasTrueNeighbors(),
+        hasTrueNeighbors(call),
         addCall(estimatedRowCalls, function, type, List.of(term), frame),
         anyFrame);
   }

@@ -38,20 +38,43 @@ record WindowDeviations(PlanNode.Window window, BoundedPlan input, BoundingConte
 
   Deviations countDeviations() {
     if (!context.isCombined(window)) {
-      // Each listed row is judged by itself, at a rate that a selection may have lowered.
-      double maxRatio =
-          BoundingContext.RARE_EVENT_SHARE * context.getErrorRate() / context.countRareEvents();
-      return new Deviations(
-          input.unseenRows().stream()
-              .map(UnseenRows::frequency)
-              .anyMatch(frequency -> frequency.maxCount() > 0 && frequency.ratio() >= maxRatio),
-          Double.POSITIVE_INFINITY);
+      return new Deviations(exceedsRareEventRate(1), Double.POSITIVE_INFINITY);
     }
     return canMeasureRows()
         ? window.calls().stream()
             .map(this::countDeviations)
             .reduce(Deviations.NONE, Deviations::addDeviations)
         : new Deviations(!hasLikelyNoUnseenRow(), Double.POSITIVE_INFINITY);
+  }
+
+  /**
+   * Returns whether one row too often has an unseen row at one of {@code span} positions. Each
+   * listed row is judged by itself, at a rate that a selection may have lowered.
+   */
+  boolean exceedsRareEventRate(double span) {
+    double maxChance =
+        BoundingContext.RARE_EVENT_SHARE * context.getErrorRate() / context.countRareEvents();
+    return input.unseenRows().stream()
+        .map(UnseenRows::frequency)
+        .anyMatch(
+            frequency ->
+                frequency.maxCount() > 0 && frequency.getPresenceChance(span) >= maxChance);
+  }
+
+  /**
+   * Returns an upper limit of the unseen rows among {@code span} consecutive rows, given that one
+   * of them is too likely to be ignored.
+   */
+  double limitShift(double span) {
+    // A confidence limit holds for one row, but not for the row that an operator selects.
+    boolean isSelected =
+        context.getErrorRate() < BoundingContext.ERROR_RATE || context.isCombined(window);
+    double shift = 0;
+    for (UnseenRows rows : input.unseenRows()) {
+      UnseenRows.Frequency frequency = rows.frequency();
+      shift += isSelected ? frequency.maxCount() : limitUnseenCount(span, frequency, 0);
+    }
+    return Math.ceil(shift);
   }
 
   /**
@@ -128,24 +151,26 @@ record WindowDeviations(PlanNode.Window window, BoundedPlan input, BoundingConte
   private Deviations limitDeviations(double seenCount, double[] sizes) {
     double unseenCount = 0;
     for (UnseenRows rows : input.unseenRows()) {
-      UnseenRows.Frequency frequency = rows.frequency();
-      double mean = seenCount * frequency.ratio();
-      double count = frequency.maxCount();
-      if (Double.isFinite(mean)) {
-        double limit =
-            (Double)
-                requireNonNull(
-                    ConstantEvaluator.evaluateConstant(
-                        PrecedingRows.getCountLimit(createDouble(mean), frequency)));
-        count =
-            Math.min(
-                count,
-                Math.max(limit, mean < BoundingContext.ERROR_RATE / 2 ? 0 : 1)
-                    + frequency.countClusteredRows());
-      }
-      unseenCount += count;
+      unseenCount += limitUnseenCount(seenCount, rows.frequency(), BoundingContext.ERROR_RATE / 2);
     }
     return new Deviations(unseenCount > 0, unseenCount * Arrays.stream(sizes).reduce(1, Math::max));
+  }
+
+  /** The limit is at least 1 unless the expected count is below {@code negligibleMean}. */
+  private static double limitUnseenCount(
+      double seenCount, UnseenRows.Frequency frequency, double negligibleMean) {
+    double mean = seenCount * frequency.ratio();
+    if (!Double.isFinite(mean)) {
+      return frequency.maxCount();
+    }
+    double limit =
+        (Double)
+            requireNonNull(
+                ConstantEvaluator.evaluateConstant(
+                    PrecedingRows.getCountLimit(createDouble(mean), frequency)));
+    return Math.min(
+        frequency.maxCount(),
+        Math.max(limit, mean < negligibleMean ? 0 : 1) + frequency.countClusteredRows());
   }
 
   /** Returns the row count of each window partition of {@code rows}. */

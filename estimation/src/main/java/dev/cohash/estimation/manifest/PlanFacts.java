@@ -16,6 +16,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.RoundingErrors;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -195,7 +196,8 @@ public final class PlanFacts {
           new Range(
               comparison.isLowerBound() ? value + step : Double.NEGATIVE_INFINITY,
               comparison.isUpperBound() ? value - step : Double.POSITIVE_INFINITY);
-      filterRanges.merge(variable, range, Range::intersectRange);
+      filterRanges.merge(
+          variable, RoundingErrors.widenRange(variable.type(), range), Range::intersectRange);
     }
   }
 }

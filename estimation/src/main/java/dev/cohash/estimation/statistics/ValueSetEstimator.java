@@ -21,6 +21,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.QuantileBounder;
 import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.RoundingErrors;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
@@ -149,9 +150,11 @@ final class ValueSetEstimator {
             return missingRange;
           }
           Range bin = new Range(seen[group], upperSeen[group]);
-          return Double.isNaN(lows[group])
-              ? bin
-              : bin.spanRange(new Range(lows[group], highs[group]));
+          return RoundingErrors.widenRange(
+              call.output().type(),
+              Double.isNaN(lows[group])
+                  ? bin
+                  : bin.spanRange(new Range(lows[group], highs[group])));
         });
   }
 

@@ -135,6 +135,10 @@ final class ClaimQueryGenerator {
                           "lag(v) OVER (ORDER BY k)",
                           "greatest(v, 5)"),
                       groups);
+          case 7 -> "SELECT k, %s AS v FROM (%s) g".formatted(createWindowCall("k", "v"), groups);
+          case 8 ->
+              "SELECT order_id AS k, %s AS v FROM orders"
+                  .formatted(createWindowCall("order_id", choose("fee", "months")));
           case 4 ->
               "SELECT %s AS k, %s AS v FROM %s GROUP BY 1 HAVING count(*) > 8"
                   .formatted(
@@ -153,6 +157,23 @@ final class ClaimQueryGenerator {
           default -> groups;
         },
         false);
+  }
+
+  private String createWindowCall(String uniqueKey, String argument) {
+    return "%s OVER (ORDER BY %s %s BETWEEN %s)"
+        .formatted(
+            choose("sum(#)", "count(#)", "min(#)", "max(#)", "lag(#, 3)", "nth_value(#, 2)")
+                .replace("#", argument),
+            uniqueKey,
+            choose("ROWS", "ROWS", "GROUPS"),
+            choose(
+                "3 PRECEDING AND CURRENT ROW",
+                "2 PRECEDING AND 4 FOLLOWING",
+                "5 PRECEDING AND 2 PRECEDING",
+                "1 FOLLOWING AND 3 FOLLOWING",
+                "UNBOUNDED PRECEDING AND 1 PRECEDING",
+                "UNBOUNDED PRECEDING AND 2 FOLLOWING",
+                "2 FOLLOWING AND UNBOUNDED FOLLOWING"));
   }
 
   private String createCondition() {
