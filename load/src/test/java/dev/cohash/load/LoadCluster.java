@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -48,6 +49,7 @@ final class LoadCluster implements AutoCloseable {
   private final Transport transport =
       new NettyTransport(Address.createLoopback(0), ChannelSecurity.PLAINTEXT);
   private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+  private final Set<Integer> refusingNodeIds = ConcurrentHashMap.newKeySet();
   private final MetadataService metadata;
   private final LoadService loader;
 
@@ -117,6 +119,11 @@ final class LoadCluster implements AutoCloseable {
     return loader;
   }
 
+  /** Makes a node refuse its next transfer of deltas, as it does until it has registered. */
+  void refuseNextTransfer(int nodeId) {
+    refusingNodeIds.add(nodeId);
+  }
+
   void stopNode(int nodeId) {
     Node node = nodes.remove(nodeId);
     node.transport().close();
@@ -180,7 +187,7 @@ final class LoadCluster implements AutoCloseable {
             nodeTransport,
             store,
             CompletableFuture.completedFuture(null));
-    StagingService.registerHandler(nodeTransport, nodeId, store, replication::isRegistered);
+    StagingService.registerHandler(nodeTransport, nodeId, store, () -> replication.isRegistered() && !refusingNodeIds.remove(nodeId));
     KeyLookupService.registerHandler(nodeTransport, store, replication::awaitVersion);
     return new Node(store, nodeTransport, replication);
   }

@@ -3,9 +3,7 @@ package dev.cohash.storage;
 import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.partition.BucketPolicy;
@@ -63,7 +61,7 @@ class RandomHistoryTest {
       }
       PartitionSnapshot snapshot = loader.getSnapshot(store, 0);
       assertMatchesModel(snapshot, model);
-      assertThat(snapshot.getStatistics()).isEqualTo(clearRemovedCounts(manifestStatistics));
+      assertThat(snapshot.getStatistics()).isEqualTo(manifestStatistics);
       SnapshotAssertions.assertStatistics(
           store.measureStatistics(0, snapshot.getContentId()).orElseThrow(), model, true);
       if (step % 10 == 5) {
@@ -102,15 +100,6 @@ class RandomHistoryTest {
         });
     store.compactReplicas();
     disk.setSyncListener(_ -> {});
-  }
-
-  /** Only the coordinators record how many rows were ever removed. */
-  private static PartitionStatistics clearRemovedCounts(PartitionStatistics statistics) {
-    return new PartitionStatistics(
-        Maps.transformValues(
-            statistics.tables(),
-            table ->
-                new TableStatistics(table.rowCount(), table.maxFamilyRowCount(), table.columns())));
   }
 
   private void loadBatch(ReplicaStore store, List<Delta> deltas) {

@@ -8,16 +8,20 @@ import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Bytes;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The stored form of {@link PartitionStatistics}.
  *
  * <pre>
- * statistics = tableCount:i32 table*
+ * statistics = tableCount:i32 table* removedRowCount:i64*
  * table      = tableId:i32 rowCount:i64 maxFamilyRowCount:i64 columnCount:i32 column*
  * column     = nullCount:i64 min:f64 max:f64 sum:f64 maxFamilyAbsoluteSum:f64
  * </pre>
+ *
+ * <p>The removed row counts, one per table, end the frame. Format versions 1 and 2 have none.
  */
 public final class StatisticsCodec {
   private StatisticsCodec() {}
@@ -41,17 +45,24 @@ public final class StatisticsCodec {
                 output.writeDouble(column.sum()).writeDouble(column.maxFamilyAbsoluteSum());
               }
             });
+    statistics.tables().values().forEach(table -> output.writeLong(table.removedRowCount()));
   }
 
   public static PartitionStatistics readStatistics(MemorySegment memory) {
     ByteBuffer input = Bytes.wrapMemory(memory);
-    ImmutableMap.Builder<Integer, TableStatistics> tables = ImmutableMap.builder();
+    Map<Integer, TableStatistics> tables = new LinkedHashMap<>();
     for (int tableCount = input.getInt(); tableCount > 0; tableCount--) {
       tables.put(
           input.getInt(),
           new TableStatistics(input.getLong(), input.getLong(), readColumns(input)));
     }
-    return new PartitionStatistics(tables.buildOrThrow());
+    if (input.hasRemaining()) {
+      tables.replaceAll(
+          (_, table) ->
+              new TableStatistics(
+                  table.rowCount(), table.maxFamilyRowCount(), table.columns(), input.getLong()));
+    }
+    return new PartitionStatistics(ImmutableMap.copyOf(tables));
   }
 
   private static List<ColumnStatistics> readColumns(ByteBuffer input) {
