@@ -55,6 +55,7 @@ public final class RepairController {
   private final NodeSynchronizer synchronizer;
   private final EventLoop eventLoop;
   private final StatisticsRefresher refresher;
+  private final NodeRemovalPlanner removalPlanner;
   private final Duration gracePeriod;
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
   private final OutageTracker outages = new OutageTracker();
@@ -71,6 +72,7 @@ public final class RepairController {
     this.synchronizer = synchronizer;
     eventLoop = transport.getEventLoop();
     refresher = new StatisticsRefresher(consensus, transport);
+    removalPlanner = new NodeRemovalPlanner(synchronizer);
     this.gracePeriod = gracePeriod;
     lastPollNanos = eventLoop.getTimeNanos();
   }
@@ -114,6 +116,7 @@ public final class RepairController {
   private boolean isPollDue(MetadataState state) {
     boolean isActive =
         state.revision() != polledRevision
+            || removalPlanner.hasPendingRemoval()
             || state.placement().partitions().stream().anyMatch(PartitionPlacement::isMoving);
     Duration interval =
         Comparators.max(
@@ -141,11 +144,7 @@ public final class RepairController {
             == state.catalog().partitionCount()) {
       commands.add(new Command.EndRestore());
     }
-    for (int nodeId : state.membership().decommissionedNodeIds()) {
-      if (state.canRemoveNode(nodeId)) {
-        commands.add(new Command.RemoveNode(nodeId));
-      }
-    }
+    commands.addAll(removalPlanner.planRemovals(inventory));
     return commands;
   }
 

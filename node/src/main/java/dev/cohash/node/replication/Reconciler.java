@@ -168,8 +168,13 @@ final class Reconciler {
         || context.storage().getDeltaCount(stagingId, partitionIndex) > 0;
   }
 
+  /** A node in no cell gets no further assignment after its removal, so it must store nothing. */
   boolean isSettled(long loadVersion) {
     ReplicaStorage storage = context.storage();
+    if (assignment.replicas().isEmpty()) {
+      retirement.shortenDelays();
+      return storage.getContentIds().isEmpty() && storage.listStagingIds().isEmpty();
+    }
     return compareReplicas().stream().allMatch(replica -> replica.loadVersion() >= loadVersion)
         && assignment.replicas().stream()
             .map(ReplicaAssignment::partitionIndex)

@@ -24,6 +24,9 @@ final class ReplicaRetirement {
   /** A replica that moved away stays this long, and while a query uses an earlier placement. */
   private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(30);
 
+  /** Longer than a statement runs before it has a lease. */
+  private static final Duration SHORTENED_DELAY = Duration.ofSeconds(8);
+
   /** The pause between two checks, and how long the outcome of one is valid. */
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
@@ -83,6 +86,12 @@ final class ReplicaRetirement {
       }
     }
     return new TreeSet<>(confirmationExpiryNanos.keySet());
+  }
+
+  /** Lets a node that leaves the cluster delete its replicas before the full delay. */
+  void shortenDelays() {
+    long limitNanos = context.getEventLoop().getTimeNanos() + SHORTENED_DELAY.toNanos();
+    nextCheckNanos.replaceAll((_, nanos) -> nanos - limitNanos > 0 ? limitNanos : nanos);
   }
 
   private CompletableFuture<Long> countCopies(NodeAssignment assignment, int partitionIndex) {

@@ -149,6 +149,27 @@ class BackupTest {
     }
   }
 
+  @Test
+  void decommissionedNodeLeavesTheClusterWithoutRows() throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(directory, 3, PARTITION_COUNT);
+        Connection connection = cluster.openConnection()) {
+      createTables(connection);
+      loadFirstBatch(connection);
+      Path nodeDirectory = directory.resolve("node-2");
+      assertThat(findFiles("person ")).anyMatch(file -> file.startsWith(nodeDirectory));
+
+      execute(connection, "DECOMMISSION NODE 2");
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .until(() -> queryRows(connection, "SELECT * FROM cohash.nodes").size() == 2);
+      cluster.stopNode(2);
+      cluster.stopNode(1);
+      cluster.stopNode(0);
+
+      assertThat(findFiles("person ")).noneMatch(file -> file.startsWith(nodeDirectory));
+    }
+  }
+
   private static void createTables(Connection connection) throws SQLException {
     execute(
         connection,
