@@ -16,9 +16,7 @@ Empty nodes still count in two cases, since the cluster could otherwise never st
 | Case | Why no evidence is ignored |
 |---|---|
 | A quorum showed this process the log before the partitions were placed | It is the first start. A backup from the middle of the first start looks the same, and still needs reports from more than half of the nodes. |
-| Every serving node has reported | No disk is left that could contradict the log. |
+| Every serving node has reported, and [the coordinators show no sign of a restore](wiped-witnesses-confirm-restored-log.md) | No disk is left that could contradict the log. |
 
 - **Tests.** Four cases of `DivergedLogTest`, two of which failed before, and the script `wiped_node_confirms_restored_log.py`.
 - **Cost.** After a majority of the coordinators restarts, empty nodes count as down until all nodes have reported or are decommissioned.
-- **What remains.** If the coordinators are restored and every node that saw a batch is emptied as well, the state on all disks equals that of a
-  cluster which never had the batch and lost those nodes' disks. Only refusing to recover such a cluster would avoid exact answers without the batch.

@@ -187,7 +187,11 @@ final class LoadCluster implements AutoCloseable {
             nodeTransport,
             store,
             CompletableFuture.completedFuture(null));
-    StagingService.registerHandler(nodeTransport, nodeId, store, () -> replication.isRegistered() && !refusingNodeIds.remove(nodeId));
+    StagingService.registerHandler(
+        nodeTransport,
+        nodeId,
+        store,
+        () -> replication.isRegistered() && !refusingNodeIds.remove(nodeId));
     KeyLookupService.registerHandler(nodeTransport, store, replication::awaitVersion);
     return new Node(store, nodeTransport, replication);
   }

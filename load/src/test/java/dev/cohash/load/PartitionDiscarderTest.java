@@ -73,7 +73,9 @@ class PartitionDiscarderTest {
       upsertRows(
           cluster,
           orders,
-          LongStream.range(0, 2 * SPLIT_THRESHOLD).mapToObj(id -> List.<Object>of(id, 0L)).toList());
+          LongStream.range(0, 2 * SPLIT_THRESHOLD)
+              .mapToObj(id -> List.<Object>of(id, 0L))
+              .toList());
       assertThat(metadata.getLastKnownState().manifest().findSplitKeys(customers)).isPresent();
       List<Integer> lostIndexes =
           revertFirstPair(cluster, directory, () -> upsertRows(cluster, orders, 1));

@@ -125,12 +125,7 @@ class DivergedLogTest {
     cluster = new InProcessCluster(directory, 1, 4, 4);
     cluster.loadBatch(0, "old");
     cluster.awaitFullReplication(0);
-    Placement placement = cluster.getCoordinator(0).getLastKnownState().placement();
-    List<Integer> wipedIds =
-        placement.partitions().stream()
-            .map(partition -> Collections.min(partition.nodeIds()))
-            .distinct()
-            .toList();
+    List<Integer> wipedIds = listFirstReplicaIds();
     assertThat(wipedIds).hasSize(2);
     wipedIds.forEach(cluster::stopNode);
     cluster.stopCoordinator(0);
@@ -140,6 +135,77 @@ class DivergedLogTest {
 
     cluster.awaitFullReplication(0);
     cluster.assertReplicas(0, "old");
+  }
+
+  @Test
+  void restoredLogIsNotTrustedAfterEveryWitnessIsWiped() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 4, 4);
+    cluster.loadBatch(0, "old");
+    cluster.awaitFullReplication(0);
+    List<Integer> wipedIds = listFirstReplicaIds();
+    List<Integer> staleIds =
+        IntStream.range(0, 4).filter(id -> !wipedIds.contains(id)).boxed().toList();
+    cluster.stopCoordinator(0);
+    cluster.backUpCoordinator(0);
+    cluster.startCoordinator(0);
+    cluster.awaitReady();
+    staleIds.forEach(cluster::stopNode);
+    cluster.loadBatch(0, "acknowledged");
+    wipedIds.forEach(cluster::stopNode);
+    cluster.stopCoordinator(0);
+    cluster.restoreCoordinator(0);
+    cluster.startCoordinator(0);
+    staleIds.forEach(cluster::startNode);
+
+    wipedIds.forEach(this::startWipedNode);
+
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+    cluster.stopCoordinator(0);
+    cluster.startCoordinator(0);
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+
+    // The operator gives up what only the wiped nodes could have seen.
+    cluster.getCoordinator(0).decommissionNode(wipedIds.getFirst());
+    cluster.awaitReady();
+    assertThat(cluster.getCoordinator(0).readState(TIMEOUT).state().getLoadVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void restoredMajorityIsNotTrustedAfterAllNodesAreWiped() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    cluster.backUpCoordinator(0);
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+    cluster.awaitReady();
+    cluster.loadBatch(2, "acknowledged");
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    cluster.restoreCoordinator(0);
+    cluster.wipeCoordinator(1);
+    cluster.wipeCoordinator(2);
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+
+    IntStream.range(0, 2).forEach(this::startWipedNode);
+
+    // Coordinators 1 and 2 have new directories, with the log of the restored one.
+    waitUntil(() -> cluster.getCoordinator(1).getLastKnownState().placement().isAssigned());
+    assertThat(cluster.getCoordinator(1).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+  }
+
+  @Test
+  void restartWithAllNodesWipedWaitsForEveryCoordinator() {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    cluster.awaitReady();
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    IntStream.range(0, 2).forEach(cluster::startCoordinator);
+
+    IntStream.range(0, 2).forEach(this::startWipedNode);
+
+    // Only coordinator 2 could show that the others were restored from snapshots of their disks.
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
+    cluster.startCoordinator(2);
+    cluster.awaitReady();
   }
 
   @Test
@@ -286,6 +352,14 @@ class DivergedLogTest {
     cluster.loadBatch(1, "own");
     cluster.assertReplicas(0, "own");
     assertThat(cluster.getCoordinator(0).getLastKnownState().catalog().tables()).hasSize(1);
+  }
+
+  /** Returns one node of each pair. */
+  private List<Integer> listFirstReplicaIds() {
+    return cluster.getCoordinator(0).getLastKnownState().placement().partitions().stream()
+        .map(partition -> Collections.min(partition.nodeIds()))
+        .distinct()
+        .toList();
   }
 
   private void startWipedNode(int nodeId) {

@@ -38,6 +38,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final EventLoop eventLoop;
   private final MetadataStore store;
   private final QuorumReader reader;
+  private final CopyDetector copyDetector;
   private final RatisLog log;
   private volatile BooleanSupplier isVerified = () -> false;
   private volatile boolean isClosed;
@@ -53,6 +54,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         new RatisStateMachine(
             directory, store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
     try {
+      copyDetector = new CopyDetector(RatisLog.getGroupDirectory(config));
       directory.recoverFiles();
       log = new RatisLog(config, transport, stateMachine, new HistoryGuard(store));
     } catch (IOException | RuntimeException exception) {
@@ -67,9 +69,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           exception);
     }
 
-    transport.registerBlockingHandler(
-        QuorumReader.ReadPosition.class,
-        _ -> log.readPosition(isVerified.getAsBoolean(), store.getState().rollback()));
+    transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
     eventLoop.execute(() -> probeCoordinators(1));
@@ -112,6 +112,16 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return readState(timeout, true);
   }
 
+  @Override
+  public CompletableFuture<Boolean> checkLogContinuity(Duration timeout) {
+    // A first start may be interrupted before the verification, and then has no table to misreport.
+    return Futures.composeOn(eventLoop, () -> reader.awaitAllLogs(timeout))
+        .handle(
+            (_, failure) ->
+                failure == null
+                    && (copyDetector.isOriginal() || store.getState().lastTableId() == 0));
+  }
+
   /** Fails with 55000 if the last reply of another coordinator said that it has lost metadata. */
   public void checkNoRemoteRollback() {
     Optional<SqlException> error = reader.findRollbackError();
@@ -145,6 +155,15 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   /** Takes a snapshot and purges the log that it covers. Blocks. */
   public void takeSnapshot() {
     log.takeSnapshot();
+  }
+
+  private QuorumReader.Position readPosition() {
+    QuorumReader.Position position =
+        log.readPosition(isVerified.getAsBoolean(), store.getState().rollback());
+    if (position.isVerified() && position.rollback() == null) {
+      copyDetector.recordVerification();
+    }
+    return position;
   }
 
   private void probeCoordinators(int attemptCount) {

@@ -34,6 +34,9 @@ final class RollbackDetector {
   /** Whether a quorum has shown this process the log before the partitions were placed. */
   private boolean isFirstStart;
 
+  private CompletableFuture<Void> continuityCheck = CompletableFuture.completedFuture(null);
+  private boolean hasReportedEmptyNodes;
+
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
@@ -125,8 +128,8 @@ final class RollbackDetector {
   /**
    * Half of the nodes learn of a batch before it is acknowledged, and at least two always do. A
    * node that was added to an untrusted log is in no cell, and so does not count. An empty node
-   * counts only at the cluster's first start, or once every node has reported: no disk is then left
-   * that could contradict the log.
+   * counts only at the cluster's first start. Otherwise it may have been the witness of a batch,
+   * and the coordinators' own disks decide, once no node is left that could contradict them.
    */
   void countConfirmations(MetadataState state) {
     if (isConfirmed || !state.placement().isAssigned()) {
@@ -136,10 +139,25 @@ final class RollbackDetector {
     Set<Integer> reportingIds = Sets.union(confirmingNodeIds, emptyNodeIds);
     int confirmedCount =
         Sets.intersection(isFirstStart ? reportingIds : confirmingNodeIds, nodeIds).size();
-    if (reportingIds.containsAll(nodeIds)
+    if (nodeIds.isEmpty()
         || confirmedCount > nodeIds.size() / 2
         || confirmedCount >= Math.max(1, nodeIds.size() - 1)) {
       isConfirmed = true;
+    } else if (reportingIds.containsAll(nodeIds) && continuityCheck.isDone()) {
+      continuityCheck =
+          consensus.checkLogContinuity(CONSENSUS_TIMEOUT).thenAccept(this::recordContinuity);
+    }
+  }
+
+  private void recordContinuity(boolean isContinuous) {
+    if (isContinuous) {
+      isConfirmed = true;
+    } else if (!hasReportedEmptyNodes) {
+      hasReportedEmptyNodes = true;
+      LoggerFactory.getLogger(RollbackDetector.class)
+          .warn(
+              "Nodes {} have empty disks, and the log may lack batches that only they saw: this directory is new or a copy, or another coordinator is down or has diverged. See \"After a majority was restored from backups\" in docs/operations.md",
+              Sets.difference(emptyNodeIds, confirmingNodeIds));
     }
   }
 }

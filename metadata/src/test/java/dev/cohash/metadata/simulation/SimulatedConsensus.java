@@ -97,6 +97,11 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
+  public CompletableFuture<Boolean> checkLogContinuity(Duration timeout) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
   public MetadataState getLocalState() {
     return log.states.get(appliedCount - 1);
   }
