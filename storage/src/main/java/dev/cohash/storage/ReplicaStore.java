@@ -1,5 +1,6 @@
 package dev.cohash.storage;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -354,14 +355,28 @@ public final class ReplicaStore implements AutoCloseable {
    * Deletes every data file that holds a deleted row or one of a dropped table, after rewriting its
    * live rows, and forgets the versions that were superseded by {@code loadVersion}. Call it only
    * when every replica is intact, because it also deletes the files of damaged ones.
+   *
+   * @return false if a replica was lost meanwhile. Its files are then kept, and the purge is
+   *     incomplete.
    */
-  public void purgeReplicas(long loadVersion) {
+  @CanIgnoreReturnValue
+  public boolean purgeReplicas(long loadVersion) {
+    Set<Integer> intactIndexes = getReplicaStates().keySet();
     translateReadFaults(
         () -> {
           compactor.purgeReplicas();
           return true;
         });
+    if (!getReplicaStates().keySet().containsAll(intactIndexes)) {
+      return false;
+    }
     replicas.purgeOldVersions(loadVersion);
+    return true;
+  }
+
+  /** Returns a number that changes with each import of a replica, and at a restart. */
+  public long getImportRevision() {
+    return replicas.getImportRevision();
   }
 
   /** Verifies every replica at once, and drops those that are corrupt. */

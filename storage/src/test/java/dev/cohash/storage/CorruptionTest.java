@@ -154,6 +154,32 @@ class CorruptionTest {
     }
   }
 
+  @Test
+  void reportsAPurgeThatFindsDamageAndTheImportThatFollows() throws IOException {
+    byte[] export;
+    try (ReplicaStore store = openStore()) {
+      export = store.exportPartition(0).orElseThrow().readBytes(0, Integer.MAX_VALUE);
+    }
+    Path file = directory.resolve("data/0000000000000001.data");
+    byte[] damaged = flipBit(Files.readAllBytes(file), 20);
+    Files.write(file, damaged);
+    try (ReplicaStore store = openStore()) {
+      long firstRevision = store.getImportRevision();
+      assertThat(store.purgeReplicas(2)).isFalse();
+      assertThat(directory.resolve("corrupt-partition-0").resolve(file.getFileName()))
+          .hasBinaryContent(damaged);
+
+      try (PartitionImport copy = store.beginImport(0)) {
+        copy.appendBytes(export);
+        copy.finishImport();
+      }
+      long importRevision = store.getImportRevision();
+      assertThat(importRevision).isNotEqualTo(firstRevision);
+      assertThat(store.purgeReplicas(2)).isTrue();
+      assertThat(store.getImportRevision()).isEqualTo(importRevision);
+    }
+  }
+
   /** A disk read error raises the same signal as a mapped page beyond the end of its file. */
   @Test
   void dropsAReplicaWhoseMappedFileBecomesUnreadable() throws IOException, InterruptedException {

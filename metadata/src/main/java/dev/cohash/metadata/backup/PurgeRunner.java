@@ -13,6 +13,7 @@ import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Request;
+import dev.cohash.rpc.backup.JobStatus;
 import dev.cohash.rpc.backup.PurgeReplicas;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.NodeReport;
@@ -40,19 +41,36 @@ public record PurgeRunner(MaintenanceContext context) {
     MetadataState state = context.inventorySupplier().get().state();
     long loadVersion = state.getLoadVersion();
     abortOrphanedBatches(state.staging().openStagingIds());
+    // A node may copy a replica from one that is not purged yet, so the last round finds no copy.
+    Map<Integer, Long> importRevisions = Map.of();
+    Map<Integer, Long> previousRevisions;
     do {
+      previousRevisions = importRevisions;
       state = awaitReleasedDeltas(loadVersion);
-      PurgeReplicas request =
-          new PurgeReplicas(ThreadLocalRandom.current().nextLong(), loadVersion, state.revision());
-      Map<Integer, SqlException> failures = new TreeMap<>();
-      context.runJobs(Maps.toMap(state.membership().nodes().keySet(), _ -> request), failures);
-      if (!failures.isEmpty()) {
-        throw failures.values().iterator().next();
-      }
-    } while (mayHaveCopiedReplicas(state));
+      importRevisions = purgeNodes(state, loadVersion, previousRevisions);
+    } while (!importRevisions.equals(previousRevisions) || mayHaveCopiedReplicas(state));
     purgeLogs(loadVersion);
     return "purged the rows that were deleted up to load version %d from %d nodes"
         .formatted(loadVersion, state.membership().nodes().size());
+  }
+
+  /** Returns the import revision at which each node is purged, by node id. */
+  private Map<Integer, Long> purgeNodes(
+      MetadataState state, long loadVersion, Map<Integer, Long> purgedRevisions) {
+    long jobId = ThreadLocalRandom.current().nextLong();
+    Map<Integer, SqlException> failures = new TreeMap<>();
+    Map<Integer, JobStatus> results =
+        context.runJobs(
+            Maps.toMap(
+                state.membership().nodes().keySet(),
+                nodeId ->
+                    new PurgeReplicas(
+                        jobId, loadVersion, state.revision(), purgedRevisions.get(nodeId))),
+            failures);
+    if (!failures.isEmpty()) {
+      throw failures.values().iterator().next();
+    }
+    return Maps.transformValues(results, JobStatus::importRevision);
   }
 
   /** The first attempt at a batch that was resent has the same rows in its staged deltas. */
@@ -134,7 +152,7 @@ public record PurgeRunner(MaintenanceContext context) {
     }
   }
 
-  /** A node that was already purged may have copied a replica from one that was not. */
+  /** A copy for a move may still be incomplete, or on a node that the round did not include. */
   private boolean mayHaveCopiedReplicas(MetadataState before) {
     MetadataState after = context.inventorySupplier().get().state();
     return after.placement().version() != before.placement().version()

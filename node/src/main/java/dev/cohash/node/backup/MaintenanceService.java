@@ -10,12 +10,12 @@ import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.backup.JobStatus;
-import dev.cohash.rpc.backup.PartitionBackup;
 import dev.cohash.rpc.backup.PurgeReplicas;
 import dev.cohash.rpc.backup.WriteBackup;
 import dev.cohash.storage.ReplicaStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -66,21 +66,31 @@ public final class MaintenanceService implements AutoCloseable {
     executor.close();
   }
 
-  private CompletableFuture<JobStatus> pollJob(long jobId, Supplier<List<PartitionBackup>> job) {
+  private CompletableFuture<JobStatus> pollJob(long jobId, Supplier<JobStatus> job) {
     return jobs.asMap()
-        .computeIfAbsent(
-            jobId,
-            _ -> CompletableFuture.supplyAsync(() -> new JobStatus(true, job.get()), executor))
+        .computeIfAbsent(jobId, _ -> CompletableFuture.supplyAsync(job, executor))
         .copy()
         .completeOnTimeout(JobStatus.RUNNING, POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private List<PartitionBackup> writeBackup(WriteBackup request) {
+  private JobStatus writeBackup(WriteBackup request) {
     Futures.awaitResult(replication.awaitVersion(request.loadVersion()));
-    return new BackupWriter(store, nodeId, request).writePartitions();
+    return new JobStatus(true, new BackupWriter(store, nodeId, request).writePartitions(), 0);
   }
 
-  private List<PartitionBackup> purgeReplicas(PurgeReplicas request) {
+  private JobStatus purgeReplicas(PurgeReplicas request) {
+    while (true) {
+      awaitSettledReplicas(request);
+      staging.discardTransfers(Futures.awaitResult(replication.readAssignment())::isBatchReleased);
+      long importRevision = store.getImportRevision();
+      if (Objects.equals(request.purgedImportRevision(), importRevision)
+          || store.purgeReplicas(request.loadVersion())) {
+        return new JobStatus(true, List.of(), importRevision);
+      }
+    }
+  }
+
+  private void awaitSettledReplicas(PurgeReplicas request) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (!Futures.awaitResult(
         replication.checkSettled(request.revision(), request.loadVersion()))) {
@@ -91,8 +101,5 @@ public final class MaintenanceService implements AutoCloseable {
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
     }
-    staging.discardTransfers(Futures.awaitResult(replication.readAssignment())::isBatchReleased);
-    store.purgeReplicas(request.loadVersion());
-    return List.of();
   }
 }

@@ -7,7 +7,8 @@ import java.util.List;
  * again.
  *
  * @param partitions what a finished {@link WriteBackup} has written
+ * @param importRevision identifies the replica copies that a finished {@link PurgeReplicas} covers
  */
-public record JobStatus(boolean isDone, List<PartitionBackup> partitions) {
-  public static final JobStatus RUNNING = new JobStatus(false, List.of());
+public record JobStatus(boolean isDone, List<PartitionBackup> partitions, long importRevision) {
+  public static final JobStatus RUNNING = new JobStatus(false, List.of(), 0);
 }

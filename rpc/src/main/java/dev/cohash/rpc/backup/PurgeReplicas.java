@@ -1,12 +1,16 @@
 package dev.cohash.rpc.backup;
 
 import dev.cohash.rpc.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a node remove from its disk every row that was deleted or replaced up to a load version.
  *
  * @param jobId random, and the same in each repetition
  * @param revision a revision of the metadata at which the deltas up to that version are released
+ * @param purgedImportRevision the node's result in the previous round of this purge, if any. It has
+ *     nothing to do unless it has copied a replica since.
  */
-public record PurgeReplicas(long jobId, long loadVersion, long revision)
+public record PurgeReplicas(
+    long jobId, long loadVersion, long revision, @Nullable Long purgedImportRevision)
     implements Request<JobStatus> {}

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ public final class ReplicaSet {
   private final DataDirectory directory;
   private final DamageDetector damageDetector;
   private final Quarantine quarantine;
+  private long importRevision = ThreadLocalRandom.current().nextLong();
   private volatile List<PartitionVersion> durableVersions;
   private volatile boolean isManifestMissing;
   private volatile Set<Long> leasedVersions = Set.of();
@@ -248,6 +250,14 @@ public final class ReplicaSet {
                       ? new Replica(snapshot, List.of())
                       : replaceCurrent(replica, snapshot))
                   .addVersions(olderVersions, System.nanoTime()));
+      importRevision++;
+    }
+  }
+
+  /** Returns a number that changes with each import, and at a restart. */
+  public long getImportRevision() {
+    synchronized (updateLock) {
+      return importRevision;
     }
   }
 
