@@ -449,7 +449,32 @@ public final class Session implements ClientSession {
               () -> transaction.applySchemaChanges(committedRead.state()).catalog())
           .executeWrite(
               committedRead.state().getLoadVersion(),
-              () -> executeStatement(parameters, receiptNanos, committedRead));
+              () -> executeWrite(parameters, receiptNanos, committedRead));
+    }
+
+    /** Unlike a query, a write cannot start again, since the batch's digest already covers it. */
+    private StatementResult executeWrite(
+        List<@Nullable Object> parameters, long receiptNanos, StateRead read) {
+      try {
+        return executeStatement(parameters, receiptNanos, read);
+      } catch (SqlException e) {
+        if (findStateAfterDrop(e, read).isEmpty()) {
+          throw e;
+        }
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: a concurrent transaction dropped or replaced a table that the statement reads",
+            "Nothing was stored. Repeat the transaction.",
+            e);
+      }
+    }
+
+    /** Returns the latest state, if a drop after {@code read} may have caused {@code error}. */
+    private Optional<StateRead> findStateAfterDrop(SqlException error, StateRead read) {
+      return error.getSqlState() == SqlState.UNDEFINED_TABLE && read.linearizable()
+          ? Optional.of(readLatestState(parsed, System.nanoTime()))
+              .filter(latest -> !listTableIds(latest).containsAll(listTableIds(read)))
+          : Optional.empty();
     }
 
     /**
@@ -463,14 +488,11 @@ public final class Session implements ClientSession {
         try {
           return executeStatement(parameters, receiptNanos, read);
         } catch (SqlException e) {
-          if (e.getSqlState() != SqlState.UNDEFINED_TABLE || !read.linearizable()) {
+          Optional<StateRead> latest = findStateAfterDrop(e, read);
+          if (latest.isEmpty()) {
             throw qualifyCatalogError(e, read);
           }
-          Set<Integer> earlierTableIds = listTableIds(read);
-          read = readLatestState(parsed, System.nanoTime());
-          if (listTableIds(read).containsAll(earlierTableIds)) {
-            throw e;
-          }
+          read = latest.get();
           currentRead = read;
         }
       }
