@@ -4,6 +4,7 @@ import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.Poll;
 import dev.cohash.dispatch.protocol.Progress;
 import dev.cohash.dispatch.protocol.Report;
+import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.PartitionSet;
@@ -17,13 +18,16 @@ public final class Attempt {
   private static final long MIN_WAIT_MILLIS = 5;
   private static final long MIN_RETRANSMIT_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A retransmission omits a larger fragment, whose copies would delay pings and cancellations. */
+  private static final int MAX_RETRANSMITTED_FRAGMENT_BYTES = 8 << 10;
+
   private final Requester requester;
   private final long id;
   private final Address peer;
   private final boolean isDirect;
   private final LongSupplier remainingNanos;
   private final Function<PartitionSet, Assignment> assignmentFactory;
-  private final Duration deliveryTime;
+  private final int fragmentBytes;
   private PartitionSet partitions;
   private Progress progress;
   private boolean isKnownToPeer;
@@ -37,9 +41,9 @@ public final class Attempt {
       boolean isDirect,
       PartitionSet partitions,
       LongSupplier remainingNanos,
-      Duration deliveryTime,
+      int fragmentBytes,
       Function<PartitionSet, Assignment> assignmentFactory) {
-    this.deliveryTime = deliveryTime;
+    this.fragmentBytes = fragmentBytes;
     this.requester = requester;
     this.peer = peer;
     this.isDirect = isDirect;
@@ -96,9 +100,10 @@ public final class Attempt {
     long waitMillis = Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
     sequenceNumber++;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
-    // Repeating a large assignment that is still in transit would only delay it.
-    retransmitDelayNanos = MIN_RETRANSMIT_NANOS + (isKnownToPeer ? 0 : 2 * deliveryTime.toNanos());
-    sendPoll((int) waitMillis);
+    retransmitDelayNanos =
+        MIN_RETRANSMIT_NANOS
+            + (isKnownToPeer ? 0 : 2 * Task.estimateDeliveryTime(fragmentBytes).toNanos());
+    sendPoll((int) waitMillis, !isKnownToPeer);
   }
 
   /** Probes the peer if its report is overdue, and retransmits with exponential backoff. */
@@ -109,7 +114,8 @@ public final class Attempt {
     }
     if (overdueNanos > retransmitDelayNanos) {
       retransmitDelayNanos = 2 * overdueNanos;
-      sendPoll(0);
+      // A peer that lacks the assignment reports no progress, and gets it with the next poll.
+      sendPoll(0, !isKnownToPeer && fragmentBytes <= MAX_RETRANSMITTED_FRAGMENT_BYTES);
     }
   }
 
@@ -118,8 +124,8 @@ public final class Attempt {
     requester.getTransport().sendMessage(peer, poll);
   }
 
-  private void sendPoll(int waitMillis) {
-    Assignment assignment = isKnownToPeer ? null : assignmentFactory.apply(partitions);
+  private void sendPoll(int waitMillis, boolean hasAssignment) {
+    Assignment assignment = hasAssignment ? assignmentFactory.apply(partitions) : null;
     Poll poll =
         new Poll(
             id, sequenceNumber, waitMillis, remainingNanos.getAsLong(), partitions, assignment);

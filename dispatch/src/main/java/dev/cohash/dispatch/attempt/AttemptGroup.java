@@ -181,7 +181,7 @@ public final class AttemptGroup {
             layoutFactory == null,
             partitions,
             this::getRemainingNanos,
-            task.estimateDeliveryTime(),
+            task.fragment().length,
             requested ->
                 new Assignment(
                     task,

@@ -73,6 +73,7 @@ final class LocalAttempt implements ResultSource {
     startNanos = eventLoop.getTimeNanos();
     localTask = tasks.openTask(assignment);
     localTask.addAttempt(assignment.task());
+    error = tasks.findQueryError(assignment.task());
   }
 
   /** Blocks one partition for {@code delay}, as a stalled disk would. */

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class LocalTask {
   private final CoreScheduler scheduler;
   private final EventLoop eventLoop;
   private final ResultCombiner combiner;
+  private final Consumer<RemoteError> limitErrorListener;
   private final Job job;
   private final ResultMemory resultMemory;
   private final List<Subtask> subtasks = new ArrayList<>();
@@ -54,12 +56,17 @@ final class LocalTask {
   private int attemptCount;
   private long idleStartNanos;
 
+  /**
+   * @param limitErrorListener receives a SQLSTATE 54000 that no restart can avoid
+   */
   LocalTask(
       Assignment assignment,
       QueryBackend backend,
       CoreScheduler scheduler,
       EventLoop eventLoop,
-      ResultCombiner combiner) {
+      ResultCombiner combiner,
+      Consumer<RemoteError> limitErrorListener) {
+    this.limitErrorListener = limitErrorListener;
     this.combiner = combiner;
     this.backend = backend;
     this.scheduler = scheduler;
@@ -134,6 +141,17 @@ final class LocalTask {
       releasePreparation();
     }
     scheduler.assignCores();
+  }
+
+  /** Stops the executing subtasks, and returns the action that tells their subscribers. */
+  Runnable abortSubtasks(RemoteError error) {
+    List<Subtask> unfinished = subtasks.stream().filter(subtask -> !subtask.isExecuted()).toList();
+    for (Subtask subtask : unfinished) {
+      dequeueSubtask(subtask);
+      subtask.error = error;
+    }
+    subtasks.removeAll(unfinished);
+    return () -> unfinished.forEach(LocalTask::notifySubscribers);
   }
 
   void limitDeadline(long timeNanos) {
@@ -214,8 +232,12 @@ final class LocalTask {
       return;
     }
     RemoteError error = RemoteError.fromThrowable(requireNonNull(failure));
-    if (error.sqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && scheduler.limitToOneWorker(job)) {
+    boolean exceedsLimit = error.sqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
+    if (exceedsLimit && scheduler.limitToOneWorker(job)) {
       restartSubtasks();
+    } else if (exceedsLimit && !task.isReplicatedOnly()) {
+      // A query may do without a fragment over replicated tables, but not without any other.
+      limitErrorListener.accept(error);
     } else {
       subtask.queue = null;
       failSubtask(subtask, error);

@@ -2,13 +2,19 @@ package dev.cohash.dispatch.node;
 
 import dev.cohash.dispatch.node.QueryBackend.Replica;
 import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.CoreScheduler;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.load.PartitionContent;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Holds this node's tasks until no attempt can use their results. Confined to the event loop. */
 final class TaskRegistry {
@@ -19,6 +25,10 @@ final class TaskRegistry {
   private final EventLoop eventLoop;
   private final ResultCombiner combiner;
   private final Map<Long, LocalTask> tasks = new LinkedHashMap<>();
+
+  /** By query id, for as long as the query has a task. */
+  private final Map<Long, RemoteError> queryErrors = new HashMap<>();
+
   private long openedTaskCount;
 
   TaskRegistry(
@@ -37,8 +47,36 @@ final class TaskRegistry {
         assignment.task().id(),
         _ -> {
           openedTaskCount++;
-          return new LocalTask(assignment, backend, scheduler, eventLoop, combiner);
+          long queryId = assignment.task().policy().queryId();
+          return new LocalTask(
+              assignment,
+              backend,
+              scheduler,
+              eventLoop,
+              combiner,
+              error -> failQuery(queryId, error));
         });
+  }
+
+  /** Returns the error with which another task has failed the query of {@code task}, if any. */
+  @Nullable RemoteError findQueryError(Task task) {
+    return queryErrors.get(task.policy().queryId());
+  }
+
+  /**
+   * Fails all tasks of a query without waiting for their cancellations. Each would otherwise fill
+   * the heap in turn, and the collections would keep the event loop from reading those messages.
+   */
+  private void failQuery(long queryId, RemoteError error) {
+    queryErrors.put(queryId, error);
+    // A notification assigns the free cores, so all tasks stop before the first.
+    List<Runnable> notifications = new ArrayList<>();
+    for (LocalTask task : tasks.values()) {
+      if (task.getTask().policy().queryId() == queryId) {
+        notifications.add(task.abortSubtasks(error));
+      }
+    }
+    notifications.forEach(Runnable::run);
   }
 
   long getOpenedTaskCount() {
@@ -69,6 +107,12 @@ final class TaskRegistry {
 
   private void expireTasks() {
     tasks.values().removeIf(LocalTask::releaseIfExpired);
+    queryErrors
+        .keySet()
+        .removeIf(
+            queryId ->
+                tasks.values().stream()
+                    .noneMatch(task -> task.getTask().policy().queryId() == queryId));
     if (!tasks.isEmpty()) {
       eventLoop.scheduleTask(EXPIRY_INTERVAL, this::expireTasks);
     }

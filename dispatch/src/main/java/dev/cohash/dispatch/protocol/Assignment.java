@@ -3,7 +3,7 @@ package dev.cohash.dispatch.protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Defines an attempt. It accompanies each {@link Poll} until the peer has reported once.
+ * Defines an attempt. It accompanies each new {@link Poll} until the peer has reported progress.
  *
  * @param timeoutNanos the time until the deadline; clocks of different processes are unrelated
  * @param contentIds the expected content id of each partition of the poll, in ascending order of

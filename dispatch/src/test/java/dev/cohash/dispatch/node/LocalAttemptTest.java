@@ -47,6 +47,7 @@ class LocalAttemptTest {
   private final class FakeBackend implements QueryBackend, QueryBackend.Replica {
     final MemoryPool pool = new MemoryPool(POOL_BYTES);
     long executionBytes;
+    long oversizedTaskId = -1;
     int resultBytes;
     int bucketCount;
     IntPredicate hasPartition = _ -> true;
@@ -64,13 +65,13 @@ class LocalAttemptTest {
     @Override
     public PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory) {
       AtomicInteger openCount = new AtomicInteger();
+      long workerBytes = task.id() == oversizedTaskId ? 2 * POOL_BYTES : executionBytes;
       return (worker, _) -> {
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         // Like the engine, an execution reuses the buffers of one that has ended.
         simulation.execute(
             () ->
-                startExecution(
-                    worker, memory, openCount.incrementAndGet() * executionBytes, result));
+                startExecution(worker, memory, openCount.incrementAndGet() * workerBytes, result));
         return result.whenComplete((_, _) -> openCount.decrementAndGet());
       };
     }
@@ -218,6 +219,28 @@ class LocalAttemptTest {
     assertThat(runAttempt(1, 1).getError())
         .extracting(RemoteError::sqlState)
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void taskThatDoesNotFitFailsTheRunningAndLaterTasksOfOnlyItsQuery() {
+    LocalAttempt sibling = startAttempt(1, 1);
+    LocalAttempt otherQuery = startAttempt(2, 2);
+    backend.oversizedTaskId = 3;
+    runAttempt(3, 1);
+
+    assertThat(List.of(sibling, runAttempt(4, 1)))
+        .extracting(attempt -> attempt.getError().sqlState())
+        .containsOnly(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertComplete(otherQuery);
+  }
+
+  @Test
+  void replicatedTaskThatDoesNotFitFailsNoOtherTask() {
+    backend.oversizedTaskId = 1;
+    LocalAttempt replicated = startAttempt(1, 1, true, 1);
+
+    assertComplete(runAttempt(2, 1));
+    assertThat(replicated.getError()).isNotNull();
   }
 
   @Test
