@@ -14,7 +14,7 @@ The allowance for the rounding of a manifest sum grew with the partition's curre
 
 `TableStatistics` counts the rows that were ever removed, and the allowance includes them. The count follows from merging row counts of opposite signs. Nodes [store it too](discard-forgets-removed-rows.md).
 
-Still open: earlier releases did not record their deletions, so their data starts at 0. Nothing in the manifest bounds the past row count, and assuming the largest possible one would take the proof from every sum of every upgraded table.
+Earlier releases did not record their deletions, so [their sums are verified by a scan](sum-after-old-mass-delete.md).
 
 ## Test
 

@@ -29,6 +29,12 @@ public record PartitionStatistics(Map<Integer, TableStatistics> tables) {
         ImmutableMap.copyOf(Maps.filterKeys(tables, tableIds::contains)));
   }
 
+  /** See {@link TableStatistics#hasVerifiedSums}. */
+  public PartitionStatistics markSumsUnverified() {
+    return new PartitionStatistics(
+        ImmutableMap.copyOf(Maps.transformValues(tables, TableStatistics::markSumsUnverified)));
+  }
+
   /** Returns the row count of all tables together. */
   public long countRows() {
     return tables.values().stream().mapToLong(TableStatistics::rowCount).sum();

@@ -14,12 +14,15 @@ import java.util.stream.IntStream;
  * @param columns by column index; columns added later, which hold only NULL, may be absent
  * @param removedRowCount the rows that were added and removed again, whose rounding errors the sums
  *     keep
+ * @param hasVerifiedSums whether {@code removedRowCount} accounts for the error of the sums; format
+ *     versions 1 and 2 did not count removed rows
  */
 public record TableStatistics(
     long rowCount,
     long maxFamilyRowCount,
     List<ColumnStatistics> columns,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long removedRowCount) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long removedRowCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean hasVerifiedSums) {
   public static final TableStatistics EMPTY = new TableStatistics(0, 0, List.of());
 
   /** Covers millions of additions of doubles, relative to the largest possible partial sum. */
@@ -27,6 +30,11 @@ public record TableStatistics(
 
   public TableStatistics(long rowCount, long maxFamilyRowCount, List<ColumnStatistics> columns) {
     this(rowCount, maxFamilyRowCount, columns, 0);
+  }
+
+  public TableStatistics(
+      long rowCount, long maxFamilyRowCount, List<ColumnStatistics> columns, long removedRowCount) {
+    this(rowCount, maxFamilyRowCount, columns, removedRowCount, true);
   }
 
   public ColumnStatistics getColumn(int columnIndex) {
@@ -43,12 +51,38 @@ public record TableStatistics(
    */
   public double getSumError(int columnIndex) {
     ColumnStatistics column = getColumn(columnIndex);
-    if (!Double.isFinite(column.sum())) {
+    if (!hasVerifiedSums || !Double.isFinite(column.sum())) {
       return Double.POSITIVE_INFINITY;
     }
     double magnitude = Math.max(0, Math.max(-column.min(), column.max()));
     double addedCount = Math.max(1, (double) rowCount + (double) removedRowCount);
     return Math.max(SUM_ROUNDING_ERROR, addedCount * Math.ulp(1.0)) * addedCount * magnitude;
+  }
+
+  /**
+   * Returns these statistics with as many removed rows as account for {@code sumErrors}, which are
+   * the differences, by column index, between the sums and those of a scan. Rounding reaches at
+   * most half of {@link #getSumError}, which leaves the other half to the differences.
+   */
+  public TableStatistics verifySums(double[] sumErrors) {
+    TableStatistics verified = replaceRemovedRowCount(removedRowCount);
+    for (int index = 0; index < sumErrors.length; index++) {
+      while (Math.abs(sumErrors[index]) > verified.getSumError(index) / 2) {
+        if (verified.removedRowCount > Long.MAX_VALUE / 4) {
+          return this;
+        }
+        verified = replaceRemovedRowCount(2 * verified.removedRowCount + 1);
+      }
+    }
+    return verified;
+  }
+
+  TableStatistics markSumsUnverified() {
+    return new TableStatistics(rowCount, maxFamilyRowCount, columns, removedRowCount, false);
+  }
+
+  private TableStatistics replaceRemovedRowCount(long count) {
+    return new TableStatistics(rowCount, maxFamilyRowCount, columns, count);
   }
 
   /** See {@link PartitionStatistics#merge}. One family may be the largest on both sides. */
@@ -64,6 +98,7 @@ public record TableStatistics(
             + (Math.abs(rowCount)
                     + Math.abs(change.rowCount)
                     - Math.abs(rowCount + change.rowCount))
-                / 2);
+                / 2,
+        hasVerifiedSums && change.hasVerifiedSums);
   }
 }

@@ -1,5 +1,7 @@
 package dev.cohash.metadata.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.state.Command;
@@ -23,9 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Has replicas measure the partitions whose {@link FamilyRefresh family bounds} have drifted, and
- * commits the corrections. It pauses between rounds, so that nodes spend at most a tenth of one
- * core on it, or half while a partition is overdue. Confined to the event loop.
+ * Has replicas measure the partitions whose {@link FamilyRefresh family bounds} have drifted or
+ * whose sums are not verified, and commits the corrections. It pauses between rounds, so that nodes
+ * spend at most a tenth of one core on it, or half while a partition is overdue. Confined to the
+ * event loop.
  */
 final class StatisticsRefresher {
   private static final Duration MIN_PAUSE = Duration.ofSeconds(2);
@@ -38,7 +41,7 @@ final class StatisticsRefresher {
   /** Keeps a round's corrections within one log entry. */
   private static final int MAX_ROUND_BYTES = 2 << 20;
 
-  private static final int TABLE_BYTES = 64;
+  private static final int TABLE_BYTES = 72;
   private static final int COLUMN_BYTES = 9;
 
   private final Consensus consensus;
@@ -132,7 +135,10 @@ final class StatisticsRefresher {
 
   private static long estimateBytes(PartitionEntry entry) {
     return entry.statistics().tables().values().stream()
-        .mapToLong(table -> TABLE_BYTES + (long) COLUMN_BYTES * table.columns().size())
+        .mapToLong(
+            table ->
+                (table.hasVerifiedSums() ? 1 : 2)
+                    * (TABLE_BYTES + (long) COLUMN_BYTES * table.columns().size()))
         .sum();
   }
 
@@ -166,7 +172,33 @@ final class StatisticsRefresher {
           sizes.merge(measured.partitionIndex(), -excesses.getLast().rowCount(), Long::sum);
         }
       }
+      excesses.addAll(computeSumErrors(state, measurement));
     }
     return new Command.RefreshFamilies(state.familyRefresh().version(), sizes, excesses);
+  }
+
+  private static List<FamilyBounds> computeSumErrors(
+      MetadataState state, MeasureFamilies.Measurement measurement) {
+    Map<List<Integer>, double[]> measuredSums = new HashMap<>();
+    for (FamilyBounds measured : measurement.bounds()) {
+      measuredSums.put(
+          List.of(measured.partitionIndex(), measured.tableId()), requireNonNull(measured.sums()));
+    }
+    List<FamilyBounds> errors = new ArrayList<>();
+    for (int index : measurement.partitionIndexes()) {
+      state
+          .manifest()
+          .getEntry(index)
+          .statistics()
+          .tables()
+          .forEach(
+              (tableId, table) -> {
+                if (!table.hasVerifiedSums()) {
+                  double[] sums = measuredSums.getOrDefault(List.of(index, tableId), new double[0]);
+                  errors.add(FamilyRefresh.computeSumErrors(index, tableId, table, sums));
+                }
+              });
+    }
+    return errors;
   }
 }

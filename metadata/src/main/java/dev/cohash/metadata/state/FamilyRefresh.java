@@ -10,6 +10,7 @@ import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.rpc.replication.FamilyBounds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,8 @@ import java.util.TreeMap;
  * Tracks how far the manifest's family bounds have drifted. A commit adds the batch's largest
  * family to the bound, because the same family may have been the largest before; after many batches
  * that is far too high. A replica can measure the true value, and since commits only add to a
- * bound, the excess at one version may be subtracted at any later one.
+ * bound, the excess at one version may be subtracted at any later one. The same scan finds the
+ * error of sums that are not {@link TableStatistics#hasVerifiedSums verified}.
  *
  * @param version the number of refreshes; an excess is valid only until the next
  * @param measuredSizes by partition index, {@link #computeSize} as of its last refresh
@@ -44,12 +46,19 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
   }
 
   public boolean isRefreshOverdue(int partitionIndex, PartitionEntry entry) {
-    return computeSize(entry)
-        > OVERDUE_GROWTH_FACTOR * measuredSizes.getOrDefault(partitionIndex, 0L);
+    return hasUnverifiedSums(entry)
+        || computeSize(entry)
+            > OVERDUE_GROWTH_FACTOR * measuredSizes.getOrDefault(partitionIndex, 0L);
   }
 
   public boolean isRefreshDue(int partitionIndex, PartitionEntry entry) {
-    return computeSize(entry) > MAX_GROWTH_FACTOR * measuredSizes.getOrDefault(partitionIndex, 0L);
+    return hasUnverifiedSums(entry)
+        || computeSize(entry) > MAX_GROWTH_FACTOR * measuredSizes.getOrDefault(partitionIndex, 0L);
+  }
+
+  private static boolean hasUnverifiedSums(PartitionEntry entry) {
+    return !entry.statistics().tables().values().stream()
+        .allMatch(TableStatistics::hasVerifiedSums);
   }
 
   /** Returns the sum of the row bounds of the tables of a partition. */
@@ -72,7 +81,19 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
         measured.partitionIndex(),
         measured.tableId(),
         Math.max(0, table.maxFamilyRowCount() - measured.rowCount()),
-        excessSums);
+        excessSums,
+        null);
+  }
+
+  /**
+   * Returns an excess that only verifies the sums of {@code table}. {@code measuredSums} are those
+   * of a replica at the same content id, which lacks the columns that hold no value.
+   */
+  public static FamilyBounds computeSumErrors(
+      int partitionIndex, int tableId, TableStatistics table, double[] measuredSums) {
+    double[] errors = Arrays.copyOf(measuredSums, table.columns().size());
+    Arrays.setAll(errors, index -> table.getColumn(index).sum() - errors[index]);
+    return new FamilyBounds(partitionIndex, tableId, 0, new double[0], errors);
   }
 
   /** A replica sees a root row as a family, which is right only if the root key is unique. */
@@ -114,10 +135,13 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
                 Math.min(bound, reducedBound)));
       }
     }
-    return new TableStatistics(
-        table.rowCount(),
-        table.maxFamilyRowCount() - excess.rowCount(),
-        List.copyOf(columns),
-        table.removedRowCount());
+    TableStatistics reduced =
+        new TableStatistics(
+            table.rowCount(),
+            table.maxFamilyRowCount() - excess.rowCount(),
+            List.copyOf(columns),
+            table.removedRowCount(),
+            table.hasVerifiedSums());
+    return excess.sums() == null ? reduced : reduced.verifySums(excess.sums());
   }
 }

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * counts:  per table: id, row count, max family row count, column count, per column: NULL count
  * numbers: per column: min, max, sum, max family absolute sum
  * removed: per table: removed row count; absent if all are 0, and before format version 3
+ * unverified: the ids of the tables without verified sums; absent before format version 3, for all
  * </pre>
  */
 final class StatisticsCodec {
-  record FlatStatistics(long[] counts, double[] numbers, long @Nullable [] removed) {}
+  record FlatStatistics(
+      long[] counts, double[] numbers, long @Nullable [] removed, int @Nullable [] unverified) {}
 
   private static final int COUNTS_PER_TABLE = 4;
   private static final int NUMBERS_PER_COLUMN = 4;
@@ -58,13 +60,21 @@ final class StatisticsCodec {
         new TreeMap<>(statistics.tables())
             .values().stream().mapToLong(TableStatistics::removedRowCount).toArray();
     return new FlatStatistics(
-        counts, numbers, Arrays.stream(removed).anyMatch(count -> count > 0) ? removed : null);
+        counts,
+        numbers,
+        Arrays.stream(removed).anyMatch(count -> count > 0) ? removed : null,
+        statistics.tables().keySet().stream()
+            .filter(tableId -> !statistics.getTable(tableId).hasVerifiedSums())
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .toArray());
   }
 
   static PartitionStatistics restoreStatistics(FlatStatistics flat) {
     long[] counts = flat.counts();
     double[] numbers = flat.numbers();
     long[] removed = flat.removed();
+    int[] unverified = flat.unverified();
     Map<Integer, TableStatistics> tables = new TreeMap<>();
     int countIndex = 0;
     int numberIndex = 0;
@@ -90,7 +100,8 @@ final class StatisticsCodec {
               rowCount,
               maxFamilyRowCount,
               List.copyOf(columns),
-              removed == null ? 0 : removed[tables.size()]));
+              removed == null ? 0 : removed[tables.size()],
+              unverified != null && Arrays.binarySearch(unverified, tableId) < 0));
     }
     return new PartitionStatistics(ImmutableMap.copyOf(tables));
   }

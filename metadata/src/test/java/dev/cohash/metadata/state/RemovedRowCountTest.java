@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.manifest.ColumnStatistics;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.rpc.replication.FamilyBounds;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,7 +49,51 @@ final class RemovedRowCountTest {
         Cbor.encodeValue(Map.of("rowCount", 4, "maxFamilyRowCount", 1, "columns", List.of()));
 
     assertThat(Cbor.decodeValue(stored, TableStatistics.class))
-        .isEqualTo(new TableStatistics(4, 1, List.of()));
+        .isEqualTo(new TableStatistics(4, 1, List.of(), 0, false));
+  }
+
+  @Test
+  void trustsNoSumOfAnOlderFormat() {
+    StatisticsCodec.FlatStatistics flat =
+        StatisticsCodec.flattenStatistics(new PartitionStatistics(Map.of(3, describeRows(4))));
+    byte[] stored = Cbor.encodeValue(Map.of("counts", flat.counts(), "numbers", flat.numbers()));
+
+    PartitionStatistics statistics =
+        StatisticsCodec.restoreStatistics(
+                Cbor.decodeValue(stored, StatisticsCodec.FlatStatistics.class))
+            .merge(new PartitionStatistics(Map.of(3, describeRows(1), 5, describeRows(1))));
+
+    assertThat(statistics.getTable(3).getSumError(0)).isInfinite();
+    assertThat(statistics.getTable(5).getSumError(0)).isFinite();
+    assertThat(StatisticsCodec.restoreStatistics(StatisticsCodec.flattenStatistics(statistics)))
+        .isEqualTo(statistics);
+    assertThat(
+            new FamilyRefresh(1, Map.of(0, 100L))
+                .isRefreshDue(0, new PartitionEntry(1, statistics)))
+        .isTrue();
+  }
+
+  /** A batch commits between the scan and its result. */
+  @Test
+  void allowsForTheErrorThatAScanFinds() {
+    TableStatistics merged =
+        describeRows(200_000).merge(describeRows(200_000)).merge(describeRows(-399_990));
+    TableStatistics stored = new TableStatistics(10, 1, merged.columns(), 0, false);
+    FamilyBounds errors = FamilyRefresh.computeSumErrors(0, 3, stored, new double[] {10 * PRICE});
+    PartitionEntry entry =
+        new PartitionEntry(1, new PartitionStatistics(Map.of(3, stored.merge(describeRows(5)))));
+
+    TableStatistics table = FamilyRefresh.subtractExcess(entry, errors).statistics().getTable(3);
+
+    double error = Math.abs(table.getColumn(0).sum() - 15 * PRICE);
+    assertThat(table.getSumError(0)).isBetween(error, 8 * error);
+  }
+
+  @Test
+  void keepsTheAllowanceOfSumsWithoutAnError() {
+    TableStatistics stored = new TableStatistics(10, 1, describeRows(10).columns(), 0, false);
+
+    assertThat(stored.verifySums(new double[] {0})).isEqualTo(describeRows(10));
   }
 
   /** A negative {@code rowCount} describes removed rows. */

@@ -165,7 +165,9 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
             .map(
                 snapshot ->
                     new DescribeReplica.Description(
-                        new PartitionEntry(state.contentId(), snapshot.getStatistics()),
+                        // Only the manifest records which sums of older formats were verified.
+                        new PartitionEntry(
+                            state.contentId(), snapshot.getStatistics().markSumsUnverified()),
                         state.loadVersion()))
             .orElse(DescribeReplica.Description.ABSENT);
   }
