@@ -18,8 +18,14 @@
 - **P1 and P2.** The smallest sample is an ordinary execution on a fresh random sample, and no estimate decides whether it is returned. `RandomApproximationTest` checks such samples, with and without a group sample.
 - **Cost.** A burst of expensive queries over the limit gets answers from 1.25% of the partitions and some dozens of groups, which keep P3 but are rarely useful.
   In a burst of over a quarter of the limit, a query may wait 1/32 of its timeout.
-- **Still open.** A shed query of this kind costs about 50 ms of CPU in new processes, 40% of it in the JIT compilers, so the script needs nearly all of its 18 core-seconds. It was not run on an idle machine.
-  Beside a load average of 30 to 100 on 32 virtual CPUs, 72 to 300 of its queries were answered, and the script passed in 2 of 15 runs of the successive versions, and in 1 of 2 of the last.
-  A single pass of worst-case bounds, and sampling the groups on the nodes, would lower the cost; neither was tried.
+- **The second fix.** On 6 cores of its own, that version still refused 178 of 300. Its smallest sample was not small: a node aggregated and sent 20,000 groups, of which the coordinator kept 30
+  and bounded those in three or four passes.
+  - `GroupFilter` selects the groups, or the values of a distinct count, by a hash before the nodes aggregate. The manifest predicts their count; if too few remain, the round is repeated with a weaker filter or none.
+    That alone left 44 to 141 refusals.
+  - An urgent answer from such a sample has only worst-case bounds, from one pass. The warm-up of a coordinator now runs that path. With both, none was refused.
+  - A smallest sample has 8 to 32 times fewer bins for a percentile. A burst of 300 medians went from 279 refusals to 0.
+  - A query that waits only for silent nodes, or for its admission as an exact query, is no competitor and holds no permit.
+  - Tests: `SmallestSampleTest`, `RandomApproximationTest` ("when shed"), `OverloadDetectorTest`, `AdmissionFaultTest`.
+  - Cost: a key with few values in a wide range takes up to two further rounds of its smallest sample.
 - **Limit.** No system answers more queries than its cores can parse, plan and run on 1% of the partitions by the deadline. `OverloadTest.smallestSamplesBeyondCapacityStillCompleteAtCapacity`
   offers 200 a second to nodes that can execute 100, and so must allow refusals.

@@ -1,11 +1,26 @@
 # Queries with deadlines under 1 s are refused on saturated cores
 
-**This bug is open.**
+- **Found by** the independent check, whose "P3 answered" exempted deadlines under 1 s.
+- **Symptom.** `python3 checks local --seed 1 --duration 300` runs 9 servers on 8 virtual CPUs. It passed, but 40 of 133 queries at 200 ms and 55 of 170 at 400 ms were refused while their partitions were healthy.
+- **Causes.**
+  1. The smallest sample started at 13/16 of the timeout, which left it 37 ms of 200. Its cost is mostly fixed, and does not shrink with the deadline.
+  2. A round over replicated tables ended at its share of the time, although it has no partial result. 19 queries were refused with up to a fifth of their time left.
+  3. The queries at 400 ms make up to 216,000 comparisons for each row, and saturate the cores. Beside them, and in the first minute of a process, planning, one step on a node, or the final plan alone can outlast the deadline.
+- **Fix.** The smallest sample gets at least 500 ms, or starts at 1/8 of a shorter timeout, in its cheapest form. A round without partitions lasts until 9/10.
+- **Tests.** `QueryBudgetTest.smallestSampleGetsHalfASecondOrItsShare`, `RoundSchedulerTest.roundWithoutPartitionsMayUseTheTimeOfLaterRounds`, and "P3 short" of `checks`, which replaces the exemption.
+  That line rejects the history above, for its 19 early refusals.
+- **Cost.** A query with a timeout under 2.7 s runs its smallest sample sooner, so more often in vain.
 
-- **Found by** the independent check, whose "P3 answered" exempts deadlines under 1 s.
-- **Symptom.** `python3 checks local --seed 1 --duration 300` ran 9 servers on 6 virtual CPUs of a busy machine. It refused none of 1,431 queries with deadlines of 1 s or more.
-  Without the exemption it would have counted 130 of 272 more, with deadlines of 200 or 400 ms. One HTTP response was 0.26 s late: the server's log has 0.39 s of its 0.66 s, and the rest passed before the receipt.
-- **Cause.** Not isolated. The queries at 400 ms make up to 216,000 comparisons for each row, so that the nodes run out of time, and they saturate the cores for the others.
-  Some refusals came during planning, before any partition was asked.
-- **Why the exemption stays.** The judge knows which nodes were healthy, but not whether 1% of the partitions could finish a step in time, which is the condition of P3.
-  `SlowNodeTest` requires answers at 200 ms in simulated time.
+## What no system can meet
+An answer needs, one after another, a plan, a message to a node, a step on 1% of the partitions, a message back, and a final plan. No sample shortens that chain,
+so a deadline under its duration has no answer, however healthy the nodes are. `cohash.deadline` accepts 1 ms, and SQL can make a step as long as it likes.
+On saturated cores, each link also waits for a core. A judge outside the servers sees that the nodes were healthy, but not how long the chain took, so "P3 short" cannot forbid
+every refusal. It requires that the query used its time, that the error does not itself count 1% of the partitions, and that three quarters are answered.
+
+**Cause 3 is open**, as far as the chain is longer than it needs to be: on warm, idle servers the 18 light templates take 20 to 160 ms for all 400 partitions, but up to several times that in new processes.
+
+## The late HTTP response
+One earlier run had an HTTP response 0.26 s late, of which 0.27 s passed before the server's receipt. That run shared its 6 virtual CPUs with other work, at a load average of 30 to 100, and its history was not kept.
+The receipt is the time at which the event loop has read the request, so authentication and the wait for a worker already count. Only the client's thread, the accept and the read precede it, and none of them blocks:
+they wait for a core, or for a pause of the JVM. On cores of their own, the query logs put that interval at 1 ms in the median and 37 ms at most (341 requests; 11 ms at most through the PostgreSQL protocol, whose connections are already open).
+The wait for a core is therefore the likely cause; it was not reproduced.

@@ -146,6 +146,7 @@ final class QueryWarmUp {
                 CONTEXT));
     executor.computeAnswer();
     executor.computeFallback(SAMPLE_BYTE_COUNT);
+    executor.computeSmallestAnswer(SAMPLE_BYTE_COUNT, true);
   }
 
   private FragmentRunner createRunner(ReplicaStore store, int includedCount) {

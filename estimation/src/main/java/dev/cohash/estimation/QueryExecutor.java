@@ -101,7 +101,7 @@ public final class QueryExecutor {
             shape.allowsApproximation() && rounds.stream().anyMatch(QueryExecutor::isLarge)
                 ? ExecutionPhase.LARGE_FINAL_PLAN
                 : ExecutionPhase.IRREDUCIBLE;
-        return createAnswer(stage, rounds);
+        return createAnswer(stage, rounds, false);
       } catch (ResultLostException _) {
         // The next pass reads the replacement. Closing the query ends this loop with an error.
       }
@@ -117,12 +117,34 @@ public final class QueryExecutor {
     if (!plan.readsUserTable() || !shape.allowsApproximation()) {
       return Optional.empty();
     }
-    RoundScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes);
+    RoundScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes, false);
     Stage stage = sampling.runRounds();
     List<RoundResult> rounds = sampling.getRounds();
     return rounds.stream().anyMatch(round -> round.isDiscarded() && round.rowCount() > 0)
-        ? Optional.of(createAnswer(stage, rounds))
+        ? Optional.of(createAnswer(stage, rounds, false))
         : Optional.empty();
+  }
+
+  /**
+   * As {@link #computeAnswer}, for a query that may be approximate and reads few partitions. Of a
+   * grouping with over {@code maxSampleBytes}, it reads a sample, which the nodes may select.
+   *
+   * @param prefersHardBounds whether an answer from such a sample has only the bounds that hold for
+   *     certain, which take one pass of the final plan instead of several
+   */
+  public Answer computeSmallestAnswer(long maxSampleBytes, boolean prefersHardBounds) {
+    RoundScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes, true);
+    try {
+      Stage stage = sampling.runRounds();
+      List<RoundResult> rounds = sampling.getRounds();
+      List<RoundResult> sampled = rounds.stream().filter(RoundResult::isDiscarded).toList();
+      if (sampled.isEmpty() || sampled.stream().anyMatch(round -> round.rowCount() > 0)) {
+        return createAnswer(stage, rounds, prefersHardBounds && !sampled.isEmpty());
+      }
+    } catch (ResultLostException _) {
+      // computeAnswer reads the replacement.
+    }
+    return computeAnswer();
   }
 
   /** Returns whether the query has a percentile, which {@link #computeFallback} cannot estimate. */
@@ -177,8 +199,8 @@ public final class QueryExecutor {
         && (round.rowCount() >= MIN_LARGE_ROW_COUNT || round.result().heldRows() != null);
   }
 
-  private Answer createAnswer(Stage stage, List<RoundResult> rounds) {
-    BoundedPlan result = stage.computeEstimates();
+  private Answer createAnswer(Stage stage, List<RoundResult> rounds, boolean hasHardBounds) {
+    BoundedPlan result = hasHardBounds ? stage.computeHardBounds() : stage.computeEstimates();
     AnswerLabel label = createLabel(rounds, false);
     Batch rows;
     List<String> rowStatuses = List.of();
@@ -199,7 +221,7 @@ public final class QueryExecutor {
                           DataType.TEXT, RowStatus.PRESENT.getSqlName(), values.rowCount())
                       : values.columns().get(column.outputIndex()));
     } else {
-      ApproximateRows approximation = new ApproximateRows(plan, shape, stage, result);
+      ApproximateRows approximation = new ApproximateRows(plan, shape, stage, result, hasHardBounds);
       AnswerColumns columns = approximation.collectRows(environment.maxMissingGroups());
       label = createLabel(rounds, approximation.mayMissRows());
       relativeError = approximation.getRelativeError();

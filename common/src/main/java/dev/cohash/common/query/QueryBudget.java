@@ -11,6 +11,8 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
   /** Past this timeout, the shares that are kept for the end no longer grow. */
   private static final long MAX_SCALED_NANOS = Duration.ofSeconds(40).toNanos();
 
+  private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
+
   /** Returns the time from now until {@code deadlineNanos}. */
   public static QueryBudget fromDeadline(long deadlineNanos) {
     return new QueryBudget(System.nanoTime(), deadlineNanos);
@@ -76,6 +78,20 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
    */
   public long getFallbackStartNanos() {
     return deadlineNanos - getScaledNanos() / 4;
+  }
+
+  /**
+   * Returns when a query without an answer starts its smallest sample, at the latest. That has a
+   * fixed cost, so its share of a short timeout is larger.
+   */
+  public long getSampleStartNanos() {
+    long scaledNanos = getGraceEndNanos(getFallbackStartNanos());
+    return scaledNanos + Math.min(0, deadlineNanos - MIN_SAMPLE_NANOS - scaledNanos);
+  }
+
+  /** Returns whether the smallest sample may need the whole timeout. */
+  public boolean isShort() {
+    return getTimeoutNanos() <= MIN_SAMPLE_NANOS;
   }
 
   /** Returns when a fallback answer replaces a large one, which could no longer be sent in time. */

@@ -5,11 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryBudgetTest {
   /** A monotonic clock may be negative. */
   private static final long START_NANOS = -5_000_000_000L;
+
+  @ParameterizedTest
+  @CsvSource({"200, 500", "1000, 500", "16000, 3000"})
+  void smallestSampleGetsHalfASecondOrItsShare(long timeoutMillis, long expectedMillis) {
+    long deadlineNanos = START_NANOS + Duration.ofMillis(timeoutMillis).toNanos();
+    QueryBudget budget = new QueryBudget(START_NANOS, deadlineNanos);
+    assertThat(Duration.ofNanos(deadlineNanos - budget.getSampleStartNanos()))
+        .hasMillis(expectedMillis);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 100, 3_000, 60_000, 3_600_000})

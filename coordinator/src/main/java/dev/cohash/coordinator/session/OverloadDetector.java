@@ -13,7 +13,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
  * Detects that a coordinator has more open queries than it can plan, merge and estimate by their
@@ -95,6 +97,7 @@ public final class OverloadDetector {
     List<OpenQuery> recent =
         openQueries.stream()
             .filter(other -> nowNanos - other.budget.startNanos() <= timeoutNanos)
+            .filter(other -> other.waitCount.get() == 0)
             .toList();
     int competitorCount = countCompetitors(query, recent);
     if (competitorCount <= highCount) {
@@ -126,17 +129,24 @@ public final class OverloadDetector {
   /**
    * Runs a smallest sample beside few others, since hundreds of threads would starve the event
    * loop. At {@code maxStartNanos} it starts in any case.
+   *
+   * @param sample receives an action that releases its permit early
    */
-  <T> T runSample(long maxStartNanos, Supplier<T> sample) {
-    boolean hasPermit =
-        Uninterruptibles.tryAcquireUninterruptibly(
-            samplePermits, maxStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+  <T> T runSample(long maxStartNanos, Function<Runnable, T> sample) {
+    AtomicBoolean hasPermit =
+        new AtomicBoolean(
+            Uninterruptibles.tryAcquireUninterruptibly(
+                samplePermits, maxStartNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+    Runnable releasePermit =
+        () -> {
+          if (hasPermit.getAndSet(false)) {
+            samplePermits.release();
+          }
+        };
     try {
-      return sample.get();
+      return sample.apply(releasePermit);
     } finally {
-      if (hasPermit) {
-        samplePermits.release();
-      }
+      releasePermit.run();
     }
   }
 
@@ -151,10 +161,16 @@ public final class OverloadDetector {
   static final class OpenQuery {
     private final String user;
     private final QueryBudget budget;
+    private final AtomicInteger waitCount = new AtomicInteger();
 
     private OpenQuery(String user, QueryBudget budget) {
       this.user = user;
       this.budget = budget;
+    }
+
+    /** Records that an execution begins or ends a wait, during which the query is no competitor. */
+    void recordWait(boolean isWaiting) {
+      waitCount.addAndGet(isWaiting ? 1 : -1);
     }
   }
 }

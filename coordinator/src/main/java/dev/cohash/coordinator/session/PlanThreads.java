@@ -166,7 +166,7 @@ final class PlanThreads<T> {
     }
     return !isLoadNormal
         || phase == ExecutionPhase.BROADCASTING
-        || isPast(budget.getGraceEndNanos(budget.getFallbackStartNanos()));
+        || isPast(budget.getSampleStartNanos());
   }
 
   /**

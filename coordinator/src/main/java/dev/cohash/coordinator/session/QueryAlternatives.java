@@ -26,10 +26,10 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
 
   private static final Goal SMALLEST_GOAL = new Goal(false, 0, Goal.PILOT.maxShare());
 
-  /** Under a high load, an answer has fewer groups to bound and fewer rows to send. */
-  private static final long HIGH_LOAD_SAMPLE_BYTES = GroupSampler.DEFAULT_BYTE_COUNT / 16;
+  /** Under a high load or a short timeout, an answer has fewer groups to bound and fewer rows to send. */
+  private static final long URGENT_SAMPLE_BYTES = GroupSampler.DEFAULT_BYTE_COUNT / 16;
 
-  private static final int HIGH_LOAD_MISSING_GROUP_COUNT = 1;
+  private static final int URGENT_MISSING_GROUP_COUNT = 1;
 
   private final QueryBudget budget;
   private final DispatchedQuery requested;
@@ -60,6 +60,7 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
     this.overload = overload;
     executor = executorFactory.createExecutor(requested, Integer.MAX_VALUE);
     openQuery = overload.addQuery(user, budget);
+    requested.setWaitListener(openQuery::recordWait);
   }
 
   @Override
@@ -69,21 +70,26 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
 
   @Override
   public Optional<Answer> computeFromGroupSample() {
-    return requested.runComputation(() -> sampleGroups(executor, GroupSampler.DEFAULT_BYTE_COUNT));
+    return executor.hasPercentile() ? Optional.empty() : requested.runComputation(() -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT));
   }
 
   @Override
   public Answer computeFromSmallestSample() {
-    boolean isLoadHigh = getLoad().isHigh();
-    int maxMissingGroups = isLoadHigh ? HIGH_LOAD_MISSING_GROUP_COUNT : Integer.MAX_VALUE;
-    long maxSampleBytes = isLoadHigh ? HIGH_LOAD_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
+    boolean isUrgent = budget.isShort() || getLoad().isHigh();
+    int maxMissingGroups = isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE;
+    long maxSampleBytes = isUrgent ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
     return overload.runSample(
         budget.getFallbackStartNanos(),
-        () -> {
+        releasePermit -> {
           DispatchedQuery query = openSmallest();
+          query.setWaitListener(
+              isWaiting -> {
+                openQuery.recordWait(isWaiting);
+                releasePermit.run();
+              });
           QueryExecutor sampling = executorFactory.createExecutor(query, maxMissingGroups);
           return query.runComputation(
-              () -> sampleGroups(sampling, maxSampleBytes).orElseGet(sampling::computeAnswer));
+              () -> sampling.computeSmallestAnswer(maxSampleBytes, isUrgent));
         });
   }
 
@@ -119,10 +125,6 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
     if (smallest != null) {
       smallest.close();
     }
-  }
-
-  private static Optional<Answer> sampleGroups(QueryExecutor executor, long maxSampleBytes) {
-    return executor.hasPercentile() ? Optional.empty() : executor.computeFallback(maxSampleBytes);
   }
 
   private synchronized DispatchedQuery openSmallest() {

@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -83,10 +85,37 @@ class OverloadDetectorTest {
     assertThat(runNestedSamples(100)).isEqualTo(100);
   }
 
+  @Test
+  void ignoresQueriesWhileTheyOnlyWait() {
+    List<OpenQuery> waiting = addQueries("analyst", 300, 0, 3_000);
+    OpenQuery query = addQueries("analyst", 1, 0, 3_000).getFirst();
+    waiting.forEach(other -> other.recordWait(true));
+    assertThat(getLoad(query, 500)).isEqualTo(Load.NORMAL);
+    waiting.forEach(other -> other.recordWait(false));
+    assertThat(getLoad(query, 500)).isEqualTo(Load.OVERLOADED);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+  void sampleThatReleasesItsPermitDelaysNoOther() {
+    assertThat(runWaitingSamples(100)).isEqualTo(100);
+  }
+
+  private int runWaitingSamples(int count) {
+    return count == 0
+        ? 0
+        : detector.runSample(
+            System.nanoTime() + Duration.ofHours(1).toNanos(),
+            releasePermit -> {
+              releasePermit.run();
+              return 1 + runWaitingSamples(count - 1);
+            });
+  }
+
   private int runNestedSamples(int count) {
     return count == 0
         ? 0
-        : detector.runSample(System.nanoTime(), () -> 1 + runNestedSamples(count - 1));
+        : detector.runSample(System.nanoTime(), _ -> 1 + runNestedSamples(count - 1));
   }
 
   private List<OpenQuery> addQueries(String user, int count, int startMillis, int timeoutMillis) {

@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -230,6 +231,14 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   /** Sets the goal of all later fragments. If null, it follows from the plan of each. */
   public void setGoal(@Nullable Goal goal) {
     queryGoal = goal;
+  }
+
+  /**
+   * Calls {@code listener}, on the event loop, with true when the query begins to wait only for
+   * silent nodes or for its admission as an exact query, and with false when that ends.
+   */
+  public void setWaitListener(Consumer<Boolean> listener) {
+    eventLoop.execute(() -> rounds.setWaitListener(listener));
   }
 
   /** Lets the preferred partitions exceed the requested sample, which by default they do not. */

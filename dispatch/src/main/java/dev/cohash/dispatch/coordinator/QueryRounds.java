@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,8 @@ final class QueryRounds implements AdmissionController.Query {
   private BitSet preferredPartitions = new BitSet();
   private boolean allowsExtraPartitions;
   private boolean hasApplied;
+  private Consumer<Boolean> waitListener = _ -> {};
+  private boolean isWaiting;
 
   QueryRounds(
       Requester requester,
@@ -88,6 +91,10 @@ final class QueryRounds implements AdmissionController.Query {
     allowsExtraPartitions = true;
   }
 
+  void setWaitListener(Consumer<Boolean> listener) {
+    waitListener = listener;
+  }
+
   /** The round requests only the partitions that {@code earlierResults} lack. */
   void addRound(
       TaskFactory taskFactory,
@@ -107,6 +114,14 @@ final class QueryRounds implements AdmissionController.Query {
     if (!isReplicatedOnly && !hasApplied) {
       hasApplied = true;
       admission.addQuery(this, demand);
+    }
+    updateWaiting();
+  }
+
+  private void updateWaiting() {
+    if (isWaiting != (!rounds.isEmpty() && rounds.stream().allMatch(Round::isWaiting))) {
+      isWaiting = !isWaiting;
+      waitListener.accept(isWaiting);
     }
   }
 
@@ -231,6 +246,13 @@ final class QueryRounds implements AdmissionController.Query {
       dispatch.startDispatch();
     }
 
+    /** A query that may be approximate waits for admission only under overload. */
+    boolean isWaiting() {
+      return dispatch == null
+          ? demand.requiresExact()
+          : dispatch instanceof TreeDispatch tree && tree.isWaiting();
+    }
+
     private Task createTask(double sampleShare) {
       return taskFactory.createTask(
           requester.getRandom().nextLong(), queryId, Math.min(1, sampleShare));
@@ -253,6 +275,8 @@ final class QueryRounds implements AdmissionController.Query {
       if ((dispatch != null && (dispatch.getError() != null || dispatch.isFinished()))
           || (nowNanos - endNanos >= 0 && nowNanos - getCurrentEndNanos() >= 0)) {
         finishRound();
+      } else {
+        updateWaiting();
       }
     }
 
@@ -276,6 +300,7 @@ final class QueryRounds implements AdmissionController.Query {
         return;
       }
       timer.cancelTimer();
+      updateWaiting();
       Outcome outcome =
           dispatch != null
               ? dispatch.closeDispatch()

@@ -211,6 +211,11 @@ final class TreeDispatch implements Dispatch {
     return 4 * inFlight.getCount() > sample.getSize();
   }
 
+  /** Returns whether all partitions that the round lacks are on silent or blocked nodes. */
+  boolean isWaiting() {
+    return inFlight.isEmpty();
+  }
+
   /** Returns whether enough partitions for an answer have a result, or will have one. */
   boolean isAnswerable() {
     return isAnswerable;

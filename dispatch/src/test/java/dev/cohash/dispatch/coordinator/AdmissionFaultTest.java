@@ -127,6 +127,42 @@ class AdmissionFaultTest {
         .isGreaterThanOrEqualTo(MIN_INCLUDED_COUNT);
   }
 
+  @ParameterizedTest(name = "{0} paused nodes")
+  @CsvSource({"0, ''", "30, 'true false'"})
+  void reportsWhileAQueryWaitsOnlyForSilentNodes(int pausedCount, String expectedEvents) {
+    SimulatedCluster cluster = createCluster(36);
+    List.of(cluster.nodes).subList(0, pausedCount).forEach(SimulatedTransport::pauseProcess);
+    List<String> events = new ArrayList<>();
+    DispatchedQuery query = cluster.openQuery("analyst", 100);
+    query.setWaitListener(isWaiting -> events.add(isWaiting.toString()));
+
+    cluster.awaitQuery(cluster.submitOnlyRound(query, PARTITIONED_FRAGMENT));
+
+    assertThat(String.join(" ", events)).endsWith(expectedEvents);
+    assertThat(events.isEmpty()).isEqualTo(pausedCount == 0);
+  }
+
+  @Test
+  void reportsWhileAnExactQueryWaitsForAdmission() {
+    SimulatedCluster cluster = createCluster(36);
+    long deadlineNanos = cluster.simulation.getTimeNanos() + ofSeconds(60).toNanos();
+    Set<Integer> waitingIndexes = new HashSet<>();
+    for (int index = 0; index < 30; index++) {
+      int queryIndex = index;
+      DispatchedQuery query =
+          cluster.dispatcher.openExactQuery(cluster.state, "analyst", deadlineNanos);
+      query.setWaitListener(
+          isWaiting -> {
+            var _ = isWaiting ? waitingIndexes.add(queryIndex) : waitingIndexes.remove(queryIndex);
+          });
+      cluster.submitRound(query, PARTITIONED_FRAGMENT, ofSeconds(60));
+    }
+    cluster.simulation.runFor(ofMillis(5));
+    assertThat(waitingIndexes).hasSize(30 - 12);
+    cluster.simulation.runFor(ofSeconds(10));
+    assertThat(waitingIndexes).isEmpty();
+  }
+
   /** Resumed nodes answer their queued pings late, which lengthens the silence timeouts. */
   @Test
   void repeatedMassPausesCauseNoRefusal() {

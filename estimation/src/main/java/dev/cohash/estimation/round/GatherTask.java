@@ -4,16 +4,18 @@ import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.Source;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
 /** Builds the fragment of one {@link GatherSite}, and interprets its result. */
 sealed interface GatherTask permits RowGather, GroupGather {
   static GatherTask createTask(
-      GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample) {
+      GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample, boolean hasCoarseBins) {
     return site.root() instanceof PlanNode.Aggregate aggregate
-        ? new GroupGather(site, aggregate, plan, scope)
+        ? new GroupGather(site, aggregate, plan, scope, GroupFilter.NONE, hasCoarseBins)
         : new RowGather(site, plan, scope, rowSample);
   }
 
@@ -30,9 +32,21 @@ sealed interface GatherTask permits RowGather, GroupGather {
       PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries);
 
-  /** The same, given only the merged rows with one in {@code divisor} hashes of the range keys. */
-  default Source interpretSample(FragmentResult result, PlanNode sampledRows, int divisor) {
-    Source sampled = interpretResult(result, sampledRows, _ -> Optional.empty());
-    return context -> sampled.boundRows(context).addUnsampledRows(divisor);
+  /** Returns a sample of {@code results}, which were sent to the coordinator. */
+  default SampledRows sampleResults(GroupSampler sampler, List<Batch> results) {
+    return SampledRows.fromSample(sampler.sampleResults(results));
+  }
+
+  /**
+   * As {@link #interpretResult}, given the result of {@link #sampleResults}, or the sample of held
+   * rows.
+   */
+  default Source interpretSample(FragmentResult result, SampledRows sample) {
+    Source sampled =
+        interpretResult(
+            result,
+            new PlanNode.Values(getFragment().plan().getOutputs(), sample.rows()),
+            _ -> Optional.empty());
+    return context -> sampled.boundRows(context).addUnsampledRows(sample.groupDivisor());
   }
 }

@@ -16,6 +16,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.AggregateBounder;
 import dev.cohash.estimation.bounds.BoundedPlan;
 import dev.cohash.estimation.bounds.BoundingContext;
@@ -54,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupGather implements GatherTask {
   private final PlanNode.Aggregate aggregate;
   private final QueryScope scope;
+  private final GroupFilter filter;
   private final RowSource source;
   private final Supplier<RowSource> measuredSource;
 
@@ -64,7 +66,12 @@ final class GroupGather implements GatherTask {
   private final AggregateDecomposition decomposition;
   private final Fragment fragment;
 
-  GroupGather(GatherSite site, PlanNode.Aggregate aggregate, NodePlan plan, QueryScope scope) {
+  /**
+   * @param filter is {@link GroupFilter#NONE} unless the input rows are certain
+   * @param hasCoarseBins whether percentiles get fewer bins, for a smallest sample
+   */
+  GroupGather(GatherSite site, PlanNode.Aggregate aggregate, NodePlan plan, QueryScope scope, GroupFilter filter, boolean hasCoarseBins) {
+    this.filter = filter;
     this.aggregate = aggregate;
     this.scope = scope;
     source = plan.createSource(site, scope);
@@ -77,7 +84,7 @@ final class GroupGather implements GatherTask {
                 aggregate, plan.rows(), scope.createContext(null, BoundingContext.ERROR_RATE));
     PlanNode.Aggregate plain =
         bounder == null
-            ? new PlanNode.Aggregate(plan.rows().node(), aggregate.keys(), aggregate.calls())
+            ? filter.filterAggregate(aggregate, plan.rows().node())
             : bounder.getPlainAggregate();
     List<AggregateCall> totals =
         plain.calls().stream()
@@ -94,7 +101,7 @@ final class GroupGather implements GatherTask {
             : null;
     decomposition =
         new AggregateDecomposition(
-            plain, this::isLocal, this::findBinnedRange, design, scope.variables());
+            plain, this::isLocal, this::findBinnedRange, hasCoarseBins, design, scope.variables());
     Fragment undivided =
         scope.createFragment(
             decomposition.getFragmentPlan(), decomposition.createMergePlan(), plan.inputs());
@@ -209,17 +216,56 @@ final class GroupGather implements GatherTask {
   }
 
   @Override
-  public Source interpretSample(FragmentResult result, PlanNode sampledRows, int divisor) {
-    if (!decomposition.hasValueSets()
+  public SampledRows sampleResults(GroupSampler sampler, List<Batch> results) {
+    return decomposition.hasValueSets()
+        ? SampledRows.sampleValueSets(
+            sampler,
+            results,
+            aggregate.keys().size(),
+            bounder == null && SampledValueSets.hasOnlyDistinctCounts(decomposition))
+        : GatherTask.super.sampleResults(sampler, results);
+  }
+
+  @Override
+  public Source interpretSample(FragmentResult result, SampledRows sample) {
+    Source groups = interpretGroups(result, sample);
+    Source filtered =
+        filter.groupDivisor() == 1
+            ? groups
+            : context -> groups.boundRows(context).addUnsampledRows(filter.groupDivisor());
+    long valueDivisor = (long) filter.valueDivisor() * sample.valueDivisor();
+    return valueDivisor == 1
+        ? filtered
+        : context ->
+            SampledValueSets.scaleDistinctCounts(
+                filtered.boundRows(context), decomposition, valueDivisor, source);
+  }
+
+  private Source interpretGroups(FragmentResult result, SampledRows sample) {
+    PlanNode rows = new PlanNode.Values(fragment.plan().getOutputs(), sample.rows());
+    if (result.heldRows() == null && sample.groupDivisor() == 1) {
+      return interpretResult(result, rows, _ -> Optional.empty());
+    }
+    if (result.heldRows() == null
+        || !decomposition.hasValueSets()
         || Collections.max(fragment.rangeKeyIndexes()) < aggregate.keys().size()) {
-      return GatherTask.super.interpretSample(result, sampledRows, divisor);
+      return GatherTask.super.interpretSample(result, sample);
     }
     return context -> {
       BoundedPlan groups =
           finishGroups(
-              SampledValueSets.estimateGroups(decomposition, sampledRows, divisor, context));
+              SampledValueSets.estimateGroups(decomposition, rows, sample.groupDivisor(), context));
       return aggregate.keys().isEmpty() ? groups : groups.addUnseenRows(UnseenRows.UNKNOWN);
     };
+  }
+
+  static boolean hasPercentile(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .map(AggregateCall::function)
+        .anyMatch(
+            function ->
+                function == AggregateFunction.PERCENTILE_CONT
+                    || function == AggregateFunction.PERCENTILE_DISC);
   }
 
   /** Refines the histograms of {@code mergedRows}, which must count every bucket. */
@@ -365,14 +411,18 @@ final class GroupGather implements GatherTask {
         : Optional.empty();
   }
 
-  /** Returns whether each value that a DISTINCT call sees in a group is in one partition. */
   private boolean isLocal(AggregateCall call) {
-    List<Variable> variables = new ArrayList<>(aggregate.keys());
-    Expression argument = getOrigin(call).arguments().getFirst();
+    return isLocal(getOrigin(call), aggregate.keys(), source);
+  }
+
+  /** Returns whether each value that a DISTINCT call sees in a group is in one partition. */
+  static boolean isLocal(AggregateCall call, List<Variable> keys, RowSource source) {
+    List<Variable> variables = new ArrayList<>(keys);
+    Expression argument = call.arguments().getFirst();
     if (Expressions.stripLosslessCasts(argument) instanceof Variable variable) {
       variables.add(variable);
     }
-    Expression filter = getOrigin(call).filter();
+    Expression filter = call.filter();
     PlanProperties rows =
         filter == null || source.getManifest().splitRows().isEmpty()
             ? source.getProperties()
@@ -380,7 +430,7 @@ final class GroupGather implements GatherTask {
     return switch (rows.getLocality(variables)) {
       case Locality.Confined _ -> true;
       case Locality.ConfinedUnlessNull confined ->
-          Collections.disjoint(confined.nullableVariables(), aggregate.keys());
+          Collections.disjoint(confined.nullableVariables(), keys);
       case Locality.Spanning _ -> false;
     };
   }

@@ -122,7 +122,7 @@ public final class PlanExplainer {
     }
     GatherTask task =
         GatherTask.createTask(
-            site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope, RowSample.ALL);
+            site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope, RowSample.ALL, false);
     int roundNumber = site.getRoundNumber(properties);
     List<String> lines = linesByRound.computeIfAbsent(roundNumber, _ -> new ArrayList<>());
     lines.add(

@@ -15,7 +15,6 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
-import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.QueryThreads;
@@ -53,6 +52,9 @@ import java.util.function.Function;
 public final class RoundScheduler {
   private static final int MIN_INCLUDED_PERCENT = 1;
 
+  /** A {@link GroupFilter} aims at one group for this many bytes of the sample. */
+  private static final int FILTER_BYTES_PER_GROUP = 32;
+
   private record SiteResult(PlanNode replacedNode, Source relation, boolean isExact) {
     /** For a site whose nodes have applied 95% intervals, from which nothing is proven. */
     SiteResult dropProofs() {
@@ -76,6 +78,9 @@ public final class RoundScheduler {
   /** If present, a result with more decoded bytes is replaced by a sample of its groups. */
   private final OptionalLong maxSampleBytes;
 
+  /** Whether the nodes may aggregate only a sample of the groups; see {@link GroupFilter}. */
+  private final boolean filtersGroups;
+
   /**
    * @param deadlineNanos the {@link System#nanoTime} value by which the answer must be ready
    */
@@ -86,7 +91,8 @@ public final class RoundScheduler {
         new DeduplicatingRunner(runner),
         execution,
         QueryBudget.fromDeadline(deadlineNanos),
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        false);
   }
 
   private RoundScheduler(
@@ -94,7 +100,9 @@ public final class RoundScheduler {
       FragmentRunner runner,
       ExecutionContext execution,
       QueryBudget budget,
-      OptionalLong maxSampleBytes) {
+      OptionalLong maxSampleBytes,
+      boolean filtersGroups) {
+    this.filtersGroups = filtersGroups;
     this.scope = scope;
     this.runner = runner;
     this.execution = execution;
@@ -108,9 +116,10 @@ public final class RoundScheduler {
    * grouping. Both may run at the same time.
    *
    * @param maxSampleBytes limits the sample of a result that was sent to the coordinator
+   * @param filtersGroups whether it may run fragments of its own, which omit most groups
    */
-  public RoundScheduler createSamplingScheduler(long maxSampleBytes) {
-    return new RoundScheduler(scope, runner, execution, budget, OptionalLong.of(maxSampleBytes));
+  public RoundScheduler createSamplingScheduler(long maxSampleBytes, boolean filtersGroups) {
+    return new RoundScheduler(scope, runner, execution, budget, OptionalLong.of(maxSampleBytes), filtersGroups);
   }
 
   /**
@@ -180,11 +189,17 @@ public final class RoundScheduler {
             limit ->
                 limit.checkRowCount(count -> runExtraRound(count, laterRoundCount), execution));
     boolean hasExactInputs = stages.stream().allMatch(Stage::isExact);
+    if (filtersGroups) {
+      Optional<SiteResult> filtered = runFilteredSite(site, plan, laterRoundCount);
+      if (filtered.isPresent()) {
+        return hasExactInputs ? filtered.get() : filtered.get().dropProofs();
+      }
+    }
     Optional<WindowShuffle> shuffle =
         WindowShuffle.findShuffle(site, plan, scope).filter(_ -> hasExactInputs);
     RowSample rowSample =
         shuffle.isPresent() ? RowSample.ALL : chooseRowSample(site, plan, laterRoundCount);
-    GatherTask task = GatherTask.createTask(site, plan, scope, rowSample);
+    GatherTask task = GatherTask.createTask(site, plan, scope, rowSample, filtersGroups);
     Fragment fragment =
         shuffle.map(window -> window.addRangeKeys(task.getFragment())).orElseGet(task::getFragment);
     // All fragments share one sample, which for any other would no longer be random.
@@ -196,12 +211,16 @@ public final class RoundScheduler {
     }
 
     long startNanos = System.nanoTime();
-    long deadlineNanos = budget.getRoundEndNanos(startNanos, laterRoundCount);
+    // A round over replicated tables has no partial result, so ending it early can only fail.
+    long deadlineNanos =
+        site.isPartitioned()
+            ? budget.getRoundEndNanos(startNanos, laterRoundCount)
+            : budget.getExtendedEndNanos();
     CompletableFuture<FragmentResult> firstResult = runner.runFragment(fragment, deadlineNanos);
     if (maxSampleBytes.isPresent()
         && site.isPartitioned()
         && !fragment.rangeKeyIndexes().isEmpty()) {
-      Optional<SiteResult> sampled = sampleSite(site, task, fragment, awaitResult(firstResult));
+      Optional<SiteResult> sampled = sampleSite(site, task, fragment, awaitResult(firstResult), GroupFilter.NONE);
       if (sampled.isPresent()) {
         return hasExactInputs ? sampled.get() : sampled.get().dropProofs();
       }
@@ -235,7 +254,7 @@ public final class RoundScheduler {
                                 : budget.getGraceEndNanos(deadlineNanos)))
                 .orElse(null);
     if (received == null) {
-      return sampleSite(site, task, fragment, firstResult.join()).orElseThrow();
+      return sampleSite(site, task, fragment, firstResult.join(), GroupFilter.NONE).orElseThrow();
     }
     PlanNode replacedNode = received.replacedNode();
     PlanNode rows = received.rows();
@@ -285,33 +304,55 @@ public final class RoundScheduler {
     return hasExactInputs ? interpreted : interpreted.dropProofs();
   }
 
-  /** Returns empty if the coordinator has all rows of {@code result}, and they are few. */
+  /** Returns empty unless a {@link GroupFilter} leaves enough groups for estimates. */
+  private Optional<SiteResult> runFilteredSite(GatherSite site, NodePlan plan, int laterRoundCount) {
+    long targetCount = Math.max(1, maxSampleBytes.orElseThrow() / FILTER_BYTES_PER_GROUP);
+    for (GroupFilter filter : GroupFilter.listFilters(site, plan, scope, targetCount)) {
+      PlanNode.Aggregate aggregate = (PlanNode.Aggregate) site.root();
+      GroupGather task = new GroupGather(site, aggregate, plan, scope, filter, true);
+      FragmentResult result = runExtraRound(task.getFragment(), laterRoundCount);
+      checkIncludedPartitions(site, result);
+      if (result.heldRows() != null
+          || filter.isSufficient(aggregate, result.partialResults(), targetCount)) {
+        return sampleSite(site, task, task.getFragment(), result, filter);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns empty if the coordinator has the rows of all groups, and they are few; or if they are
+   * held and have a percentile, which their sample cannot estimate.
+   */
   private Optional<SiteResult> sampleSite(
-      GatherSite site, GatherTask task, Fragment fragment, FragmentResult result) {
+      GatherSite site, GatherTask task, Fragment fragment, FragmentResult result, GroupFilter filter) {
     checkIncludedPartitions(site, result);
-    GroupSample sample =
-        result.heldRows() != null
-            ? result.heldRows().mergeSample()
-            : new GroupSampler(fragment, maxSampleBytes.orElseThrow(), execution)
-                .sampleResults(result.partialResults());
-    if (sample.divisor() == 1 && result.heldRows() == null) {
+    if (result.heldRows() != null && site.root() instanceof PlanNode.Aggregate aggregate && GroupGather.hasPercentile(aggregate)) {
       return Optional.empty();
     }
-    Batch rows = Batch.fromBytes(sample.rows());
+    SampledRows sample =
+        result.heldRows() != null
+            ? SampledRows.fromSample(result.heldRows().mergeSample())
+            : task.sampleResults(
+                new GroupSampler(fragment, maxSampleBytes.orElseThrow(), execution),
+                result.partialResults());
+    double divisor = (double) filter.groupDivisor() * filter.valueDivisor() * sample.groupDivisor() * sample.valueDivisor();
+    if (divisor == 1 && result.heldRows() == null) {
+      return Optional.empty();
+    }
     rounds.add(
         new RoundResult(
             site.getRoundNumber(scope.createPropertyDeriver()),
             true,
             result,
             Duration.ofNanos(System.nanoTime() - budget.startNanos()),
-            rows.rowCount(),
-            1 - 1.0 / sample.divisor(),
+            sample.rows().rowCount(),
+            1 - 1 / divisor,
             true));
     return Optional.of(
         new SiteResult(
             site.getReplacedNode(),
-            task.interpretSample(
-                result, new PlanNode.Values(fragment.plan().getOutputs(), rows), sample.divisor()),
+task.interpretSample(result, sample),
             false));
   }
 

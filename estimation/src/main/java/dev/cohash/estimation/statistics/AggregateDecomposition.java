@@ -78,6 +78,7 @@ public final class AggregateDecomposition {
   private final PlanNode.Aggregate aggregate;
   private final VariableAllocator variables;
   private final @Nullable MomentDesign design;
+  private final boolean hasCoarseBins;
   private final List<AggregateCall> partitionCalls = new ArrayList<>();
   private final Map<ValueSetKey, ValueSet> valueSets = new LinkedHashMap<>();
   private final Map<Variable, ValueSet> valueSetsByOutput = new HashMap<>();
@@ -103,11 +104,13 @@ public final class AggregateDecomposition {
       PlanNode.Aggregate aggregate,
       Predicate<AggregateCall> isLocal,
       Function<AggregateCall, Optional<Range>> binnedRanges,
+      boolean hasCoarseBins,
       @Nullable MomentDesign design,
       VariableAllocator variables) {
     this.aggregate = aggregate;
     this.variables = variables;
     this.design = design;
+    this.hasCoarseBins = hasCoarseBins;
     setIndex = variables.createVariable("set_index", DataType.BIGINT);
     valueWeight = variables.createVariable("weight", DataType.BIGINT);
     valueCounters = variables.createVariable("counters", DataType.BIGINT);
@@ -331,7 +334,7 @@ public final class AggregateDecomposition {
         binnedRange == null
             ? null
             : Histogram.createHistogram(
-                argument, binnedRange, !aggregate.keys().isEmpty(), variables);
+                argument, binnedRange, !aggregate.keys().isEmpty(), hasCoarseBins, variables);
     DataType valueType = histogram == null ? argument.type() : histogram.binning().getBinType();
     Variable value =
         variables.createVariable("value", key.isPacked() ? DataType.BIGINT : valueType);

@@ -27,18 +27,23 @@ record Histogram(Expression source, Binning binning, int precision, Variable min
   /** A single group gets the bins of 32, which more often saves the second round. */
   private static final int SINGLE_GROUP_BIT_COUNT = GROUP_BIT_COUNT + 5;
 
+  /** For a smallest sample, which would otherwise have a bin for nearly every row. */
+  private static final int COARSE_GROUP_BIT_COUNT = 5;
+
   /** {@code range} only positions the bins; values may lie outside it. */
   static Histogram createHistogram(
-      Expression source, Range range, boolean hasKeys, VariableAllocator variables) {
+      Expression source, Range range, boolean hasKeys, boolean isCoarse, VariableAllocator variables) {
     DataType type = source.type();
     Binning binning =
         type.kind().isText()
             ? new Binning.Prefix()
             : new Binning.Logarithmic(chooseOrigin(type, range));
+    int bitCount = hasKeys ? GROUP_BIT_COUNT : SINGLE_GROUP_BIT_COUNT;
+    int coarseBitCount = hasKeys ? COARSE_GROUP_BIT_COUNT : GROUP_BIT_COUNT;
     return new Histogram(
         source,
         binning,
-        binning.getInitialPrecision(hasKeys ? GROUP_BIT_COUNT : SINGLE_GROUP_BIT_COUNT),
+        binning.getInitialPrecision(isCoarse ? coarseBitCount : bitCount),
         variables.createVariable("bin_min", type),
         variables.createVariable("bin_max", type));
   }

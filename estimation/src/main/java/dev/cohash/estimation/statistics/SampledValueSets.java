@@ -5,6 +5,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
@@ -17,14 +18,16 @@ import dev.cohash.estimation.bounds.BoundedValue;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.DoubleExpressions;
 import dev.cohash.estimation.bounds.RowState;
+import dev.cohash.estimation.bounds.UnseenRows;
 import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.manifest.RowSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Estimates an Aggregate with value sets from a hash sample of its merged rows, which has only a
- * part of each group. That gives distinct counts, and no other value.
+ * part of the values of each group.
  */
 public final class SampledValueSets {
   /** A group with fewer sampled rows was probably lucky to be seen, so it is not scaled up. */
@@ -32,7 +35,54 @@ public final class SampledValueSets {
 
   private SampledValueSets() {}
 
-  /** {@code sampledRows} are one in {@code divisor} of the merged rows. */
+  /** Returns whether a sample of the values gives an estimate for each call that reads them. */
+  public static boolean hasOnlyDistinctCounts(AggregateDecomposition decomposition) {
+    return listValueCalls(decomposition).stream()
+        .allMatch(call -> call.function() == AggregateFunction.COUNT);
+  }
+
+  /**
+   * Corrects {@code groups}, which were estimated from their totals and one in {@code divisor} of
+   * their values. The lower bound of that subset holds for all values.
+   */
+  public static BoundedPlan scaleDistinctCounts(
+      BoundedPlan groups, AggregateDecomposition decomposition, long divisor, RowSource source) {
+    Map<Expression, BoundedValue> values = new LinkedHashMap<>(groups.values());
+    for (AggregateCall call : listValueCalls(decomposition)) {
+      BoundedValue subset = groups.getValue(call.output());
+      Expression scaled =
+          Call.createCall(
+              DataType.BIGINT,
+              ScalarFunction.LEAST,
+              Expressions.createArithmetic(
+                  ScalarFunction.MULTIPLY, subset.estimate(), Expressions.createBigint(divisor)),
+              Expressions.createBigint((long) source.getDomainSize(call.arguments().getFirst())));
+      Expression isSeen =
+          DoubleExpressions.isTrue(isLess(Expressions.createBigint(0), subset.estimate()));
+      values.put(
+          call.output(),
+          new BoundedValue(
+              DoubleExpressions.keepWhere(isSeen, scaled),
+              subset.low(),
+              PLUS_INFINITY,
+              Literal.FALSE,
+              Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen))));
+    }
+    List<UnseenRows> unseenRows =
+        groups.unseenRows().isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN);
+    return new BoundedPlan(groups.node(), values, groups.state(), unseenRows, groups.order());
+  }
+
+  private static List<AggregateCall> listValueCalls(AggregateDecomposition decomposition) {
+    return decomposition.getAggregate().calls().stream()
+        .filter(call -> decomposition.findValueSet(call).isPresent())
+        .toList();
+  }
+
+  /**
+   * {@code sampledRows} are one in {@code divisor} of the merged rows, those with the totals too.
+   * That gives distinct counts, and no other value.
+   */
   public static BoundedPlan estimateGroups(
       AggregateDecomposition decomposition,
       PlanNode sampledRows,

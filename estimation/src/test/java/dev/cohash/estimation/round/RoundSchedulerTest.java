@@ -84,6 +84,29 @@ final class RoundSchedulerTest {
   }
 
   @Test
+  void roundWithoutPartitionsMayUseTheTimeOfLaterRounds() {
+    PlanNode constants =
+        new PlanNode.Values(
+            List.of(variables.createVariable("constant", DataType.BIGINT)),
+            Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(1L))));
+    PlanNode earlier = new PlanNode.Broadcast(new PlanNode.Gather(constants));
+    PlanNode plan =
+        new PlanNode.Gather(
+            new PlanNode.Join(JoinType.INNER, createScan(), earlier, List.of(), Literal.TRUE));
+    List<Double> shares = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    createScheduler(
+            plan,
+            (fragment, deadlineNanos) -> {
+              shares.add((double) (deadlineNanos - startNanos) / BUDGET_NANOS);
+              return CompletableFuture.completedFuture(createEmptyResult(fragment));
+            },
+            startNanos)
+        .runRounds();
+    assertThat(shares).hasSize(2).allMatch(share -> share > 0.98);
+  }
+
+  @Test
   void firstFailureEndsTheWaitForAnIndependentFragment() {
     PlanNode plan =
         new PlanNode.Join(

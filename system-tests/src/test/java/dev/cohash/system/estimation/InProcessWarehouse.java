@@ -345,7 +345,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         new InProcessNodes(partitionCount, InProcessWarehouse.this::getSnapshot);
 
     private Duration timeout = Duration.ofMinutes(10);
-    private @Nullable Long maxSampleBytes;
+    private Function<QueryExecutor, Answer> computation = QueryExecutor::computeAnswer;
     private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
 
     private RepeatedQuery(QueryPlan logicalPlan, Manifest statistics) {
@@ -380,7 +380,24 @@ public final class InProcessWarehouse implements AutoCloseable {
 
     /** Makes the query return its fallback answer if it has a grouping of more decoded bytes. */
     public void sampleGroups(long maxByteCount) {
-      maxSampleBytes = maxByteCount;
+      computation =
+          executor -> executor.computeFallback(maxByteCount).orElseGet(executor::computeAnswer);
+    }
+
+    /** As {@link #sampleGroups}, as a query that is shed, whose nodes may select the groups. */
+    public void filterGroups(long maxByteCount, boolean prefersHardBounds) {
+      computation = executor -> executor.computeSmallestAnswer(maxByteCount, prefersHardBounds);
+    }
+
+    /** Returns a counter of the rows that the nodes send. */
+    public LongAdder countSentRows() {
+      LongAdder rowCount = new LongAdder();
+      holder =
+          (_, result) -> {
+            result.partialResults().forEach(rows -> rowCount.add(rows.rowCount()));
+            return result;
+          };
+      return rowCount;
     }
 
     public ResultTable computeTruth() {
@@ -439,9 +456,7 @@ public final class InProcessWarehouse implements AutoCloseable {
                   MAX_MISSING_GROUPS,
                   VersionStatus.COMPLETE,
                   ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)));
-      return Optional.ofNullable(maxSampleBytes)
-          .flatMap(executor::computeFallback)
-          .orElseGet(executor::computeAnswer);
+      return computation.apply(executor);
     }
   }
 

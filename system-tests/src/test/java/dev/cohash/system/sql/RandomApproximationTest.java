@@ -64,6 +64,10 @@ final class RandomApproximationTest {
           query.sampleGroups(256L << random.nextInt(5));
           failure = findFailure(query, truth, random).map(text -> "as a fallback " + text);
         }
+        if (failure.isEmpty()) {
+          query.filterGroups(32L << random.nextInt(5), random.nextBoolean());
+          failure = findFailure(query, truth, random).map(text -> "when shed " + text);
+        }
         if (failure.isPresent()) {
           failures.add("\n%s seed %d: %s\n%s\n".formatted(schema, seed, sql, failure.get()));
         }

@@ -1,0 +1,113 @@
+package dev.cohash.system.coverage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.demo.client.LabeledAnswer;
+import dev.cohash.system.estimation.InProcessWarehouse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The answers of queries that an overloaded coordinator sheds. */
+final class SmallestSampleTest {
+  private static final int PARTITION_COUNT = 64;
+  private static final long SAMPLE_BYTES = 4 << 10;
+  private static final int DRAW_COUNT = 20;
+
+  @TempDir private static Path directory;
+  private static InProcessWarehouse warehouse;
+
+  @BeforeAll
+  static void loadTables() {
+    warehouse =
+        new InProcessWarehouse(
+            directory,
+            PARTITION_COUNT,
+            List.of(
+                "CREATE TABLE lines (line_id bigint PRIMARY KEY, product_id int, week int, status int, amount int) DISTRIBUTED BY (line_id)",
+                "INSERT INTO lines SELECT i, i % 30011, i % 37, i % 5 * 100000, 100 + i * 7919 % 99991 FROM (SELECT a * 1000::bigint + b AS i FROM generate_series(1, 400) a, generate_series(0, 999) b) s"));
+  }
+
+  @AfterAll
+  static void closeWarehouse() {
+    warehouse.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT product_id, sum(amount) AS n FROM lines GROUP BY 1",
+        "SELECT product_id, sum(amount) AS n FROM lines GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+        "SELECT product_id, week, sum(amount) AS n FROM lines GROUP BY 1, 2 HAVING sum(amount) > 1000",
+        "SELECT product_id, percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) AS n FROM lines GROUP BY 1"
+      })
+  void nodesSendOnlyTheSampledGroups(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    LongAdder rowCount = query.countSentRows();
+    query.filterGroups(SAMPLE_BYTES, true);
+
+    LabeledAnswer answer = query.runSample(2, new SplittableRandom(1));
+
+    assertThat(rowCount.sum()).isBetween(1L, 1_000L);
+    assertThat(answer.notice()).contains("sampled");
+    assertThat(answer.table().getValue(0, "n")).isNotNull();
+    assertThat(answer.table().getValue(0, "_groups_possibly_missing")).isEqualTo("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT product_id, sum(amount) AS n FROM lines GROUP BY 1",
+        "SELECT count(*) AS n, max(total) AS m FROM (SELECT sum(amount) AS total FROM lines GROUP BY product_id) p",
+        "SELECT count(*) AS n, count(DISTINCT amount * 7) AS m FROM lines WHERE week > 3",
+        "SELECT week, sum(amount) AS n, count(DISTINCT product_id) AS m FROM lines GROUP BY 1",
+        "SELECT week, avg(amount) AS n, sum(DISTINCT product_id) AS m FROM lines GROUP BY 1",
+        "SELECT week, count(*) AS n, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) AS m FROM lines GROUP BY 1"
+      })
+  void everyAggregateHasAnEstimateAndCovers(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    SampleTally tally = new SampleTally(query.computeTruth());
+    SplittableRandom random = new SplittableRandom(1);
+    for (int draw = 0; draw < DRAW_COUNT; draw++) {
+      query.filterGroups(SAMPLE_BYTES, draw < DRAW_COUNT / 2);
+      LabeledAnswer answer = query.runSample(draw % 2 == 0 ? 2 : 10, random);
+      assertThat(answer.table().getValue(0, "n")).isNotNull();
+      assertThat(answer.table().getValue(0, "n_low")).isNotNull();
+      if (sql.contains(" AS m ")) {
+        assertThat(answer.table().getValue(0, "m")).isNotNull();
+      }
+      tally.addAnswer(answer);
+    }
+    assertThat(tally.listFailures()).isEmpty();
+  }
+
+  @Test
+  void scalesATotalOverTheSampledGroups() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT sum(sqrt(total)) AS n FROM (SELECT sum(amount) AS total FROM lines GROUP BY product_id) p");
+    double expected = Double.parseDouble(query.computeTruth().getValue(0, "n"));
+    query.filterGroups(SAMPLE_BYTES, true);
+    LabeledAnswer answer = query.runSample(90, new SplittableRandom(1));
+    assertThat(Double.parseDouble(answer.table().getValue(0, "n")))
+        .isCloseTo(expected, Percentage.withPercentage(50));
+  }
+
+  @Test
+  void keepsAllGroupsOfAKeyWithFewValuesInAWideRange() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery("SELECT status, count(*) AS n FROM lines GROUP BY 1 ORDER BY 1");
+    query.filterGroups(SAMPLE_BYTES, true);
+    LabeledAnswer answer = query.runSample(2, new SplittableRandom(1));
+    assertThat(answer.table().getValue(4, "status")).isEqualTo("400000");
+    assertThat(answer.table().getValue(4, "n")).isNotNull();
+  }
+}
