@@ -39,6 +39,7 @@ def judge_promises(history, faults, tolerances):
         judge_answers.judge_present_rows(approximate_answers),
         judge_availability.judge_deadlines(queries, timeline),
         judge_availability.judge_refusals(queries, timeline, commit_log),
+        judge_availability.judge_short_deadlines(queries, timeline, commit_log),
         judge_availability.judge_included_counts(queries, timeline),
         judge_loads.judge_acknowledgements(history, commit_log, timeline),
         judge_loads.judge_batch_ids(commit_log),

@@ -1,13 +1,19 @@
 """P3, and the availability that docs/operations.md states. Judged from the timeline and the placement."""
 
 import math
+import re
+from collections import defaultdict
 
 from client import CONNECTION_FAILURE
 from history import get_deadline_seconds, get_sqlstate, parse_label
+from judge_answers import find_rate_failure
 from verdict import Verdict
 
-# Under a shorter deadline even a healthy partition may not respond, so only lateness is judged.
+# Under a shorter deadline even a healthy partition may not respond, so `judge_short_deadlines` applies.
 MINIMUM_ANSWER_DEADLINE_SECONDS = 1
+# docs/dispatch.md: a round with too few partitions lasts until 9/10 of the time before the session's abort.
+MINIMUM_REFUSAL_DEADLINE_SHARE = 0.85
+REQUIRED_SHORT_ANSWER_RATE = 0.75
 REQUIRED_EXACT_RATE = 0.99
 # How many versions before the latest one `cohash.load_version` can name.
 RETAINED_VERSION_COUNT = 64
@@ -48,19 +54,51 @@ def judge_refusals(queries, timeline, commit_log):
     verdict = Verdict("P3 answered", "a query is answered if the faults left 1% of the partitions")
     for query in queries:
         availability = get_query_availability(query, timeline, commit_log)
-        if (
-            not availability.is_coordinator_healthy
-            or availability.minimum_partition_count < get_minimum_count(timeline)
-            or get_deadline_seconds(query) < MINIMUM_ANSWER_DEADLINE_SECONDS
-            or query["settings"].get("cohash.answer_mode") == "exact"
-            or _is_pinned_version_unavailable(query, availability, commit_log)
-        ):
+        if not _is_answerable(query, availability, timeline, commit_log):
             verdict.counts["excused errors"] += bool(query["error"])
-            continue
-        verdict.counts["with partitions down"] += availability.maximum_partition_count < timeline.partition_count
-        count = availability.minimum_partition_count
-        verdict.add_check(query["error"] and f"{count} partitions were healthy, but: {query['error']}", query)
+        elif get_deadline_seconds(query) >= MINIMUM_ANSWER_DEADLINE_SECONDS:
+            verdict.counts["with partitions down"] += availability.maximum_partition_count < timeline.partition_count
+            count = availability.minimum_partition_count
+            verdict.add_check(query["error"] and f"{count} partitions were healthy, but: {query['error']}", query)
     return verdict
+
+
+def judge_short_deadlines(queries, timeline, commit_log):
+    verdict = Verdict("P3 short", "under 1 s, most queries are answered, and the others only run out of time")
+    outcomes_by_deadline = defaultdict(list)
+    for query in queries:
+        availability = get_query_availability(query, timeline, commit_log)
+        deadline_seconds = get_deadline_seconds(query)
+        if deadline_seconds < MINIMUM_ANSWER_DEADLINE_SECONDS and _is_answerable(
+            query, availability, timeline, commit_log
+        ):
+            outcomes_by_deadline[deadline_seconds].append(not query["error"])
+            verdict.add_check(query["error"] and _find_needless_refusal(query, timeline), query)
+    for deadline_seconds, outcomes in sorted(outcomes_by_deadline.items()):
+        name = f"the answer rate at {deadline_seconds} s"
+        verdict.add_check(find_rate_failure(name, outcomes, REQUIRED_SHORT_ANSWER_RATE))
+        verdict.figures.append(f"{sum(outcomes)} of {len(outcomes)} answered at {deadline_seconds} s")
+    return verdict
+
+
+def _find_needless_refusal(query, timeline):
+    """Returns a description of the error of `query`, unless a lack of time explains it."""
+    elapsed_seconds = query["ended_at"] - query["sent_at"]
+    responses = re.match(r"(\d+) of \d+ partitions responded", query["error"]["message"])
+    if get_sqlstate(query) != "53000" or (responses and int(responses[1]) >= get_minimum_count(timeline)):
+        return f"failed with {query['error']}"
+    if elapsed_seconds < MINIMUM_REFUSAL_DEADLINE_SHARE * get_deadline_seconds(query):
+        return f"was refused after only {elapsed_seconds:.3f} s: {query['error']}"
+    return None
+
+
+def _is_answerable(query, availability, timeline, commit_log):
+    return (
+        availability.is_coordinator_healthy
+        and availability.minimum_partition_count >= get_minimum_count(timeline)
+        and query["settings"].get("cohash.answer_mode") != "exact"
+        and not _is_pinned_version_unavailable(query, availability, commit_log)
+    )
 
 
 def _is_pinned_version_unavailable(query, availability, commit_log):

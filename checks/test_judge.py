@@ -109,6 +109,29 @@ class DoctoredHistoryTest(unittest.TestCase):
         self.find_answers("exact")[0].update(error=REFUSAL, notices=[])
         self.assertEqual(self.get_violations(), {"P3 answered"})
 
+    def refuse_short_query(self, error, elapsed_seconds):
+        query = self.find_healthy_answer()
+        query["settings"]["cohash.deadline"] = "200ms"
+        query.update(error=error, notices=[], ended_at=query["sent_at"] + elapsed_seconds)
+
+    def test_accepts_short_query_that_runs_out_of_time(self):
+        self.refuse_short_query(REFUSAL, 0.19)
+        self.assertEqual(self.get_violations(), set())
+
+    def test_detects_early_refusal_of_short_query(self):
+        self.refuse_short_query(REFUSAL, 0.15)
+        self.assertEqual(self.get_violations(), {"P3 short"})
+
+    def test_detects_refusal_of_short_query_with_enough_partitions(self):
+        self.refuse_short_query({**REFUSAL, "message": "8 of 16 partitions responded before the deadline"}, 0.19)
+        self.assertEqual(self.get_violations(), {"P3 short"})
+
+    def test_detects_refusal_of_most_short_queries(self):
+        for query in self.history["query"]:
+            if query["settings"]["cohash.deadline"] == "400ms":
+                query.update(error=REFUSAL, notices=[], ended_at=query["sent_at"] + 0.39)
+        self.assertIn("P3 short", self.get_violations())
+
     def test_accepts_refusal_while_coordinator_is_cut_off(self):
         query = self.find_answers("exact")[0]
         query.update(error=REFUSAL, notices=[])

@@ -56,8 +56,11 @@ final class ApproximateRows {
   /** The relative half-width of each row that has estimates. */
   private final ImmutableDoubleArray.Builder rowErrors = ImmutableDoubleArray.builder();
 
-  /** {@code hasHardBounds} tells whether {@code result} is that of {@link Stage#computeHardBounds}. */
-  ApproximateRows(QueryPlan plan, AnswerShape shape, Stage stage, BoundedPlan result, boolean hasHardBounds) {
+  /**
+   * {@code hasHardBounds} tells whether {@code result} is that of {@link Stage#computeHardBounds}.
+   */
+  ApproximateRows(
+      QueryPlan plan, AnswerShape shape, Stage stage, BoundedPlan result, boolean hasHardBounds) {
     this.plan = plan;
     this.outputs = plan.root().getOutputs();
     this.context = stage.createContext(BoundingContext.ERROR_RATE);
@@ -65,7 +68,10 @@ final class ApproximateRows {
     mayDropRows = stage.mayDropRows();
     rows = new EstimatedRows(result, outputs, context);
     hardResult = hasHardBounds ? () -> result : Suppliers.memoize(stage::computeHardBounds);
-    hardRows = hasHardBounds ? () -> rows : Suppliers.memoize(() -> new EstimatedRows(hardResult.get(), outputs, context));
+    hardRows =
+        hasHardBounds
+            ? () -> rows
+            : Suppliers.memoize(() -> new EstimatedRows(hardResult.get(), outputs, context));
     hardRowIndexes = Suppliers.memoize(this::indexHardRows);
     Set<Variable> groupKeys = findGroupKeys(plan.root());
     for (int index = 0; index < outputs.size(); index++) {

@@ -221,7 +221,8 @@ public final class QueryExecutor {
                           DataType.TEXT, RowStatus.PRESENT.getSqlName(), values.rowCount())
                       : values.columns().get(column.outputIndex()));
     } else {
-      ApproximateRows approximation = new ApproximateRows(plan, shape, stage, result, hasHardBounds);
+      ApproximateRows approximation =
+          new ApproximateRows(plan, shape, stage, result, hasHardBounds);
       AnswerColumns columns = approximation.collectRows(environment.maxMissingGroups());
       label = createLabel(rounds, approximation.mayMissRows());
       relativeError = approximation.getRelativeError();

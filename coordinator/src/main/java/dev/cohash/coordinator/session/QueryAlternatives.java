@@ -26,7 +26,10 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
 
   private static final Goal SMALLEST_GOAL = new Goal(false, 0, Goal.PILOT.maxShare());
 
-  /** Under a high load or a short timeout, an answer has fewer groups to bound and fewer rows to send. */
+  /**
+   * Under a high load or a short timeout, an answer has fewer groups to bound and fewer rows to
+   * send.
+   */
   private static final long URGENT_SAMPLE_BYTES = GroupSampler.DEFAULT_BYTE_COUNT / 16;
 
   private static final int URGENT_MISSING_GROUP_COUNT = 1;
@@ -70,7 +73,9 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
 
   @Override
   public Optional<Answer> computeFromGroupSample() {
-    return executor.hasPercentile() ? Optional.empty() : requested.runComputation(() -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT));
+    return executor.hasPercentile()
+        ? Optional.empty()
+        : requested.runComputation(() -> executor.computeFallback(GroupSampler.DEFAULT_BYTE_COUNT));
   }
 
   @Override

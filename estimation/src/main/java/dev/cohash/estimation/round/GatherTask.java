@@ -13,7 +13,11 @@ import java.util.function.Function;
 /** Builds the fragment of one {@link GatherSite}, and interprets its result. */
 sealed interface GatherTask permits RowGather, GroupGather {
   static GatherTask createTask(
-      GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample, boolean hasCoarseBins) {
+      GatherSite site,
+      NodePlan plan,
+      QueryScope scope,
+      RowSample rowSample,
+      boolean hasCoarseBins) {
     return site.root() instanceof PlanNode.Aggregate aggregate
         ? new GroupGather(site, aggregate, plan, scope, GroupFilter.NONE, hasCoarseBins)
         : new RowGather(site, plan, scope, rowSample);

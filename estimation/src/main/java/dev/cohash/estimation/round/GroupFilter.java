@@ -49,7 +49,9 @@ record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, int val
   /** The nodes pack about this many adjacent integers into one row. */
   private static final int PACKED_VALUE_COUNT = 32;
 
-  /** The share of the rows that a smallest sample reads, at least, of partitions without buckets. */
+  /**
+   * The share of the rows that a smallest sample reads, at least, of partitions without buckets.
+   */
   private static final double SAMPLE_SHARE = 0.01;
 
   /**
@@ -129,7 +131,8 @@ record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, int val
           (1 + distinctCounts.size())
               * results.stream()
                   .mapToLong(
-                      rows -> SampledRows.selectRows(rows, aggregate.keys().size(), true).rowCount())
+                      rows ->
+                          SampledRows.selectRows(rows, aggregate.keys().size(), true).rowCount())
                   .sum();
     }
     return TARGET_TOLERANCE * rowCount >= targetCount;

@@ -70,7 +70,13 @@ final class GroupGather implements GatherTask {
    * @param filter is {@link GroupFilter#NONE} unless the input rows are certain
    * @param hasCoarseBins whether percentiles get fewer bins, for a smallest sample
    */
-  GroupGather(GatherSite site, PlanNode.Aggregate aggregate, NodePlan plan, QueryScope scope, GroupFilter filter, boolean hasCoarseBins) {
+  GroupGather(
+      GatherSite site,
+      PlanNode.Aggregate aggregate,
+      NodePlan plan,
+      QueryScope scope,
+      GroupFilter filter,
+      boolean hasCoarseBins) {
     this.filter = filter;
     this.aggregate = aggregate;
     this.scope = scope;

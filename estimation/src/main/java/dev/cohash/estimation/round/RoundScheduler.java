@@ -119,7 +119,8 @@ public final class RoundScheduler {
    * @param filtersGroups whether it may run fragments of its own, which omit most groups
    */
   public RoundScheduler createSamplingScheduler(long maxSampleBytes, boolean filtersGroups) {
-    return new RoundScheduler(scope, runner, execution, budget, OptionalLong.of(maxSampleBytes), filtersGroups);
+    return new RoundScheduler(
+        scope, runner, execution, budget, OptionalLong.of(maxSampleBytes), filtersGroups);
   }
 
   /**
@@ -220,7 +221,8 @@ public final class RoundScheduler {
     if (maxSampleBytes.isPresent()
         && site.isPartitioned()
         && !fragment.rangeKeyIndexes().isEmpty()) {
-      Optional<SiteResult> sampled = sampleSite(site, task, fragment, awaitResult(firstResult), GroupFilter.NONE);
+      Optional<SiteResult> sampled =
+          sampleSite(site, task, fragment, awaitResult(firstResult), GroupFilter.NONE);
       if (sampled.isPresent()) {
         return hasExactInputs ? sampled.get() : sampled.get().dropProofs();
       }
@@ -305,7 +307,8 @@ public final class RoundScheduler {
   }
 
   /** Returns empty unless a {@link GroupFilter} leaves enough groups for estimates. */
-  private Optional<SiteResult> runFilteredSite(GatherSite site, NodePlan plan, int laterRoundCount) {
+  private Optional<SiteResult> runFilteredSite(
+      GatherSite site, NodePlan plan, int laterRoundCount) {
     long targetCount = Math.max(1, maxSampleBytes.orElseThrow() / FILTER_BYTES_PER_GROUP);
     for (GroupFilter filter : GroupFilter.listFilters(site, plan, scope, targetCount)) {
       PlanNode.Aggregate aggregate = (PlanNode.Aggregate) site.root();
@@ -325,9 +328,15 @@ public final class RoundScheduler {
    * held and have a percentile, which their sample cannot estimate.
    */
   private Optional<SiteResult> sampleSite(
-      GatherSite site, GatherTask task, Fragment fragment, FragmentResult result, GroupFilter filter) {
+      GatherSite site,
+      GatherTask task,
+      Fragment fragment,
+      FragmentResult result,
+      GroupFilter filter) {
     checkIncludedPartitions(site, result);
-    if (result.heldRows() != null && site.root() instanceof PlanNode.Aggregate aggregate && GroupGather.hasPercentile(aggregate)) {
+    if (result.heldRows() != null
+        && site.root() instanceof PlanNode.Aggregate aggregate
+        && GroupGather.hasPercentile(aggregate)) {
       return Optional.empty();
     }
     SampledRows sample =
@@ -336,7 +345,11 @@ public final class RoundScheduler {
             : task.sampleResults(
                 new GroupSampler(fragment, maxSampleBytes.orElseThrow(), execution),
                 result.partialResults());
-    double divisor = (double) filter.groupDivisor() * filter.valueDivisor() * sample.groupDivisor() * sample.valueDivisor();
+    double divisor =
+        (double) filter.groupDivisor()
+            * filter.valueDivisor()
+            * sample.groupDivisor()
+            * sample.valueDivisor();
     if (divisor == 1 && result.heldRows() == null) {
       return Optional.empty();
     }
@@ -350,10 +363,7 @@ public final class RoundScheduler {
             1 - 1 / divisor,
             true));
     return Optional.of(
-        new SiteResult(
-            site.getReplacedNode(),
-task.interpretSample(result, sample),
-            false));
+        new SiteResult(site.getReplacedNode(), task.interpretSample(result, sample), false));
   }
 
   private boolean isComplete(FragmentResult result) {

@@ -24,8 +24,8 @@ record SampledRows(Batch rows, int groupDivisor, int valueDivisor) {
   }
 
   /**
-   * Samples {@code results} that have value sets. Their first {@code keyCount} columns are the group
-   * keys, and the next is 0 in the row with a group's totals.
+   * Samples {@code results} that have value sets. Their first {@code keyCount} columns are the
+   * group keys, and the next is 0 in the row with a group's totals.
    *
    * @param sampler limits the rows with totals
    * @param samplesValues false if the selected groups must keep all their values

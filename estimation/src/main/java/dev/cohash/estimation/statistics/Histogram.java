@@ -32,7 +32,11 @@ record Histogram(Expression source, Binning binning, int precision, Variable min
 
   /** {@code range} only positions the bins; values may lie outside it. */
   static Histogram createHistogram(
-      Expression source, Range range, boolean hasKeys, boolean isCoarse, VariableAllocator variables) {
+      Expression source,
+      Range range,
+      boolean hasKeys,
+      boolean isCoarse,
+      VariableAllocator variables) {
     DataType type = source.type();
     Binning binning =
         type.kind().isText()

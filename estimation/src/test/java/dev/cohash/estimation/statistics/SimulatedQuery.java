@@ -114,7 +114,8 @@ final class SimulatedQuery {
             .toList();
     design = MomentDesign.designMoments(source, aggregate, totals, selectValues(aggregate, value));
     decomposition =
-        new AggregateDecomposition(aggregate, _ -> false, _ -> Optional.empty(), false, design, variables);
+        new AggregateDecomposition(
+            aggregate, _ -> false, _ -> Optional.empty(), false, design, variables);
     FragmentResult complete =
         runFragment(sales.drawPartitions(100, new SplittableRandom(0)), MissingReason.DOWN);
     double[][] columns =
