@@ -1,5 +1,7 @@
 package dev.cohash.load.request;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.Placement;
@@ -16,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -82,6 +85,7 @@ abstract class ReplicaRequests<R, A> {
   private long keysInFlight;
   private long maxKeysInFlight;
   private long progressNanos;
+  private boolean hasDroppedTable;
 
   ReplicaRequests(LoadContext context) {
     this.context = context;
@@ -131,7 +135,12 @@ abstract class ReplicaRequests<R, A> {
             .stream()
             .filter(context.nodes()::isUp)
             .allMatch(target.refusingNodeIds::contains)) {
-      throw new ReplicaRefusalException(problem, partitionIndex);
+      throw new ReplicaRefusalException(
+          problem,
+          hasDroppedTable
+              ? "a table was dropped during the load"
+              : "no live replica of partition %d is current; see cohash.lost_partitions"
+                  .formatted(partitionIndex));
     }
   }
 
@@ -225,10 +234,15 @@ abstract class ReplicaRequests<R, A> {
                 }
               });
     }
+    boolean isTableDropped =
+        sent.response.state() == Future.State.FAILED
+            && sent.response.exceptionNow() instanceof SqlException failure
+            && failure.getSqlState() == SqlState.UNDEFINED_TABLE;
+    hasDroppedTable |= isTableDropped;
     for (int partitionIndex : sent.request.partitionIndexes()) {
       Target unanswered = targets.get(partitionIndex);
       if (unanswered != null) {
-        if (!sent.response.isCompletedExceptionally()) {
+        if (!sent.response.isCompletedExceptionally() || isTableDropped) {
           unanswered.refusingNodeIds.add(sent.request.nodeId());
         }
         unanswered.askedNodeIds.remove(Integer.valueOf(sent.request.nodeId()));
