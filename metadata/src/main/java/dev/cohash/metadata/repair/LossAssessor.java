@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /**
  * Establishes that the latest version of a partition cannot be recovered, and finds the newest
@@ -65,21 +65,36 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
                 assignedIds.contains(entry.getKey())
                     || (servingIds.contains(entry.getKey())
                         && entry.getValue().unassignedContentIds().containsKey(partitionIndex)));
-    long bestVersion = NodeReport.UNKNOWN;
-    for (Map.Entry<Integer, NodeReport> replica : replicas.entrySet()) {
-      NodeReport report = replica.getValue();
-      bestVersion =
-          Math.max(bestVersion, inventory.findStoredVersion(replica.getKey(), partitionIndex));
-      // A node without the current assignment omits the partition from its report.
-      if (bestVersion >= inventory.state().getLoadVersion()
-          || !report.version().includesVersion(inventory.state().getVersion())
-          || report.partitionIndexes().length == 0) {
-        throw createNotLostException(partitionIndex, replica.getKey());
-      }
-    }
-    return checkNextDeltaLost(partitionIndex, bestVersion, replicas.keySet())
-        .thenCompose(_ -> checkRestoreEnded(partitionIndex, assignedIds))
-        .thenCompose(_ -> findSurvivor(partitionIndex, replicas));
+    Map<Integer, CompletableFuture<DescribeReplica.Description>> contents = new TreeMap<>();
+    replicas.forEach(
+        (nodeId, report) -> {
+          // A node without the current assignment omits the partition from its report.
+          if (inventory.findStoredVersion(nodeId, partitionIndex)
+                  >= inventory.state().getLoadVersion()
+              || !report.version().includesVersion(inventory.state().getVersion())
+              || report.partitionIndexes().length == 0) {
+            throw createNotLostException(partitionIndex, nodeId);
+          }
+          contents.put(nodeId, sendRequest(nodeId, new DescribeReplica(partitionIndex)));
+        });
+    return CompletableFuture.allOf(contents.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                contents.entrySet().stream()
+                    .map(entry -> new Survivor(entry.getKey(), entry.getValue().join()))
+                    .toList())
+        .thenCompose(
+            candidates ->
+                checkNextDeltaLost(partitionIndex, candidates)
+                    .thenCompose(_ -> checkRestoreEnded(partitionIndex, assignedIds))
+                    .thenApply(_ -> findSurvivor(partitionIndex, candidates)));
+  }
+
+  /** A report omits a replica that is being copied, and all replicas until a node's first write. */
+  private long findVersion(int partitionIndex, Survivor candidate) {
+    return Math.max(
+        inventory.findStoredVersion(candidate.nodeId(), partitionIndex),
+        inventory.findContentVersion(partitionIndex, candidate.replica().entry().contentId()));
   }
 
   /** A backup that is being restored counts as a copy, until each node has failed to read it. */
@@ -119,7 +134,16 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
   }
 
   private CompletableFuture<Void> checkNextDeltaLost(
-      int partitionIndex, long bestVersion, Set<Integer> replicaIds) {
+      int partitionIndex, List<Survivor> candidates) {
+    Optional<Survivor> best =
+        candidates.stream()
+            .max(Comparator.comparingLong(candidate -> findVersion(partitionIndex, candidate)));
+    long bestVersion =
+        best.map(candidate -> findVersion(partitionIndex, candidate)).orElse(NodeReport.UNKNOWN);
+    if (bestVersion >= inventory.state().getLoadVersion()) {
+      throw createNotLostException(partitionIndex, best.orElseThrow().nodeId());
+    }
+    Set<Integer> replicaIds = candidates.stream().map(Survivor::nodeId).collect(Collectors.toSet());
     Optional<PendingDelta> nextDelta =
         inventory.state().staging().getPendingDeltas(partitionIndex).stream()
             .filter(delta -> delta.loadVersion() > bestVersion)
@@ -146,32 +170,20 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
   }
 
   /** Content from before an earlier discard counts only if that discard kept it. */
-  private CompletableFuture<Optional<Survivor>> findSurvivor(
-      int partitionIndex, Map<Integer, NodeReport> replicas) {
+  private Optional<Survivor> findSurvivor(int partitionIndex, List<Survivor> candidates) {
     PartitionLoss loss = inventory.state().losses().get(partitionIndex);
     List<Integer> servingIds = inventory.state().placement().getReplicaNodeIds(partitionIndex);
     Comparator<Survivor> order =
         Comparator.<Survivor>comparingLong(survivor -> survivor.replica().loadVersion())
             .thenComparing(survivor -> servingIds.contains(survivor.nodeId()));
-    CompletableFuture<List<Survivor>> survivors = CompletableFuture.completedFuture(List.of());
-    for (Map.Entry<Integer, NodeReport> replica : replicas.entrySet()) {
-      long minVersion =
-          loss == null
-                  || inventory.findStoredVersion(replica.getKey(), partitionIndex)
-                      != NodeReport.UNKNOWN
-              ? 0
-              : loss.loadVersion();
-      survivors =
-          survivors.thenCombine(
-              sendRequest(replica.getKey(), new DescribeReplica(partitionIndex)),
-              (found, content) ->
-                  content.loadVersion() >= minVersion && content.entry().contentId() != 0
-                      ? Stream.concat(
-                              found.stream(), Stream.of(new Survivor(replica.getKey(), content)))
-                          .toList()
-                      : found);
-    }
-    return survivors.thenApply(found -> found.stream().max(order));
+    return candidates.stream()
+        .filter(candidate -> candidate.replica().entry().contentId() != 0)
+        .filter(
+            candidate ->
+                loss == null
+                    || candidate.replica().loadVersion() >= loss.loadVersion()
+                    || findVersion(partitionIndex, candidate) != NodeReport.UNKNOWN)
+        .max(order);
   }
 
   /** Fails unless each node is reachable or decommissioned. */

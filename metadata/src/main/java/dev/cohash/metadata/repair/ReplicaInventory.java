@@ -99,9 +99,13 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
       return NodeReport.UNKNOWN;
     }
     Long contentId = report.unassignedContentIds().get(partitionIndex);
-    if (contentId == null) {
-      return report.getLoadVersion(partitionIndex);
-    }
+    return contentId == null
+        ? report.getLoadVersion(partitionIndex)
+        : findContentVersion(partitionIndex, contentId);
+  }
+
+  /** Like {@link #findStoredVersion}, for a replica with {@code contentId}. */
+  long findContentVersion(int partitionIndex, long contentId) {
     if (contentId == state.manifest().getEntry(partitionIndex).contentId()) {
       return state.getLoadVersion();
     }

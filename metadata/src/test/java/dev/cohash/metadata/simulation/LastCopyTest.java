@@ -165,6 +165,24 @@ class LastCopyTest {
         () -> !cluster.getState().membership().nodes().containsKey(leavingId), TIMEOUT);
   }
 
+  @ParameterizedTest(name = "missedBatchCount={0}")
+  @ValueSource(ints = {0, 1})
+  void pairThatRestartsOnFullDisksIsNotLost(int missedBatchCount) {
+    loader.loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    List<Integer> fullIds = getReplicaIds();
+    fullIds.forEach(cluster::stopNode);
+    fullIds.forEach(id -> cluster.disks.get(id).failWritesAfter(0, () -> {}));
+    loader.loadBatches(missedBatchCount);
+    // A changed placement makes each pass begin with a write.
+    cluster.decommissionNode(IntStream.range(0, 16).filter(id -> !fullIds.contains(id)).max().orElseThrow());
+
+    fullIds.forEach(cluster::startNode);
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThatThrownBy(assessLoss()::join).hasMessageContaining("partition 0 is not lost");
+  }
+
   private CompletableFuture<Optional<LossAssessor.Survivor>> assessLoss() {
     SimulatedCluster.Coordinator coordinator = cluster.coordinators.get(0);
     var survivor =
