@@ -2,11 +2,7 @@ package dev.cohash.load;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -34,7 +30,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -112,37 +107,23 @@ record PartitionDiscarder(LoadContext context, List<Integer> partitionIndexes) {
     // Otherwise the command fails.
     if (losses.keySet().containsAll(partitionIndexes)) {
       try (PartitionRepairer repairer = new PartitionRepairer(context)) {
-        notices.addAll(repairer.repairKeys(this::listPartitionsToCheck));
+        notices.addAll(repairer.repairKeys(PartitionDiscarder::sortByRecency));
         skippedIndexes = repairer.getSkippedIndexes();
       }
       if (skippedIndexes.isEmpty()) {
         // The check also covers the partitions whose acceptance was waiting for it.
         acceptedIndexes.addAll(
-            Maps.filterValues(losses, loss -> Objects.equals(loss.keysChecked(), false)).keySet());
+            Maps.filterValues(losses, loss -> loss.accepted() && !loss.isComplete()).keySet());
       } else {
         notices.add(
             "the partitions stay incomplete, because their primary keys cannot be compared with those of the lost partitions %s; discard and accept those too, or recover them and repeat this statement"
                 .formatted(new TreeSet<>(skippedIndexes)));
-        // A partition that is complete stays so, and one of format 1 or 2 needs the wider check.
+        // A partition that is complete stays so.
         acceptedIndexes.removeAll(Maps.filterValues(losses, PartitionLoss::accepted).keySet());
       }
     }
     metadata.acceptLosses(List.copyOf(acceptedIndexes), loadVersion, skippedIndexes.isEmpty());
     return notices;
-  }
-
-  /** Updates after an acceptance in format 1 or 2 may have moved outdated rows to any partition. */
-  private List<Integer> listPartitionsToCheck(Map<Integer, PartitionLoss> losses) {
-    List<Integer> revertedIndexes = sortByRecency(losses);
-    if (losses.values().stream().noneMatch(loss -> loss.accepted() && loss.keysChecked() == null)) {
-      return revertedIndexes;
-    }
-    Set<Integer> allIndexes =
-        ContiguousSet.closedOpen(
-            0, context.metadata().getLastKnownState().catalog().partitionCount());
-    return ImmutableList.copyOf(
-        Iterables.concat(
-            Sets.difference(allIndexes, Set.copyOf(revertedIndexes)), revertedIndexes));
   }
 
   /** Returns the newest intact content of a partition, unless its latest may be recovered. */

@@ -1,7 +1,11 @@
 package dev.cohash.load;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -125,7 +129,15 @@ final class PartitionRepairer implements AutoCloseable {
     StateRead read = metadata.readState(READ_TIMEOUT);
     metadata.checkLinearizable(read);
     ClusterState state = read.state();
-    List<Integer> revertedIndexes = indexSelector.apply(metadata.getLosses());
+    Map<Integer, PartitionLoss> losses = metadata.getLosses();
+    List<Integer> revertedIndexes = indexSelector.apply(losses);
+    if (losses.values().stream().anyMatch(PartitionLoss::affectsAllPartitions)) {
+      Set<Integer> allIndexes = ContiguousSet.closedOpen(0, state.catalog().partitionCount());
+      revertedIndexes =
+          ImmutableList.copyOf(
+              Iterables.concat(
+                  Sets.difference(allIndexes, Set.copyOf(revertedIndexes)), revertedIndexes));
+    }
     try (var _ = metadata.leaseVersion(state);
         SpoolFile spool = new SpoolFile(context.spoolDirectory());
         ScratchMemory memory = new ScratchMemory(context.spoolDirectory());

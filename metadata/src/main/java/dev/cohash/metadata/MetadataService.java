@@ -187,6 +187,13 @@ public final class MetadataService implements AutoCloseable {
         state.membership().nodes());
   }
 
+  /**
+   * Returns how many partitions were incomplete at a version that {@link #getStateAtVersion} has.
+   */
+  public int countIncompletePartitions(long loadVersion) {
+    return store.countIncompletePartitions(loadVersion);
+  }
+
   /** Keeps {@code state}, which was just read, readable on the nodes until the result is closed. */
   public VersionLeaseSender.Registration leaseVersion(ClusterState state) {
     return leaseVersion(state.getLoadVersion(), state, System.nanoTime());

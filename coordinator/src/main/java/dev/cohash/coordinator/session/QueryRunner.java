@@ -219,7 +219,10 @@ final class QueryRunner {
         : new StateRead(
             schemaOverlay.apply(services.metadata().getStateAtVersion(version.getAsLong())),
             read.linearizable(),
-            read.incompletePartitionCount());
+            // An acceptance does not complete the versions before it.
+            Math.max(
+                read.incompletePartitionCount(),
+                services.metadata().countIncompletePartitions(version.getAsLong())));
   }
 
   private long getDeadlineNanos(long receiptNanos) {

@@ -74,6 +74,13 @@ public final class MetadataStore {
     return recentManifests.getManifest(loadVersion);
   }
 
+  /**
+   * Returns how many partitions were incomplete when a recent version ended, or fails with 22023.
+   */
+  public int countIncompletePartitions(long loadVersion) {
+    return recentManifests.countIncompletePartitions(loadVersion);
+  }
+
   public Optional<Manifest> findManifest(long loadVersion) {
     return recentManifests.findManifest(loadVersion);
   }
@@ -197,7 +204,7 @@ public final class MetadataStore {
   }
 
   private void publishState(MetadataState nextState) {
-    recentManifests.addManifest(nextState.manifest());
+    recentManifests.addManifest(nextState.manifest(), nextState.countIncompletePartitions());
     replacedNames.recordChange(state.catalog(), nextState.catalog(), state.getLoadVersion());
     state = nextState;
   }
@@ -370,7 +377,7 @@ public final class MetadataStore {
     editor.revertPartitions(
         command.deltas(),
         Objects.requireNonNullElse(command.survivors(), Map.of()),
-        Objects.requireNonNullElse(command.survivorVersions(), Map.of()));
+        command.survivorVersions());
     CommitResult result = new CommitResult.Committed(editor.appendBatch(commit));
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, state.catalog());

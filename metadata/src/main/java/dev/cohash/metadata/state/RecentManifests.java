@@ -19,13 +19,18 @@ final class RecentManifests {
   private static final long MAX_COLUMN_COUNT = Runtime.getRuntime().maxMemory() / 8 / COLUMN_BYTES;
 
   /** {@code columnCount} counts only the entries that the previous manifest does not share. */
-  private record RetainedManifest(Manifest manifest, long columnCount) {}
+  private record RetainedManifest(
+      Manifest manifest, long columnCount, int incompletePartitionCount) {}
 
   private final NavigableMap<Long, RetainedManifest> manifests = new TreeMap<>();
 
   @SuppressWarnings("ReferenceEquality") // Only identical entries share memory.
-  synchronized void addManifest(Manifest manifest) {
-    if (!manifests.isEmpty() && manifests.lastEntry().getValue().manifest() == manifest) {
+  synchronized void addManifest(Manifest manifest, int incompletePartitionCount) {
+    RetainedManifest current = manifests.get(manifest.loadVersion());
+    if (current != null && current.manifest() == manifest) {
+      manifests.put(
+          manifest.loadVersion(),
+          new RetainedManifest(manifest, current.columnCount(), incompletePartitionCount));
       return;
     }
     RetainedManifest previous = manifests.get(manifest.loadVersion() - 1);
@@ -39,7 +44,9 @@ final class RecentManifests {
         columnCount += StatisticsCodec.countColumns(entry.statistics());
       }
     }
-    manifests.put(manifest.loadVersion(), new RetainedManifest(manifest, columnCount));
+    manifests.put(
+        manifest.loadVersion(),
+        new RetainedManifest(manifest, columnCount, incompletePartitionCount));
     while (manifests.size() > MAX_VERSION_COUNT
         || (manifests.size() > 2 && countColumns() > MAX_COLUMN_COUNT)) {
       manifests.pollFirstEntry();
@@ -55,6 +62,14 @@ final class RecentManifests {
   }
 
   synchronized Manifest getManifest(long loadVersion) {
+    return getRetainedManifest(loadVersion).manifest();
+  }
+
+  synchronized int countIncompletePartitions(long loadVersion) {
+    return getRetainedManifest(loadVersion).incompletePartitionCount();
+  }
+
+  private RetainedManifest getRetainedManifest(long loadVersion) {
     RetainedManifest retained = manifests.get(loadVersion);
     if (retained == null) {
       throw new SqlException(
@@ -63,7 +78,7 @@ final class RecentManifests {
               .formatted(loadVersion, manifests.firstKey(), manifests.lastKey()),
           "Use RESET cohash.load_version to read the latest version.");
     }
-    return retained.manifest();
+    return retained;
   }
 
   private long countColumns() {

@@ -360,11 +360,13 @@ final class StateEditor {
 
   /**
    * Returns partitions to their surviving content, for the {@link #appendBatch} of {@code deltas}.
+   *
+   * @param survivorVersions null in a log of format 1 or 2
    */
   void revertPartitions(
       List<PartitionDelta> deltas,
       Map<Integer, PartitionEntry> survivors,
-      Map<Integer, Long> survivorVersions) {
+      @Nullable Map<Integer, Long> survivorVersions) {
     Map<Integer, PartitionEntry> entries = new HashMap<>();
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
@@ -379,17 +381,19 @@ final class StateEditor {
           manifest.getEntry(index).statistics().countRows()
               - survivor.statistics().countRows()
               - delta.statistics().countRows();
+      PartitionLoss previous = losses.get(index);
+      boolean affectsAllPartitions =
+          survivorVersions == null || (previous != null && previous.affectsAllPartitions());
+      Long survivorVersion = survivorVersions == null ? null : survivorVersions.get(index);
       losses.put(
           index,
           new PartitionLoss(
               manifest.loadVersion() + 1,
               rowCount,
               false,
-              null,
-              survivorVersions.get(index),
-              survivorVersions.containsKey(index)
-                  ? PartitionLoss.PendingRepair.ALL_PARTITIONS
-                  : null));
+              affectsAllPartitions ? null : Boolean.FALSE,
+              survivorVersion,
+              survivorVersion == null ? null : PartitionLoss.PendingRepair.ALL_PARTITIONS));
       entries.put(index, survivor);
       if (!survivors.containsKey(index) && index != PartitionEntry.REPLICATED_PARTITION_INDEX) {
         partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
@@ -437,8 +441,7 @@ final class StateEditor {
         (_, loss) ->
             loss.pendingRepair() == null || loss.loadVersion() > command.loadVersion()
                 ? loss
-                : loss.withPendingRepair(
-                    command.isComplete() ? null : PartitionLoss.PendingRepair.SKIPPED_PARTITIONS));
+                : loss.recordRepair(command.isComplete()));
   }
 
   void acceptLosses(Command.AcceptLosses command) {
@@ -458,7 +461,9 @@ final class StateEditor {
                 loss.loadVersion(),
                 loss.rowCount(),
                 true,
-                command.keysChecked(),
+                (loss.affectsAllPartitions() && !Objects.equals(command.keysChecked(), true))
+                    ? null
+                    : command.keysChecked(),
                 loss.survivorVersion(),
                 loss.pendingRepair()));
       }

@@ -175,7 +175,8 @@ class LastCopyTest {
     fullIds.forEach(id -> cluster.disks.get(id).failWritesAfter(0, () -> {}));
     loader.loadBatches(missedBatchCount);
     // A changed placement makes each pass begin with a write.
-    cluster.decommissionNode(IntStream.range(0, 16).filter(id -> !fullIds.contains(id)).max().orElseThrow());
+    cluster.decommissionNode(
+        IntStream.range(0, 16).filter(id -> !fullIds.contains(id)).max().orElseThrow());
 
     fullIds.forEach(cluster::startNode);
     cluster.simulation.runFor(Duration.ofMinutes(1));

@@ -4,6 +4,8 @@ import static dev.cohash.metadata.Fixtures.TABLE_ID;
 import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.Fixtures.createRootTable;
 import static dev.cohash.metadata.Fixtures.createTable;
+import static dev.cohash.metadata.cluster.PartitionLoss.PendingRepair.ALL_PARTITIONS;
+import static dev.cohash.metadata.cluster.PartitionLoss.PendingRepair.SKIPPED_PARTITIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.CatalogChange;
@@ -96,7 +98,7 @@ class MetadataStoreTest {
     store.loadSnapshot(directory.resolve("snapshot"));
     MetadataState state = store.getState();
     assertThat(state.losses())
-        .containsExactly(Map.entry(0, new PartitionLoss(4, 2, false, null, null, null)));
+        .containsExactly(Map.entry(0, new PartitionLoss(4, 2, false, false, null, null)));
     assertThat(state.placement().getReplicaNodeIds(0)).containsExactly(2, 1);
     assertThat(state.staging().getPendingDeltas(0)).hasSize(1);
     assertThat(state.manifest().getEntry(0).statistics().countRows()).isEqualTo(1);
@@ -109,6 +111,36 @@ class MetadataStoreTest {
     assertThat(store.getState().countIncompletePartitions()).isEqualTo(1);
     applyCommand(new Command.AcceptLosses(List.of(0), 1, true));
     assertThat(store.getState().countIncompletePartitions()).isZero();
+  }
+
+  @Test
+  void lossOfAnEarlierFormatNeedsOneCompleteRepairOfAllPartitions() {
+    PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(2, 1));
+    applyCommand(new Command.DiscardPartitions(beginBatch(), 0, List.of(delta), null, null, null));
+    assertThat(store.getState().losses())
+        .containsEntry(0, new PartitionLoss(1, -1, false, null, null, ALL_PARTITIONS));
+
+    applyCommand(createDiscard(1));
+    applyCommand(new Command.RecordKeyRepair(2, false));
+    applyCommand(new Command.AcceptLosses(List.of(0), 2, false));
+    assertThat(store.getState().losses())
+        .containsEntry(0, new PartitionLoss(2, 0, true, null, null, SKIPPED_PARTITIONS));
+
+    applyCommand(new Command.RecordKeyRepair(2, true));
+    assertThat(store.getState().losses())
+        .containsEntry(0, new PartitionLoss(2, 0, true, false, null, null));
+  }
+
+  @Test
+  void acceptanceCompletesOnlyItsOwnVersion() {
+    applyCommand(createDiscard(0));
+    commitBatch(createCommit(null, 1, createInsert(1)));
+
+    applyCommand(new Command.AcceptLosses(List.of(0), 2, true));
+
+    assertThat(store.countIncompletePartitions(0)).isZero();
+    assertThat(store.countIncompletePartitions(1)).isEqualTo(1);
+    assertThat(store.countIncompletePartitions(2)).isZero();
   }
 
   @Test
