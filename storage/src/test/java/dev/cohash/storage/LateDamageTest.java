@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.io.MoreFiles;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -157,6 +158,22 @@ class LateDamageTest {
       assertThat(store.getReplicaStates()).containsOnlyKeys(0);
       Files.delete(directory.resolve("data/manifest"));
       store.compactReplicas();
+    }
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      readPartition(store);
+    }
+  }
+
+  @Test
+  void rewritesADirectoryThatAnotherProgramDeleted() throws IOException {
+    try (ReplicaStore store = loadAndRead()) {
+      MoreFiles.deleteDirectoryContents(directory);
+
+      readPartition(store);
+      store.compactReplicas();
+
+      assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+      store.beginStaging(Long.MAX_VALUE).close();
     }
     try (ReplicaStore store = new ReplicaStore(directory, disk)) {
       readPartition(store);

@@ -30,8 +30,13 @@ public class Disk {
     return Files.newOutputStream(file);
   }
 
-  /** Creates or truncates {@code file}. */
+  /** Creates or truncates {@code file}, and creates its directory if another program deleted it. */
   public final ByteOutput createFile(Path file) {
+    Path directory = file.resolveSibling("");
+    // Without its own directory a node has no lock, and its disk may have been unmounted.
+    if (Files.notExists(directory) && Files.isDirectory(directory.resolveSibling(""))) {
+      List<Path> _ = openDirectory(directory);
+    }
     try {
       return new ByteOutput(openStream(file), file);
     } catch (IOException exception) {
