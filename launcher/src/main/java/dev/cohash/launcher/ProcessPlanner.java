@@ -20,6 +20,11 @@ final class ProcessPlanner {
   /** A coordinator keeps its previous ports if they are free. */
   ClusterFile planProcesses(ClusterSpec spec, List<ProcessEntry> previous) throws IOException {
     Credentials credentials = ProcessLauncher.getCredentials(directory);
+    boolean isCopy = !previous.isEmpty() && previous.getFirst().sqlUrl() == null;
+    if (isCopy && !Files.isSymbolicLink(credentials.directory())) {
+      // The copy's metadata has the addresses of the original's nodes, which a new key excludes.
+      Files.deleteIfExists(credentials.getCertificateFile(Credentials.CLUSTER_NAME));
+    }
     CredentialsGenerator.createCredentials(credentials, List.of());
     String password = Files.readString(CredentialsGenerator.getPasswordFile(credentials)).strip();
     // Without mutual TLS, the processes are not given the credentials.

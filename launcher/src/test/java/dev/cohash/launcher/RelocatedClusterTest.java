@@ -33,6 +33,28 @@ class RelocatedClusterTest {
   }
 
   @Test
+  void copyGetsItsOwnClusterKeyAndKeepsThePassword() throws IOException {
+    Path original = writeCluster();
+    Path copy = Files.createDirectories(directory.resolve("copy/credentials")).resolveSibling("");
+    for (String name :
+        List.of(
+            "cluster.json",
+            "credentials/cluster.crt",
+            "credentials/cluster.key",
+            "credentials/admin.password")) {
+      Files.copy(original.resolve(name), copy.resolve(name));
+    }
+    ClusterFile cluster = ClusterFile.readFile(copy);
+
+    var _ = new ProcessPlanner(copy).planProcesses(cluster.spec(), cluster.processes());
+
+    assertThat(Files.readString(copy.resolve("credentials/cluster.key")))
+        .isNotEqualTo(Files.readString(original.resolve("credentials/cluster.key")));
+    assertThat(copy.resolve("credentials/admin.password"))
+        .hasSameTextualContentAs(original.resolve("credentials/admin.password"));
+  }
+
+  @Test
   void movedClusterKeepsItsUrls() throws IOException {
     Path original = writeCluster();
     List<String> sqlUrls = LocalCluster.openCluster(original).getSqlUrls();
