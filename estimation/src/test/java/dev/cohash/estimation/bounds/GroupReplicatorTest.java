@@ -9,6 +9,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -33,7 +34,21 @@ final class GroupReplicatorTest {
     assertThat(Stats.of(drawCounts(true)).max()).isGreaterThan(9);
   }
 
+  /** A tenth of the groups lose the unit that has most of their count. */
+  @Test
+  void losesTheLargestUnitWithItsOwnSize() {
+    double[] counts = drawCounts(false, 1.8, 4.5);
+
+    assertThat(Arrays.stream(counts).filter(count -> count <= 2).count()).isBetween(160L, 240L);
+    // The loss of one of five equal units would leave 4 in a third of the groups.
+    assertThat(Arrays.stream(counts).filter(count -> count == 4).count()).isLessThan(160);
+  }
+
   private double[] drawCounts(boolean isMirrored) {
+    return drawCounts(isMirrored, 2.2, 0);
+  }
+
+  private double[] drawCounts(boolean isMirrored, double standardError, double peak) {
     BoundingContext context = TestContexts.createContext();
     Variable count = context.createVariable("count", DataType.BIGINT);
     PlanNode.Values keys =
@@ -42,9 +57,9 @@ final class GroupReplicatorTest {
         new GroupErrors.Column(
             true,
             repeatValue(5 / 0.9),
-            repeatValue(2.2),
+            repeatValue(standardError),
             repeatValue(0),
-            repeatValue(0),
+            repeatValue(peak),
             GroupErrors.UnseenAmounts.NONE,
             totals -> totals.apply(count),
             0.1);

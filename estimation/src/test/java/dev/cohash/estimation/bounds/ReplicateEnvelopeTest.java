@@ -1,60 +1,180 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Quantiles;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.DoubleStream;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The sum of so many independent groups that there are only eight replicates. */
+/**
+ * Each term by itself, on groups whose errors are given. On sampled data, the other terms would
+ * mask it.
+ */
 final class ReplicateEnvelopeTest {
-  private static final int GROUP_COUNT = 25_000;
+  private final BoundingContext context = TestContexts.createContext();
+  private final Variable total = context.createVariable("total", DataType.DOUBLE);
+  private final Variable secondTotal = context.createVariable("second_total", DataType.DOUBLE);
 
-  /** The largest of eight changes would miss in one of nine samples. */
+  private List<Variable> totals = List.of(total);
+  private int groupCount = 2000;
+  private double missingShare = 0.1;
+  private IntToDoubleFunction estimates = _ -> 100;
+  private IntToDoubleFunction standardErrors = _ -> 1;
+  private IntToDoubleFunction supports = _ -> 1000;
+  private double bias;
+  private double maxFamilySize = 1;
+  private double meanFamilySize = 1;
+  private GroupErrors.UnseenAmounts unseenAmounts = GroupErrors.UnseenAmounts.NONE;
+
+  /** So many groups get only eight replicates, whose largest would miss in one of nine samples. */
   @Test
   void allowsForTheErrorOfADeviationOfFewReplicates() {
-    double meanMargin =
-        IntStream.range(0, 20)
-            .mapToDouble(index -> computeMargin(100 + index))
-            .average()
-            .orElseThrow();
+    groupCount = 25_000;
 
-    assertThat(meanMargin / Math.sqrt(GROUP_COUNT)).isBetween(2.1, 2.7);
+    double meanMargin = drawMargins().stream().mapToDouble(Double::doubleValue).sum() / 20;
+
+    assertThat(meanMargin / Math.sqrt(groupCount)).isBetween(2.1, 2.7);
   }
 
-  /** Each group has {@code estimate} and the standard error 1. */
-  private static double computeMargin(double estimate) {
-    BoundingContext context = TestContexts.createContext();
-    Variable total = context.createVariable("total", DataType.DOUBLE);
-    GroupErrors.Column column =
-        new GroupErrors.Column(
-            true,
-            repeatValue(estimate),
-            repeatValue(1),
-            repeatValue(0),
-            repeatValue(0),
-            GroupErrors.UnseenAmounts.NONE,
-            totals -> totals.apply(total),
-            0.1);
-    GroupErrors errors =
-        new GroupErrors(
-            new PlanNode.Values(List.of(), new Batch(List.of(), List.of(), GROUP_COUNT)),
-            Map.of(total, column),
-            repeatValue(1000),
-            0.1,
-            0,
-            new Clustering(1, 1, repeatValue(1), true),
-            false);
+  /** In 4% of the replicates, the first group loses one of two units, which changes it by 10. */
+  @Test
+  void allowsForARareChangeThatExceedsTheDeviation() {
+    missingShare = 0.02;
+    supports = group -> group == 0 ? 2 : 1000;
+    standardErrors = group -> group == 0 ? 2 : 0.001;
+
+    assertThat(Quantiles.median().compute(drawMargins())).isBetween(9.0, 11.0);
+  }
+
+  /** With S = 50 and G = 100, the variance of 100 grows S / (1 − S/G) times. */
+  @Test
+  void allowsForTheVarianceThatScalingRemoves() {
+    groupCount = 100;
+    maxFamilySize = 50;
+    meanFamilySize = 50;
+
+    assertThat(Quantiles.median().compute(drawMargins())).isBetween(196.0, 250.0);
+  }
+
+  /** Independent losses would be 30 ± 11 groups. */
+  @Test
+  void allowsForGroupsThatVanishTogether() {
+    missingShare = 0.015;
+    supports = _ -> 1;
+    standardErrors = _ -> 0.001;
+    maxFamilySize = 400;
+
+    assertThat(boundSum(total).high() / 100 - groupCount).isBetween(150.0, 500.0);
+  }
+
+  /** Equal errors of variance 1 add 1 to each product. */
+  @Test
+  void allowsForTheCovarianceOfTwoColumns() {
+    totals = List.of(total, secondTotal);
+    Expression center = createDouble(100);
+    Expression product =
+        createProduct(createDifference(total, center), createDifference(secondTotal, center));
+
+    assertThat(boundSum(createSum(product, center)).low() / groupCount).isBetween(98.7, 99.0);
+  }
+
+  /** Most groups of 10 units lack none, and then have 95% of their estimate. */
+  @Test
+  void containsTheUnscaledSumOfSparseGroups() {
+    missingShare = 0.05;
+    supports = _ -> 10;
+
+    assertThat(boundSum(total).low() / groupCount).isBetween(94.8, 95.0);
+  }
+
+  @Test
+  void containsTheSumWithoutTheBiasOfEachGroup() {
+    bias = 0.5;
+
+    assertThat(boundSum(total).low() / groupCount).isBetween(99.3, 99.5);
+  }
+
+  /** Each of 20 unseen rows raises its group 40 above the threshold, which no replicate reaches. */
+  @Test
+  void addsTheUnseenAmountToSeveralGroups() {
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 50);
+
+    assertThat(boundExcess(110)).isBetween(800.0, 900.0);
+  }
+
+  /** Only the 20 groups with nearly all the variance are near the threshold. */
+  @Test
+  void addsTheUnseenAmountToTheGroupsWithTheMostVariance() {
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 50);
+    estimates = group -> group < 20 ? 100 : 10;
+    standardErrors = group -> group < 20 ? 1 : 0.001;
+
+    assertThat(boundExcess(110)).isBetween(800.0, 1000.0);
+  }
+
+  @Test
+  void addsOneUnseenRowToTheOnlyGroupThatItChanges() {
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 50), 50);
+    estimates = group -> group == 7 ? 100 : 10;
+
+    assertThat(boundExcess(110)).isBetween(40.0, 41.0);
+  }
+
+  @Test
+  void requiresEightRowsBeyondAPercentile() {
+    assertThat(isPercentileReliable(0.005)).isTrue();
+    assertThat(isPercentileReliable(0.003)).isFalse();
+  }
+
+  private boolean isPercentileReliable(double fraction) {
+    return createEnvelope(AggregateFunction.PERCENTILE_DISC, total, createDouble(fraction))
+        .isReliable(0);
+  }
+
+  /** Returns the upper bound of the sum of the amounts by which totals exceed {@code threshold}. */
+  private double boundExcess(double threshold) {
+    return boundSum(createGreatest(total, createDouble(threshold))).high() - threshold * groupCount;
+  }
+
+  /**
+   * Returns the smaller margin of the sum for 20 estimates, each of which seeds other replicates.
+   */
+  private List<Double> drawMargins() {
+    return IntStream.range(100, 120)
+        .mapToObj(
+            estimate -> {
+              estimates = _ -> estimate;
+              Range interval = boundSum(total);
+              double center = (double) estimate * groupCount;
+              return Math.min(center - interval.low(), interval.high() - center);
+            })
+        .toList();
+  }
+
+  private Range boundSum(Expression term) {
+    return createEnvelope(AggregateFunction.SUM, term).computeInterval(0, 0);
+  }
+
+  private ReplicateEnvelope createEnvelope(AggregateFunction function, Expression... arguments) {
+    GroupErrors errors = describeGroups();
     Source source =
         new Source() {
           @Override
@@ -67,21 +187,45 @@ final class ReplicateEnvelopeTest {
             return Optional.of(errors);
           }
         };
-    PlanNode.Aggregate sum =
+    PlanNode.Aggregate aggregate =
         new PlanNode.Aggregate(
-            new PlanNode.Input(0, List.of(total)),
+            new PlanNode.Input(0, totals),
             List.of(),
             List.of(
                 AggregateCall.createCall(
-                    context.createVariable("sum", DataType.DOUBLE), AggregateFunction.SUM, total)));
+                    context.createVariable("result", DataType.DOUBLE), function, arguments)));
     ReplicatePlan plan =
-        ReplicatePlan.createPlan(sum, _ -> source, context, new SplittableRandom(1)).orElseThrow();
-    Range interval = new ReplicateEnvelope(plan, 1, context).computeInterval(0, 0);
-    double center = estimate * GROUP_COUNT;
-    return Math.min(center - interval.low(), interval.high() - center);
+        ReplicatePlan.createPlan(aggregate, _ -> source, context, new SplittableRandom(1))
+            .orElseThrow();
+    return new ReplicateEnvelope(plan, 1, context);
   }
 
-  private static double[] repeatValue(double value) {
-    return DoubleStream.generate(() -> value).limit(GROUP_COUNT).toArray();
+  private GroupErrors describeGroups() {
+    Map<Expression, GroupErrors.Column> columns = new LinkedHashMap<>();
+    for (Variable column : totals) {
+      columns.put(
+          column,
+          new GroupErrors.Column(
+              true,
+              listValues(estimates),
+              listValues(standardErrors),
+              listValues(_ -> bias),
+              listValues(_ -> 0),
+              unseenAmounts,
+              values -> values.apply(column),
+              missingShare));
+    }
+    return new GroupErrors(
+        new PlanNode.Values(List.of(), new Batch(List.of(), List.of(), groupCount)),
+        columns,
+        listValues(supports),
+        missingShare,
+        0,
+        new Clustering(maxFamilySize, meanFamilySize, listValues(_ -> 1), true),
+        false);
+  }
+
+  private double[] listValues(IntToDoubleFunction valuesByGroup) {
+    return IntStream.range(0, groupCount).mapToDouble(valuesByGroup).toArray();
   }
 }

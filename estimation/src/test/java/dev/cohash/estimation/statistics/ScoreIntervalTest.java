@@ -60,4 +60,11 @@ final class ScoreIntervalTest {
     double deviation = Math.sqrt(0.001 * 1.001 * 100);
     assertThat(interval.computeMargin(0.001, 100, 1000, 0, 10)).isLessThan(4.5 * deviation);
   }
+
+  /** None of n values is seen with the probability qⁿ. */
+  @Test
+  void limitsACountOfWhichNothingWasSeenAtALowErrorRate() {
+    double maxCount = Math.floor(new ScoreInterval(1e-4).computeCountLimit(0, 1.0 / 9, 1));
+    assertThat(Math.pow(0.1, maxCount + 1)).isLessThan(1e-4 / 2);
+  }
 }
