@@ -70,3 +70,9 @@ The test of rounded estimates passed without its term, by a coincidence of its s
 
 Several new tests passed without their term at first. Rows with the price 2 made a customer of 15 rows an outlier, whose allowance covered everything.
 A table in which every row is a new value is estimated exactly from the manifest's row count. So a test counts only after its term was removed.
+
+## Terms that others masked
+
+After further terms were added, seven terms of the replicates could be removed unnoticed. Harder sampled data would be masked again by the next term, so `ReplicateEnvelopeTest` gives the groups' errors directly and
+checks the size of each term. The newer terms got entries too. Four have tests only in `system-tests`, which the check does not run: the weight of a self-join's pairs, the doubled margins of a near miss,
+and the selection by decided rows and among first rows.

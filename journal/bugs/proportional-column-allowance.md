@@ -17,7 +17,8 @@ but not one with five such lines among ordinary ones.
 
 ## Test
 
-`proportional_column_allowance.py`, and `hidden_products.sql` in `CoverageSweepTest`. The module's test that required the estimated width now allows a half-width of 150% instead of 30%; the proven bound gives 117%.
+`proportional_column_allowance.py`, and `hidden_products.sql` in `CoverageSweepTest`. The module's test required the estimated width, a median of 30%, and first got a limit of 150%. A second model found that too weak: the half-width is 4% with the customer and 117% without, so the median depended on a few draws.
+The test now requires in every draw without the customer an upper margin within 4% of the proven bound, and in every other a half-width under 5%.
 
 ## Cost
 

@@ -51,6 +51,7 @@ public final class BoundingContext {
   private long simultaneousCount = 1;
   private Set<AggregateFunction> selectedExtremes = Set.of();
   private boolean isOneSided;
+  private long maxSharingCount = Long.MAX_VALUE;
 
   /**
    * @param executor null if the plan will run on the data nodes, so that no part can run now
@@ -86,11 +87,27 @@ public final class BoundingContext {
    */
   public BoundingContext compareGroups(
       long groupCount, Set<AggregateFunction> extremes, boolean comparesOnlyExtremes) {
-    BoundingContext shared = new BoundingContext(variables, properties, facts, executor, errorRate);
+    BoundingContext shared = limitSharingCount(1);
     shared.simultaneousCount = Math.max(1, groupCount);
     shared.selectedExtremes = extremes;
     shared.isOneSided = comparesOnlyExtremes && extremes.size() == 1;
     return shared;
+  }
+
+  /** Returns a context whose {@link #getMaxSharingCount} is {@code maxCount}. */
+  public BoundingContext limitSharingCount(long maxCount) {
+    BoundingContext limited =
+        new BoundingContext(variables, properties, facts, executor, errorRate);
+    limited.maxSharingCount = maxCount;
+    return limited;
+  }
+
+  /**
+   * Returns the most intervals of groups among which the miss that an unseen root key causes is
+   * only one. It is 1 if any single group can decide a value, as in a maximum or a weighted sum.
+   */
+  public long getMaxSharingCount() {
+    return maxSharingCount;
   }
 
   public Set<AggregateFunction> getSelectedExtremes() {

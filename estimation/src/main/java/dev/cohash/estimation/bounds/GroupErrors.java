@@ -67,9 +67,15 @@ public record GroupErrors(
    *
    * @param overall to all groups together
    * @param perRow the largest magnitude of one of their rows
+   * @param perRootKey the largest magnitude of all rows of one of them
    */
-  public record UnseenAmounts(Range overall, double perRow) {
-    public static final UnseenAmounts NONE = new UnseenAmounts(Range.ZERO, 0);
+  public record UnseenAmounts(Range overall, double perRow, double perRootKey) {
+    public static final UnseenAmounts NONE = new UnseenAmounts(Range.ZERO, 0, 0);
+
+    /** Interpolates geometrically from one row at {@code concentration} 0 to one root key at 1. */
+    double getPartSize(double concentration) {
+      return perRootKey > perRow ? perRow * Math.pow(perRootKey / perRow, concentration) : perRow;
+    }
   }
 
   /** Returns the largest unseen amount of a column, per standard error of the column's sum. */
@@ -128,7 +134,9 @@ public record GroupErrors(
                     select.apply(column.biases),
                     select.apply(column.peaks),
                     new UnseenAmounts(
-                        column.unseen.overall.scaleRange(share), column.unseen.perRow),
+                        column.unseen.overall.scaleRange(share),
+                        column.unseen.perRow,
+                        column.unseen.perRootKey),
                     column.formula,
                     column.missingShare)));
     return new GroupErrors(

@@ -331,38 +331,54 @@ final class GroupReplicator {
     return columns.stream().anyMatch(column -> column.unseen().overall().getMagnitude() > 0);
   }
 
+  boolean hasSeveralRowsPerRootKey() {
+    return hasUnseenAmount()
+        && columns.stream()
+            .map(GroupErrors.Column::unseen)
+            .anyMatch(unseen -> unseen.perRootKey() > unseen.perRow());
+  }
+
+  /** Returns whether an unseen amount exceeds what one row can hold. */
+  boolean hasSeveralUnseenRows() {
+    return columns.stream()
+        .map(GroupErrors.Column::unseen)
+        .anyMatch(unseen -> unseen.overall().getMagnitude() > unseen.perRow());
+  }
+
   /**
-   * Adds one end of each unseen amount to random groups, as the fewest rows that can hold it.
+   * Adds one end of each unseen amount to random groups, as the fewest parts that can hold it.
    *
+   * @param concentration see {@link GroupErrors.UnseenAmounts#getPartSize}
    * @param prefersNoisyGroups whether a group is drawn in proportion to its variance, because large
    *     contributions recur where they were seen
    */
-  Batch addUnseenAmounts(boolean isHigh, boolean prefersNoisyGroups, long seed) {
+  Batch addUnseenAmounts(
+      boolean isHigh, double concentration, boolean prefersNoisyGroups, long seed) {
     double[] weights = accumulateWeights(prefersNoisyGroups);
     return changeTotals(
         column -> {
           double[] values = column.estimates().clone();
           double amount =
               isHigh ? column.unseen().overall().high() : column.unseen().overall().low();
-          int rowCount =
-              Math.clamp((long) (Math.abs(amount) / column.unseen().perRow()), 1, values.length);
-          // The same seed puts the rows of all totals into the same groups.
-          drawGroups(weights, new SplittableRandom(seed).doubles(rowCount))
-              .forEach(group -> values[group] += amount / rowCount);
+          int partCount =
+              Math.clamp(
+                  (long) (Math.abs(amount) / column.unseen().getPartSize(concentration)),
+                  1,
+                  values.length);
+          // The same seed puts the parts of all totals into the same groups.
+          drawGroups(weights, new SplittableRandom(seed).doubles(partCount))
+              .forEach(group -> values[group] += amount / partCount);
           return values;
         });
   }
 
-  /** Adds as much of one end of each unseen amount as one row can hold to the selected groups. */
-  Batch addLargestRow(boolean isHigh, IntPredicate isSelected) {
+  /** Adds one end of each unseen amount, or as much as one row can hold, to the selected groups. */
+  Batch concentrateAmounts(boolean isHigh, boolean isOneRow, IntPredicate isSelected) {
     return changeTotals(
         column -> {
           Range overall = column.unseen().overall();
-          double amount =
-              Math.clamp(
-                  isHigh ? overall.high() : overall.low(),
-                  -column.unseen().perRow(),
-                  column.unseen().perRow());
+          double limit = isOneRow ? column.unseen().perRow() : Double.POSITIVE_INFINITY;
+          double amount = Math.clamp(isHigh ? overall.high() : overall.low(), -limit, limit);
           return IntStream.range(0, errors.getGroupCount())
               .mapToDouble(
                   group -> column.estimates()[group] + (isSelected.test(group) ? amount : 0))

@@ -21,7 +21,8 @@ record InfluentialGroups(ReplicatePlan plan, BoundingContext context) {
       return groups;
     }
     double[][] before = sumTerms(input, GroupReplicator::getEstimates);
-    double[][] after = sumTerms(input, changed -> changed.addLargestRow(true, _ -> true));
+    double[][] after =
+        sumTerms(input, changed -> changed.concentrateAmounts(true, true, _ -> true));
     for (int term = 0; term < before.length; term++) {
       double[] oldValues = before[term];
       double[] newValues = after[term];

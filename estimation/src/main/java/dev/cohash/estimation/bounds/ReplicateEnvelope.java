@@ -129,7 +129,7 @@ final class ReplicateEnvelope {
         boolean prefersNoisyGroups = index >= replicateCount / 2;
         unseenShifts.add(
             runner.measureChanges(
-                input -> input.addUnseenAmounts(isHigh, prefersNoisyGroups, random.nextLong())));
+                input -> input.addUnseenAmounts(isHigh, 0, prefersNoisyGroups, random.nextLong())));
       }
     }
     plan.inputs().forEach(this::measureInfluentialRows);
@@ -145,22 +145,50 @@ final class ReplicateEnvelope {
         plan.inputs().stream().anyMatch(input -> input.getErrors().areCompared())
             ? extrapolateThinning(replicateCount / 2, random)
             : new double[values.length][estimates.rowCount()];
+    if (plan.inputs().stream().anyMatch(GroupReplicator::hasSeveralRowsPerRootKey)) {
+      measureUnseenRootKeys(replicateCount / 2, random);
+    }
     noiseShares =
         Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
   }
 
-  private void measureInfluentialRows(GroupReplicator input) {
-    for (int group : new InfluentialGroups(plan, context).findGroups(input)) {
-      for (boolean isHigh :
-          input.hasNegativeUnseenAmount() ? List.of(true, false) : List.of(true)) {
+  /**
+   * All rows of a root key may be in one group. A square grows most by few large parts, and a count
+   * above a threshold by the smallest parts that cross it, so {@code sizeCount} sizes are tried.
+   */
+  private void measureUnseenRootKeys(int sizeCount, RandomGenerator random) {
+    for (int index = 1; index <= sizeCount; index++) {
+      double concentration = (double) index / sizeCount;
+      for (boolean isHigh : listUnseenEnds(plan.inputs())) {
         unseenShifts.add(
             runner.measureChanges(
-                other ->
-                    other.equals(input)
-                        ? input.addLargestRow(isHigh, index -> index == group)
-                        : other.getEstimates()));
+                input -> input.addUnseenAmounts(isHigh, concentration, false, random.nextLong())));
       }
     }
+  }
+
+  /** One row and the whole amount move a ratio of two totals to different values. */
+  private void measureInfluentialRows(GroupReplicator input) {
+    for (int group : new InfluentialGroups(plan, context).findGroups(input)) {
+      for (boolean isHigh : listUnseenEnds(List.of(input))) {
+        for (boolean isOneRow :
+            input.hasSeveralUnseenRows() ? List.of(true, false) : List.of(true)) {
+          unseenShifts.add(
+              runner.measureChanges(
+                  other ->
+                      other.equals(input)
+                          ? input.concentrateAmounts(isHigh, isOneRow, index -> index == group)
+                          : other.getEstimates()));
+        }
+      }
+    }
+  }
+
+  /** Returns true for the high end of the unseen amounts, and false if they have a low end too. */
+  private static List<Boolean> listUnseenEnds(List<GroupReplicator> inputs) {
+    return inputs.stream().anyMatch(GroupReplicator::hasNegativeUnseenAmount)
+        ? List.of(true, false)
+        : List.of(true);
   }
 
   /** Returns the keys and the results at the estimates. */

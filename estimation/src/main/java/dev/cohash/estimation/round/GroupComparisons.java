@@ -11,6 +11,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.BoundingContext;
 import dev.cohash.estimation.bounds.ExtremeCalls;
+import dev.cohash.estimation.bounds.Reduction;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 /**
  * Finds out whether one value of a query depends on comparisons of many estimated groups, as their
  * maximum or the number above a threshold does. One interval that misses can make its bounds wrong.
+ * So can that of the group with the largest weight in a sum.
  */
 final class GroupComparisons {
   private final PlanNode.Aggregate groups;
@@ -31,11 +33,15 @@ final class GroupComparisons {
   /** The estimates of {@link #groups}, and the variables that are computed from them. */
   private final Set<Variable> estimates = new HashSet<>();
 
+  /** The variables that are computed from a weighted one of {@link #estimates}. */
+  private final Set<Expression> weightedValues = new HashSet<>();
+
   /** The functions of those estimates that are unchanged outputs of {@link #groups}. */
   private final Map<Expression, AggregateFunction> functions = new HashMap<>();
 
   private final Set<AggregateFunction> selectedExtremes = EnumSet.noneOf(AggregateFunction.class);
   private boolean hasComparison;
+  private long maxSharingCount = Long.MAX_VALUE;
   private boolean combinesComparisons;
   private boolean comparesOnlyExtremes = true;
 
@@ -51,8 +57,9 @@ final class GroupComparisons {
   static BoundingContext adjustContext(
       PlanNode query, PlanNode.Aggregate groups, LongSupplier groupCount, BoundingContext context) {
     GroupComparisons comparisons = new GroupComparisons(groups);
-    if (!comparisons.visitAncestors(query) || !comparisons.combinesComparisons) {
-      return context;
+    comparisons.visitAncestors(query);
+    if (!comparisons.combinesComparisons) {
+      return context.limitSharingCount(comparisons.maxSharingCount);
     }
     return context.compareGroups(
         groupCount.getAsLong(), comparisons.selectedExtremes, comparisons.comparesOnlyExtremes);
@@ -75,6 +82,7 @@ final class GroupComparisons {
     }
     if (readsGroups) {
       addSelectedExtremes(node);
+      limitSharingCount(node);
       hasComparison |=
           Plans.getExpressions(node).stream()
               .anyMatch(root -> Expressions.containsMatch(root, this::isComparison));
@@ -90,6 +98,17 @@ final class GroupComparisons {
       addEstimates(node);
     }
     return readsGroups;
+  }
+
+  private void limitSharingCount(PlanNode node) {
+    if (listCombinedValues(node).anyMatch(this::readsWeightedValue)) {
+      maxSharingCount = 1;
+    } else if (!hasComparison
+        && node instanceof PlanNode.Limit(_, _, Long rowCount)
+        && rowCount != null) {
+      // A limit by estimates lowers the error rate instead.
+      maxSharingCount = Math.clamp(rowCount, 1, maxSharingCount);
+    }
   }
 
   private void addSelectedExtremes(PlanNode node) {
@@ -209,7 +228,41 @@ final class GroupComparisons {
     }
   }
 
+  private boolean readsWeightedValue(Expression root) {
+    return Expressions.containsMatch(
+        root, expression -> weightedValues.contains(expression) || isWeighting(expression));
+  }
+
+  /**
+   * A constant factor gives all groups the same weight, and a condition gives some the weight 0.
+   */
+  private boolean isWeighting(Expression expression) {
+    return expression instanceof Call call
+        && switch (call.function()) {
+          case MULTIPLY, DIVIDE ->
+              call.arguments().stream()
+                  .noneMatch(operand -> Expressions.getVariables(operand).isEmpty());
+          case CASE -> !isEstimate(call.arguments().getFirst());
+          default -> false;
+        }
+        && isEstimate(call);
+  }
+
+  private static Stream<Expression> listCombinedValues(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Aggregate aggregate ->
+          aggregate.calls().stream()
+              .map(call -> Reduction.getAggregatedValue(call.arguments(), call.filter()));
+      case PlanNode.Window window ->
+          window.calls().stream().flatMap(call -> call.arguments().stream());
+      default -> Stream.empty();
+    };
+  }
+
   private void assignValue(Variable output, Expression value) {
+    if (readsWeightedValue(value)) {
+      weightedValues.add(output);
+    }
     if (isEstimate(value)) {
       estimates.add(output);
       functions.computeIfAbsent(output, _ -> functions.get(value));

@@ -167,22 +167,6 @@ final class FunctionEstimator {
     };
   }
 
-  /** Returns how far the value moves if any one total changes by its element of {@code amounts}. */
-  Range computeChanges(int group, List<Range> amounts) {
-    double estimate = computeEstimate(group);
-    Range changes = Range.ZERO;
-    for (int index = 0; index < point.length; index++) {
-      double total = point[index];
-      for (double amount : new double[] {amounts.get(index).low(), amounts.get(index).high()}) {
-        point[index] = total + amount;
-        double change = function.evaluateAt(point) - estimate;
-        changes = Double.isNaN(change) ? changes : changes.spanRange(new Range(change, change));
-      }
-      point[index] = total;
-    }
-    return changes;
-  }
-
   private double evaluateTotals(ToDoubleFunction<SampledTotal> values) {
     for (int index = 0; index < point.length; index++) {
       point[index] = values.applyAsDouble(totals.get(index));

@@ -102,7 +102,9 @@ public final class GroupErrorEstimator {
                 call.output(),
                 totals,
                 new GroupErrors.UnseenAmounts(
-                    unseenAmount, sample.getMissingRowAmount(call).getMagnitude()),
+                    unseenAmount,
+                    sample.getMissingRowAmount(call).getMagnitude(),
+                    TotalBounds.getBounds(call, sample).getRootKeyRange().getMagnitude()),
                 interval));
         certainOutputs.remove(call.output());
       }

@@ -34,7 +34,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +73,6 @@ public final class GroupEstimator {
   private final boolean isSummedAgain;
   private final Set<AggregateFunction> selectedExtremes;
 
-  /** What one missing root key may add to a total of any one group. */
-  private final Map<Variable, Supplier<Range>> concentratedAmounts = new HashMap<>();
-
   private final Map<Variable, Total> totals = new HashMap<>();
 
   /**
@@ -98,7 +94,7 @@ public final class GroupEstimator {
     interval = ScoreInterval.createInterval(context);
     outerInterval =
         interval != null && context.isOneSided() && rarelyLacksAFamily()
-            ? new ScoreInterval(context.getErrorRate())
+            ? interval.createIndividualInterval()
             : null;
     valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
@@ -168,9 +164,6 @@ public final class GroupEstimator {
     AggregateCall origin = origins.apply(call);
     TotalBounds bounds = TotalBounds.getBounds(origin, sample);
     SampledTotal total = new SampledTotal(measure, measure.covariate(), bounds, groups, sample);
-    concentratedAmounts.put(
-        call.output(),
-        () -> total.getConcentratedAmount().spanRange(sample.getMissingRowAmount(origin)));
     Range recorded =
         decomposition.getAggregate().keys().isEmpty()
             ? sample.getSource().findRecordedTotal(origin)
@@ -188,8 +181,7 @@ public final class GroupEstimator {
     IntFunction<Range> sampled =
         createIntervals(
             new FunctionEstimator(
-                new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample),
-            List.of(call.output()));
+                new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample));
     IntFunction<Range> intervals =
         group -> {
           if (findMidpoint(recorded).isPresent()) {
@@ -213,39 +205,16 @@ public final class GroupEstimator {
             group -> seen.isNull(group) && !mayGainValue ? Range.EMPTY : intervals.apply(group)));
   }
 
-  /**
-   * A group's own interval ignores a root key that could be in any of many groups, but an extreme
-   * of all groups is reached wherever that key is.
-   */
-  private IntFunction<Range> createIntervals(FunctionEstimator estimator, List<Variable> inputs) {
-    if (interval == null) {
-      return _ -> Range.UNBOUNDED;
-    }
-    IntFunction<Range> intervals = createSampledIntervals(estimator, interval);
-    if (selectedExtremes.isEmpty() || rarelyLacksAFamily()) {
-      return intervals;
-    }
-    List<Range> amounts =
-        inputs.stream().map(input -> requireNonNull(concentratedAmounts.get(input)).get()).toList();
-    return group -> {
-      Range changes = estimator.computeChanges(group, amounts);
-      return intervals
-          .apply(group)
-          .addRange(
-              new Range(
-                  selectedExtremes.contains(AggregateFunction.MIN) ? changes.low() : 0,
-                  selectedExtremes.contains(AggregateFunction.MAX) ? changes.high() : 0));
-    };
-  }
-
   /** Otherwise the group with the true extreme may owe it to a missing family. */
   private boolean rarelyLacksAFamily() {
     return sample.getRowWeights().getMissingShare() <= BoundingContext.ERROR_RATE / 2;
   }
 
-  private IntFunction<Range> createSampledIntervals(
-      FunctionEstimator estimator, ScoreInterval innerInterval) {
-    IntFunction<Range> inner = estimator.createIntervals(innerInterval, supports, isSummedAgain);
+  private IntFunction<Range> createIntervals(FunctionEstimator estimator) {
+    if (interval == null) {
+      return _ -> Range.UNBOUNDED;
+    }
+    IntFunction<Range> inner = estimator.createIntervals(interval, supports, isSummedAgain);
     if (outerInterval == null) {
       return inner;
     }
@@ -426,7 +395,7 @@ public final class GroupEstimator {
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
     }
-    IntFunction<Range> sampled = createIntervals(estimator, inputs);
+    IntFunction<Range> sampled = createIntervals(estimator);
     IntFunction<Range> ranges =
         group ->
             areNull[group] || isRecorded

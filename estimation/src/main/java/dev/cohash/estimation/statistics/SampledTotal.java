@@ -203,19 +203,6 @@ final class SampledTotal {
         .intersectRange(bounds.getHardRange());
   }
 
-  /**
-   * Returns what the largest missing root key may add to one group, if it is as concentrated as the
-   * largest seen contribution that dominates its group.
-   */
-  Range getConcentratedAmount() {
-    double[] dominant = getDominantContributions();
-    double size =
-        dominant.length == 0
-            ? 0
-            : dominant[dominant.length - 1] * Math.max(1, bounds.getLargestMissingRatio());
-    return bounds.getHardRange().intersectRange(new Range(-size, size)).spanRange(Range.ZERO);
-  }
-
   /** Returns, in ascending order, the peaks that hold most of the variance of their groups. */
   private double[] getDominantContributions() {
     if (dominantContributions == null) {

@@ -25,6 +25,7 @@ final class ScoreInterval {
   private final double errorRate;
   private final double samplingErrorRate;
   private final int rareEventCount;
+  private final long maxSharingCount;
   private final double normalQuantile;
   private final double[] quantiles = new double[MAX_DEGREES + 1];
 
@@ -32,10 +33,12 @@ final class ScoreInterval {
   private final List<MixtureMargin> mixtures;
 
   ScoreInterval(double errorRate) {
-    this(errorRate, errorRate, 1);
+    this(errorRate, errorRate, 1, Long.MAX_VALUE);
   }
 
-  private ScoreInterval(double errorRate, double samplingErrorRate, int rareEventCount) {
+  private ScoreInterval(
+      double errorRate, double samplingErrorRate, int rareEventCount, long maxSharingCount) {
+    this.maxSharingCount = maxSharingCount;
     this.rareEventCount = rareEventCount;
     this.errorRate = errorRate;
     this.samplingErrorRate = samplingErrorRate;
@@ -56,7 +59,23 @@ final class ScoreInterval {
     return context.requiresHardBounds()
         ? null
         : new ScoreInterval(
-            context.getErrorRate(), context.getSamplingErrorRate(), context.countRareEvents());
+            context.getErrorRate(),
+            context.getSamplingErrorRate(),
+            context.countRareEvents(),
+            context.getMaxSharingCount());
+  }
+
+  /** Returns intervals of which only one has to hold, at the whole error rate. */
+  ScoreInterval createIndividualInterval() {
+    return new ScoreInterval(errorRate, errorRate, 1, maxSharingCount);
+  }
+
+  /**
+   * Returns among how many of {@code groupCount} groups the risk of an unseen root key is divided;
+   * see {@link BoundingContext#getMaxSharingCount}.
+   */
+  int countSharingGroups(int groupCount) {
+    return (int) Math.min(groupCount, maxSharingCount);
   }
 
   /** Returns whether the intervals of many groups must all hold together. */

@@ -71,6 +71,11 @@ final class TotalBounds {
     return hardRange;
   }
 
+  /** Returns what any one missing root key, also an outlier, may add. */
+  Range getRootKeyRange() {
+    return rangeOfRows.apply(sample.getMissingSummary(), Extent.ROOT_KEY);
+  }
+
   /** Returns what the cut-off partitions may add. */
   Range getCutOffRange() {
     return cutOffRange;
@@ -121,13 +126,5 @@ final class TotalBounds {
       variance += expectedCount * (expectedCount - 1);
     }
     return (int) Math.round(mean + BoundingContext.NORMAL_QUANTILE * Math.sqrt(variance)) - 1;
-  }
-
-  /** Returns the size of the largest missing contribution, per largest counted one. */
-  double getLargestMissingRatio() {
-    double ratio =
-        rangeOfRows.apply(sample.getMissingSummary(), Extent.ROOT_KEY).getMagnitude()
-            / rangeOfRows.apply(sample.getIncludedSummary(), Extent.ROOT_KEY).getMagnitude();
-    return Double.isFinite(ratio) ? ratio : 1;
   }
 }

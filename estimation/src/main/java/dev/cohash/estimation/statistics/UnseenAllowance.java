@@ -33,7 +33,8 @@ final class UnseenAllowance {
       Range largest = bounds.sumLargestContributions(count);
       Range sum = largest.addRange(bounds.getUnrepresentedRange());
       for (int level = 0; level < amounts.length; level++) {
-        double toleratedGroups = interval.getLevelWeight(level) * groupCount;
+        double toleratedGroups =
+            interval.getLevelWeight(level) * interval.countSharingGroups(groupCount);
         if (interval.getLevelWeight(level) >= probability) {
           break;
         }

@@ -40,8 +40,8 @@ final class GroupReplicatorTest {
     double[] counts = drawCounts(false, 1.8, 4.5);
 
     assertThat(Arrays.stream(counts).filter(count -> count <= 2).count()).isBetween(160L, 240L);
-    // The loss of one of five equal units would leave 4 in a third of the groups.
-    assertThat(Arrays.stream(counts).filter(count -> count == 4).count()).isLessThan(160);
+    // The loss of one of five equal units would leave 5 in a third of the groups.
+    assertThat(Arrays.stream(counts).filter(count -> count == 5).count()).isLessThan(160);
   }
 
   private double[] drawCounts(boolean isMirrored) {

@@ -1,10 +1,14 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
@@ -12,6 +16,7 @@ import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -115,27 +120,40 @@ final class ReplicateEnvelopeTest {
   /** Each of 20 unseen rows raises its group 40 above the threshold, which no replicate reaches. */
   @Test
   void addsTheUnseenAmountToSeveralGroups() {
-    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 50);
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 50, 50);
 
-    assertThat(boundExcess(110)).isBetween(800.0, 900.0);
+    assertThat(boundExcess(110, 150)).isBetween(760.0, 801.0);
   }
 
   /** Only the 20 groups with nearly all the variance are near the threshold. */
   @Test
   void addsTheUnseenAmountToTheGroupsWithTheMostVariance() {
-    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 50);
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 50, 50);
     estimates = group -> group < 20 ? 100 : 10;
     standardErrors = group -> group < 20 ? 1 : 0.001;
 
-    assertThat(boundExcess(110)).isBetween(800.0, 1000.0);
+    assertThat(boundExcess(110, 150)).isBetween(480.0, 801.0);
   }
 
   @Test
   void addsOneUnseenRowToTheOnlyGroupThatItChanges() {
-    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 50), 50);
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 50), 50, 50);
     estimates = group -> group == 7 ? 100 : 10;
 
-    assertThat(boundExcess(110)).isBetween(40.0, 41.0);
+    assertThat(boundExcess(110, 1000)).isBetween(40.0, 41.0);
+  }
+
+  /** Rows in random groups cancel, and no single group can change by more than 5. */
+  @Test
+  void allowsForUnseenRowsOnOneSideOfAContrast() {
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 1, 1);
+    estimates = group -> group % 2 == 0 ? 100 : 200;
+    Expression distance =
+        applyFunction(
+            ScalarFunction.ABS,
+            createDifference(createLeast(total, createDouble(205)), createDouble(150)));
+
+    assertThat(boundSum(distance).high() - 50 * groupCount).isBetween(900.0, 1700.0);
   }
 
   @Test
@@ -144,14 +162,36 @@ final class ReplicateEnvelopeTest {
     assertThat(isPercentileReliable(0.003)).isFalse();
   }
 
+  /** No row reaches the threshold, and parts of the largest root key's size reach it only twice. */
+  @Test
+  void addsUnseenRootKeysOfEachSizeToSingleGroups() {
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 1000), 1, 500);
+    Expression isLarge =
+        selectCase(isLess(createDouble(150), total), createDouble(101), createDouble(100));
+
+    assertThat(boundSum(isLarge).high() - 100 * groupCount).isBetween(13.0, 20.0);
+  }
+
+  @Test
+  void addsTheWholeUnseenAmountToTheGroupThatOneRowChangesMost() {
+    unseenAmounts = new GroupErrors.UnseenAmounts(new Range(0, 100), 20, 20);
+    estimates = group -> group == 7 ? 100 : 10;
+
+    assertThat(boundExcess(110, 1000)).isBetween(90.0, 91.0);
+  }
+
   private boolean isPercentileReliable(double fraction) {
     return createEnvelope(AggregateFunction.PERCENTILE_DISC, total, createDouble(fraction))
         .isReliable(0);
   }
 
-  /** Returns the upper bound of the sum of the amounts by which totals exceed {@code threshold}. */
-  private double boundExcess(double threshold) {
-    return boundSum(createGreatest(total, createDouble(threshold))).high() - threshold * groupCount;
+  /**
+   * Returns the upper bound of the summed excess over {@code threshold}, up to {@code maxTotal}.
+   */
+  private double boundExcess(double threshold, double maxTotal) {
+    Expression clamped =
+        createLeast(createGreatest(total, createDouble(threshold)), createDouble(maxTotal));
+    return boundSum(clamped).high() - threshold * groupCount;
   }
 
   /**

@@ -12,10 +12,10 @@ import dev.cohash.estimation.round.QueryScope;
 import java.util.List;
 
 /** Contexts for plans that read no table. */
-final class TestContexts {
+public final class TestContexts {
   private TestContexts() {}
 
-  static BoundingContext createContext() {
+  public static BoundingContext createContext() {
     VariableAllocator variables = new VariableAllocator();
     Catalog catalog = new Catalog(1, List.of(), List.of());
     Manifest manifest = new Manifest(0, List.of(PartitionEntry.EMPTY), PartitionEntry.EMPTY);

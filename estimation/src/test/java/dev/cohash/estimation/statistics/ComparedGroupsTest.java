@@ -110,4 +110,12 @@ final class ComparedGroupsTest extends SecondLevelFixture {
     }
     assertCovers(new PlanNode.Gather(SimulatedSales.SCAN), sum, 96.5);
   }
+
+  /** Two customers have 30 sales each of product 0, which has 20 further ones like any product. */
+  @Test
+  void coversAMaximumOfCustomersWhoBuyOneProductInOrdinaryRows() {
+    addProducts(300, _ -> 20);
+    IntStream.range(0, 60).forEach(index -> sales.add(new Sale(-1 - index % 2, 0, 1, 1)));
+    assertCovers(addCall(AggregateFunction.MAX, total), 50);
+  }
 }

@@ -272,7 +272,8 @@ final class SecondLevelTest extends SecondLevelFixture {
   @ValueSource(doubles = {80, 97})
   void coversACountOfPairsThatOneMissingRowBreaks(double percent) {
     addProducts(1000, _ -> 2);
-    assertCovers(addCall(AggregateFunction.COUNT, keepWhere(isLess(ONE, getCountAsDouble()), ONE)), percent);
+    assertCovers(
+        addCall(AggregateFunction.COUNT, keepWhere(isLess(ONE, getCountAsDouble()), ONE)), percent);
   }
 
   private void addCustomersOfEitherSide() {

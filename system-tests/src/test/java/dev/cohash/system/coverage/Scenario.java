@@ -45,6 +45,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "broadcast_joins",
           "cohashed_joins",
           "bulk_orders",
+          "concentrated_customers",
           "contract_items",
           "deciding_groups",
           "distinct_products",
