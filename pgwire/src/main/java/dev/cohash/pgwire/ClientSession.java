@@ -60,6 +60,12 @@ public interface ClientSession extends AutoCloseable {
   /** Returns the settings by which the text of a parameter is read. */
   InputSettings getInputSettings();
 
+  /**
+   * Notes that the client gets every result that it has asked for. A cancellation holds until then,
+   * and has no effect from then until the next statement.
+   */
+  default void endRequest() {}
+
   /** Notes that the results are sent, and that the session waits for its client. */
   void recordIdle();
 

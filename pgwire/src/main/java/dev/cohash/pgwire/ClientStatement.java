@@ -36,6 +36,16 @@ public interface ClientStatement {
     return Optional.empty();
   }
 
+  /** Returns whether the statement reads rows and returns them as its result. */
+  default boolean isRowQuery() {
+    return false;
+  }
+
+  /** Returns whether the statement may change what a later query of its transaction reads. */
+  default boolean isWrite() {
+    return false;
+  }
+
   /** Executes the statement with boxed values of {@link #getParameterTypes}. */
   StatementResult execute(List<@Nullable Object> parameters, long receiptNanos);
 }

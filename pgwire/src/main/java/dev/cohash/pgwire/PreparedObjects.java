@@ -79,6 +79,10 @@ final class PreparedObjects<T> {
     resizeObject(name, Math.max(0, byteCount - getByteCount(name)));
   }
 
+  List<String> listNames() {
+    return List.copyOf(entries.keySet());
+  }
+
   List<T> listObjects() {
     return entries.values().stream().map(Entry::object).toList();
   }

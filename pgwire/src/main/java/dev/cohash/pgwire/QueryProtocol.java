@@ -151,6 +151,7 @@ final class QueryProtocol {
       }
       case 'H' -> {
         receiptNanos = null; // The client may now take any time.
+        session.endRequest();
         writer.flush();
       }
       case 'S' -> commitImplicitTransaction();
@@ -366,10 +367,23 @@ final class QueryProtocol {
 
   private StatementResult executeStatement(
       ClientStatement statement, List<@Nullable Object> parameters) {
+    if (statement.isWrite()) {
+      runPendingQueries();
+    }
     long startNanos = startClock();
     receiptNanos = null;
     StatementResult result = watchStep(() -> statement.execute(parameters, startNanos));
     return result instanceof StatementResult.FetchRows fetch ? fetchRows(fetch) : result;
+  }
+
+  /** A portal must not see the writes that follow its Bind, although it is fetched after them. */
+  private void runPendingQueries() {
+    for (String name : portals.listNames()) {
+      Portal portal = portals.getObject(name);
+      if (!portal.hasStarted && portal.statement != null && portal.statement.isRowQuery()) {
+        StatementResult _ = runPortal(name);
+      }
+    }
   }
 
   /** Runs a step of a statement, which a disconnect cancels. */
@@ -497,6 +511,7 @@ final class QueryProtocol {
         writer.writeParameterStatus(setting.getKey(), setting.getValue());
       }
     }
+    session.endRequest();
     session.recordIdle();
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();

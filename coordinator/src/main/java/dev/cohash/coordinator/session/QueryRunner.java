@@ -61,6 +61,7 @@ final class QueryRunner {
 
   private String statementSql = "";
   private long statementReceiptNanos;
+  private boolean isInRequest;
   private volatile boolean cancelled;
   private volatile @Nullable QueryAlternatives runningQuery;
 
@@ -166,14 +167,19 @@ final class QueryRunner {
 
   /**
    * Precedes each step of a statement: parsing, describing and executing. A cancellation that
-   * arrives between statements has no effect.
+   * arrives between requests has no effect, and one within a request stops its next statement.
    */
   void beginStatement(String sql, long receiptNanos) {
     statementSql = QueryLog.truncateText(sql);
-    if (statementReceiptNanos != receiptNanos) {
-      statementReceiptNanos = receiptNanos;
+    statementReceiptNanos = receiptNanos;
+    if (!isInRequest) {
+      isInRequest = true;
       cancelled = false;
     }
+  }
+
+  void endRequest() {
+    isInRequest = false;
   }
 
   /**

@@ -178,6 +178,11 @@ public final class Session implements ClientSession {
   }
 
   @Override
+  public void endRequest() {
+    queryRunner.endRequest();
+  }
+
+  @Override
   public void recordIdle() {
     currentRead = null;
     portalBinding = null;
@@ -303,6 +308,16 @@ public final class Session implements ClientSession {
               && !fetch.discardsRows()
           ? Optional.of(fetch.cursorName())
           : Optional.empty();
+    }
+
+    @Override
+    public boolean isRowQuery() {
+      return parsed.category() == ParsedStatement.Category.QUERY && parsed.command() instanceof Command.Query;
+    }
+
+    @Override
+    public boolean isWrite() {
+      return parsed.category() == ParsedStatement.Category.WRITE;
     }
 
     @Override
