@@ -1,6 +1,7 @@
 package dev.cohash.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.cohash.common.error.SqlState;
@@ -42,11 +43,29 @@ final class BinderTest {
           SELECT $1::regclass, $2::date - $3::int => [text, date, integer]
           INSERT INTO products VALUES ($1, $2, $3) => [integer, character varying, numeric]
           INSERT INTO orders (order_id, order_date) SELECT $1, $2 => [bigint, date]
+          INSERT INTO orders (order_id, customer_id) VALUES ($1, $1) => [bigint]
+          UPDATE orders SET total = $1 WHERE customer_id = $1 => [bigint]
           """)
   void infersParameterTypes(String sql, String expectedTypes) {
     StatementDescription description =
         Binder.describeStatement(TestSchema.parseStatement(sql), schema.createContext(), List.of());
     assertThat(description.parameterTypes()).hasToString(expectedTypes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO orders (order_id, total) VALUES ($1, $1)",
+        "INSERT INTO orders (order_id, total) SELECT $1, $1",
+        "UPDATE orders SET customer_id = $1, total = $1",
+        "INSERT INTO orders (order_id) VALUES (1) ON CONFLICT (order_id) DO UPDATE SET customer_id = $1, total = $1"
+      })
+  void refusesOneParameterForColumnsOfDifferentTypes(String sql) {
+    assertThatThrownBy(
+            () ->
+                Binder.describeStatement(
+                    TestSchema.parseStatement(sql), schema.createContext(), List.of()))
+        .hasMessage("inconsistent types deduced for parameter $1");
   }
 
   @Test

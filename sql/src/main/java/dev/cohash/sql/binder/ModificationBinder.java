@@ -4,7 +4,9 @@ import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
@@ -33,12 +35,15 @@ import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE and DELETE to the queries that compute their rows, and TRUNCATE. */
@@ -127,18 +132,20 @@ final class ModificationBinder {
     ExpressionBinder binder =
         new ExpressionBinder(
             context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
-    List<Field> fields = new ArrayList<>();
+    // As in PostgreSQL, WHERE decides the type of a parameter that SET also uses.
+    Expression condition = binder.bindCondition(update.where(), "WHERE");
+    Map<String, ParsedExpression> values = new HashMap<>(update.assignments());
     for (Column column : table.columns()) {
-      ParsedExpression value =
-          update.assignments().getOrDefault(column.name(), createReference(update.alias(), column));
-      fields.add(
-          new Field(
-              column.name(),
-              bindAssignment(binder, column.isDropped() ? new DefaultValue() : value, column)));
+      values.putIfAbsent(
+          column.name(),
+          column.isDropped() ? new DefaultValue() : createReference(update.alias(), column));
     }
+    List<Field> fields = new ArrayList<>();
+    bindAssignments(binder, table, values)
+        .forEach((index, value) -> fields.add(new Field(table.columns().get(index).name(), value)));
     PlanNode rows =
         context.projectFields(
-            Plans.createFilter(source.plan(), binder.bindCondition(update.where(), "WHERE")),
+            Plans.createFilter(source.plan(), condition),
             fields);
     // A row may match several rows of FROM. If they give it different values, the batch fails.
     PlanNode distinctRows =
@@ -287,11 +294,24 @@ final class ModificationBinder {
     return new BoundQuery(source.plan(), fields);
   }
 
-  private Expression bindAssignment(
-      ExpressionBinder binder, ParsedExpression value, Column column) {
-    return value instanceof DefaultValue
-        ? defaultBinder.bindDefault(column)
-        : context.getCoercer().assignValue(binder.bindExpression(value), column);
+  /**
+   * Returns the assignments by ascending column index. All are bound before any is converted, so that one
+   * column cannot narrow a parameter of another.
+   */
+  private Map<Integer, Expression> bindAssignments(
+      ExpressionBinder binder, Table table, Map<String, ParsedExpression> values) {
+    Map<Integer, Supplier<Expression>> conversions = new LinkedHashMap<>();
+    for (int index = 0; index < table.columns().size(); index++) {
+      Column column = table.columns().get(index);
+      ParsedExpression value = values.get(column.name());
+      if (value instanceof DefaultValue) {
+        conversions.put(index, () -> defaultBinder.bindDefault(column));
+      } else if (value != null) {
+        Expression bound = binder.bindExpression(value);
+        conversions.put(index, () -> context.getCoercer().assignValue(bound, column));
+      }
+    }
+    return ImmutableMap.copyOf(Maps.transformValues(conversions, Supplier::get));
   }
 
   private static void checkConflictTarget(Table table, Command.OnConflict onConflict) {
@@ -351,13 +371,10 @@ final class ModificationBinder {
     ExpressionBinder binder =
         new ExpressionBinder(context, rootScope.enterQuery(namespace, Clause.UPDATE, null));
     Expression isNew = Expressions.createIsNull(stored.get(table.primaryKey().getFirst()));
+    Map<Integer, Expression> assignments = bindAssignments(binder, table, onConflict.assignments());
     List<Field> fields = new ArrayList<>();
     for (Column column : table.columns()) {
-      ParsedExpression assignment = onConflict.assignments().get(column.name());
-      Expression updated =
-          assignment == null
-              ? stored.get(fields.size())
-              : bindAssignment(binder, assignment, column);
+      Expression updated = assignments.getOrDefault(fields.size(), stored.get(fields.size()));
       fields.add(
           new Field(
               column.name(),

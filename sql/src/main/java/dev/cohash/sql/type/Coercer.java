@@ -111,6 +111,9 @@ public final class Coercer {
   /** Returns {@code expression} in exactly the type of {@code column}, as INSERT stores it. */
   public Expression assignValue(Expression expression, Column column) {
     DataType type = column.type();
+    if (isUnknown(expression) && expression instanceof Variable parameter) {
+      parameters.checkAssignedType(parameter, type);
+    }
     if (!Types.canCast(expression.type(), type, CastContext.ASSIGNMENT)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,

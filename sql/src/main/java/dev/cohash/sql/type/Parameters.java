@@ -2,11 +2,13 @@ package dev.cohash.sql.type;
 
 import static dev.cohash.sql.syntax.Errors.createError;
 
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,21 @@ public final class Parameters {
   /** Returns the type of each parameter: text where nothing decided it. */
   public List<DataType> getTypes() {
     return values.stream().map(value -> value == null ? DataType.TEXT : value.type()).toList();
+  }
+
+  /** Fails if an earlier use has given {@code parameter} a type that may not hold its value. */
+  void checkAssignedType(Variable parameter, DataType type) {
+    Literal value = values.get(-parameter.id() - 1);
+    TypeKind kind = type.kind();
+    TypeKind inferredKind = value == null ? kind : value.type().kind();
+    if (inferredKind != kind
+        && !(inferredKind.isInteger() && kind.isInteger())
+        && !(inferredKind.isString() && kind.isString())) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_PARAMETER,
+          "inconsistent types deduced for parameter " + parameter.name(),
+          "Cast each use of it, or pass one parameter for each column.");
+    }
   }
 
   void inferType(Variable parameter, DataType type) {
