@@ -51,7 +51,15 @@ final class ResumePlanner {
     }
   }
 
-  private record CommittedId(String text, DirectoryBatchId id) {}
+  /** Separates a load version from the name, in the id of a directory whose files changed back. */
+  private static final String VERSION_MARK = "~";
+
+  private record CommittedId(String text, DirectoryBatchId id) {
+    boolean hasName(String name) {
+      String versionPrefix = text.substring(0, text.indexOf(VERSION_MARK) + 1);
+      return text.equals(id.formatId(name)) || text.equals(id.formatId(versionPrefix + name));
+    }
+  }
 
   /** Reads the files when a hash is first needed. */
   private record Directory(
@@ -64,6 +72,9 @@ final class ResumePlanner {
   private final boolean upsert;
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
+
+  /** In the order of their commits. */
+  private final SetMultimap<String, CommittedId> idsByLocation = LinkedHashMultimap.create();
 
   /** The names of the ids {@code NAME@HASH}, which releases up to 0.2.0 gave to directories. */
   private final Set<String> legacyNames = new HashSet<>();
@@ -132,10 +143,12 @@ final class ResumePlanner {
       }
     }
     Plan plan =
-        planTables(
-            batch,
-            new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
-            relevantIds);
+        upsert && location.equals(id.location()) && isReverted(batch, id, relevantIds)
+            ? new Plan(id.formatId(lastKnownVersion + VERSION_MARK + batch.name()), batch)
+            : planTables(
+                batch,
+                new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
+                relevantIds);
     if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
       return plan;
     }
@@ -162,6 +175,19 @@ final class ResumePlanner {
         .stream()
         .filter(committed -> sharesTable(committed.id(), id))
         .toList();
+  }
+
+  /**
+   * Returns whether the directory was loaded with these files, and last with others. It then needs
+   * an id that differs from the first.
+   */
+  private boolean isReverted(BatchFiles batch, DirectoryBatchId id, List<CommittedId> matchingIds) {
+    List<CommittedId> loadedIds =
+        idsByLocation.get(id.location()).stream()
+            .filter(committed -> sharesTable(committed.id(), id) && committed.hasName(batch.name()))
+            .toList();
+    return !Collections.disjoint(loadedIds, matchingIds)
+        && !matchingIds.contains(loadedIds.getLast());
   }
 
   /** Keeps the files whose tables were created after the directory was loaded. */
@@ -225,6 +251,7 @@ final class ResumePlanner {
   private void addCommittedId(String text) {
     Optional<DirectoryBatchId> id = DirectoryBatchId.parseId(text);
     if (id.isPresent()) {
+      idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));
     } else if (text.contains("@")) {

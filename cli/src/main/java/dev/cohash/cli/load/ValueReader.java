@@ -15,7 +15,10 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,10 @@ final class ValueReader {
   /** The usual spelling, which has no offset and so needs no second parse. */
   private static final Pattern ISO_LOCAL_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(?:\\.\\d*+)?");
+
+  private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(?:utc|gmt)[-+][0:]*+[1-9]");
+  private static final DateTimeFormatter ZONE_ABBREVIATION =
+      DateTimeFormatter.ofPattern("z", Locale.US);
 
   private final NumberReader numberReader;
   private final ZoneId timeZone;
@@ -66,6 +73,9 @@ final class ValueReader {
     Object value = parseValue(type, text);
     if (type.kind().isTemporal() && text.length() > ISO_TIMESTAMP_CHARS && !rounds) {
       checkMicroseconds(text);
+    }
+    if (type.kind().isTemporal() && text.length() > ISO_DATE_CHARS) {
+      checkZoneSuffix(text);
     }
     if (type.kind() == TypeKind.DATE && text.length() > ISO_DATE_CHARS) {
       return readDate(text, (LocalDate) value);
@@ -110,6 +120,28 @@ final class ValueReader {
           SqlState.INVALID_DATETIME_FORMAT,
           "the column would lose the digits below a microsecond",
           "Pass --round to allow that.");
+    }
+  }
+
+  /** Refuses a zone that PostgreSQL's rules read otherwise than the file's writer may mean. */
+  private void checkZoneSuffix(String text) {
+    if (PREFIXED_OFFSET.matcher(text).find()) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the offset is ambiguous: after GMT or UTC, most programs count east of Greenwich, and PostgreSQL west",
+          "Remove GMT or UTC before the sign, which then counts east.");
+    }
+    if (hasExplicitTimeZone && Character.isLetter(text.charAt(text.length() - 1))) {
+      ZonedDateTime zoned = ((Instant) parseValue(DataType.TIMESTAMPTZ, text)).atZone(timeZone);
+      String abbreviation = ZONE_ABBREVIATION.format(zoned);
+      if (text.toUpperCase(Locale.ROOT).matches(".*[^A-Z/]" + Pattern.quote(abbreviation))
+          && !zoned.toLocalDateTime().equals(parseValue(DataType.TIMESTAMP, text))) {
+        throw new SqlException(
+            SqlState.INVALID_DATETIME_FORMAT,
+            "%s is ambiguous: it has another offset in %s than in PostgreSQL"
+                .formatted(abbreviation, timeZone),
+            "Remove it from the values, so that --time-zone applies, or write their offset.");
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import dev.cohash.common.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,28 @@ class ResumePlannerTest {
     assertThatThrownBy(
             () -> secondPlanner.withCommittedVersions(Map.of(firstId, 1L)).planBatch(second))
         .hasMessageContaining("loaded from another path");
+  }
+
+  @Test
+  void upsertsFilesThatChangedBackOnceForEachChange() throws IOException {
+    BatchFiles batch = writeBatch("export");
+    Map<String, Long> committedVersions = new HashMap<>();
+    for (String note : List.of("x", "y", "x", "y", "z", "x")) {
+      Files.writeString(batch.files().getFirst().path(), "note\n" + note + "\n");
+      ResumePlanner planner =
+          new ResumePlanner(createCatalog(committedVersions), List.of(batch), null, true);
+      ResumePlanner.Plan plan = planner.planBatch(batch);
+      assertThat(plan.remainingFiles()).isEqualTo(batch);
+      assertThat(committedVersions.put(plan.batchId(), committedVersions.size() + 1L)).isNull();
+
+      assertThat(
+              planner
+                  .withCommittedVersions(committedVersions)
+                  .planBatch(batch)
+                  .remainingFiles()
+                  .files())
+          .isEmpty();
+    }
   }
 
   private BatchFiles writeBatch(String parentName) throws IOException {

@@ -112,6 +112,16 @@ final class DateTimeParser {
     }
     LocalDateTime timestamp = date.atStartOfDay().plus(getMicrosOfDay(fields), ChronoUnit.MICROS);
     String zoneName = fields.group("zone");
+    // In 20240131-10:30, the hyphen does not start an offset.
+    if (fields.group("hour") == null
+        && zoneName != null
+        && zoneName.startsWith("-")
+        && Character.isDigit(fields.group().charAt(fields.start("zone") - 1))) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "\"%s\" is ambiguous: \"%s\" may be a time of day or an offset".formatted(text, zoneName),
+          "Put a space between the date and its time, in place of the hyphen.");
+    }
     ZoneId zone = zoneName == null ? sessionZone : parseZone(zoneName, timestamp);
     return switch (type.kind()) {
       case DATE -> date;

@@ -312,7 +312,8 @@ public final class Session implements ClientSession {
 
     @Override
     public boolean isRowQuery() {
-      return parsed.category() == ParsedStatement.Category.QUERY && parsed.command() instanceof Command.Query;
+      return parsed.category() == ParsedStatement.Category.QUERY
+          && parsed.command() instanceof Command.Query;
     }
 
     @Override

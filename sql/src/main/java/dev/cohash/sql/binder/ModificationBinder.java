@@ -143,10 +143,7 @@ final class ModificationBinder {
     List<Field> fields = new ArrayList<>();
     bindAssignments(binder, table, values)
         .forEach((index, value) -> fields.add(new Field(table.columns().get(index).name(), value)));
-    PlanNode rows =
-        context.projectFields(
-            Plans.createFilter(source.plan(), condition),
-            fields);
+    PlanNode rows = context.projectFields(Plans.createFilter(source.plan(), condition), fields);
     // A row may match several rows of FROM. If they give it different values, the batch fails.
     PlanNode distinctRows =
         update.from().isEmpty() ? rows : new PlanNode.Aggregate(rows, rows.getOutputs(), List.of());
@@ -295,8 +292,8 @@ final class ModificationBinder {
   }
 
   /**
-   * Returns the assignments by ascending column index. All are bound before any is converted, so that one
-   * column cannot narrow a parameter of another.
+   * Returns the assignments by ascending column index. All are bound before any is converted, so
+   * that one column cannot narrow a parameter of another.
    */
   private Map<Integer, Expression> bindAssignments(
       ExpressionBinder binder, Table table, Map<String, ParsedExpression> values) {
