@@ -40,5 +40,5 @@ The regression script `constant_folding_hangs.py`, `SlowStatementTest` and `Chec
 
 ## Cost
 
-Preparing or describing a query can now fail with `53000`, though not in its first 50 ms. One operation on a numeric of 131,072 digits,
-or compiling the largest pattern, still runs to its end, which took up to about 1 s on a busy machine.
+Preparing or describing a query can now fail with `53000`, though not in its first 50 ms. Compiling the largest pattern
+still runs to its end, which took up to about 1 s on a busy machine. [Huge numerics](huge-numeric-ignores-deadline.md) have their own account.

@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
 
 /** The text forms of integers, numerics and floating-point numbers. */
 final class NumberText {
@@ -21,6 +22,7 @@ final class NumberText {
       Pattern.compile("[-+]?(?<mantissa>\\d++\\.?\\d*+|\\.\\d++)(?:[eE](?<exponent>[-+]?\\d++))?");
   private static final int MAX_NUMERIC_LENGTH =
       TypeLimits.MAX_NUMERIC_INTEGER_DIGITS + TypeLimits.MAX_NUMERIC_SCALE;
+  private static final int MAX_QUADRATIC_PARSE_LENGTH = 5_000;
   private static final int MIN_POSITIONAL_EXPONENT = -4;
   private static final int REAL_DIGITS = 6;
   private static final int DOUBLE_DIGITS = 15;
@@ -84,7 +86,10 @@ final class NumberText {
         || (exponent != null && Math.abs(Double.parseDouble(exponent)) > MAX_NUMERIC_LENGTH)) {
       throw TypeLimits.createRangeError(DataType.NUMERIC, text);
     }
-    return new BigDecimal(digits);
+    // The constructor's time is quadratic in the length.
+    return digits.length() <= MAX_QUADRATIC_PARSE_LENGTH
+        ? new BigDecimal(digits)
+        : NumberInput.parseBigDecimal(digits, true);
   }
 
   static double parseFloatingPoint(DataType type, String text) {

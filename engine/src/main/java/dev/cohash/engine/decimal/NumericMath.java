@@ -3,10 +3,12 @@ package dev.cohash.engine.decimal;
 import ch.obermuhlner.math.big.BigDecimalMath;
 import dev.cohash.common.error.DivisionByZeroException;
 import dev.cohash.common.format.TypeLimits;
+import dev.cohash.common.query.UninterruptibleCalls;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.function.Function;
 
 /** The numeric operations whose result scale PostgreSQL 15 chooses from the operands' values. */
 public final class NumericMath {
@@ -15,6 +17,7 @@ public final class NumericMath {
   private static final int MAX_RESULT_DIGITS = 2605;
   private static final int GUARD_DIGITS = 12;
   private static final int MAX_DIRECT_EXPONENT = 100;
+  private static final int MAX_INLINE_DIGITS = 300;
   private static final double LOG10_OF_E = Math.log10(Math.E);
   private static final BigDecimal TENTH = new BigDecimal("0.1");
 
@@ -60,7 +63,7 @@ public final class NumericMath {
     int scale = chooseScale(clampWeight(weight), exponent, exponent);
     return weight < -MAX_RESULT_DIGITS
         ? BigDecimal.valueOf(0, scale)
-        : BigDecimalMath.exp(exponent, createContext(weight, scale))
+        : runSeries(createContext(weight, scale), context -> BigDecimalMath.exp(exponent, context))
             .setScale(scale, RoundingMode.HALF_UP);
   }
 
@@ -69,7 +72,9 @@ public final class NumericMath {
     BigDecimal result = SplitLogarithm.findLogarithm(value, scale);
     return result != null
         ? result
-        : approximateLogarithm(value, createContext(estimateLogarithmWeight(value), scale))
+        : runSeries(
+                createContext(estimateLogarithmWeight(value), scale),
+                context -> approximateLogarithm(value, context))
             .setScale(scale, RoundingMode.HALF_UP);
   }
 
@@ -84,9 +89,11 @@ public final class NumericMath {
     }
     int weight = estimateLogarithmWeight(value) - estimateLogarithmWeight(base);
     int scale = chooseScale(weight, base, value);
-    MathContext context = createContext(weight, scale);
-    return approximateLogarithm(value, context)
-        .divide(approximateLogarithm(base, context), scale, RoundingMode.HALF_UP);
+    return runSeries(
+        createContext(weight, scale),
+        context ->
+            approximateLogarithm(value, context)
+                .divide(approximateLogarithm(base, context), scale, RoundingMode.HALF_UP));
   }
 
   public static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
@@ -100,12 +107,21 @@ public final class NumericMath {
             : chooseScale(clampWeight(weight), base, exponent);
     return weight < -MAX_RESULT_DIGITS
         ? BigDecimal.valueOf(0, scale)
-        : approximatePower(base, exponent, createContext(weight, scale))
+        : runSeries(
+                createContext(weight, scale), context -> approximatePower(base, exponent, context))
             .setScale(scale, RoundingMode.HALF_UP);
   }
 
   public static boolean isInteger(BigDecimal value) {
     return value.stripTrailingZeros().scale() <= 0;
+  }
+
+  /** A series of thousands of digits takes seconds, and the library passes no checkpoint. */
+  private static BigDecimal runSeries(
+      MathContext context, Function<MathContext, BigDecimal> series) {
+    return context.getPrecision() <= MAX_INLINE_DIGITS
+        ? series.apply(context)
+        : UninterruptibleCalls.runCall(() -> series.apply(context));
   }
 
   /**
