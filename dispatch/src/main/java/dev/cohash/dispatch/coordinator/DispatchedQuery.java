@@ -17,6 +17,7 @@ import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.ResultLostException;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
@@ -76,6 +77,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private final Demand demand;
   private final QueryRounds rounds;
   private volatile boolean isCanceled;
+  private volatile boolean hasGatheredPartitions;
   private volatile @Nullable Goal queryGoal;
   private final ExecutionContext context =
       new ExecutionContext(
@@ -115,10 +117,9 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
-    // Decoding it in vain would take the nodes' cores from the query's smallest sample.
-    long remainingNanos = Math.max(0, demand.budget().deadlineNanos() - eventLoop.getTimeNanos());
+    // Decoding it in vain would take the nodes' cores from the smallest sample and later queries.
     if (!demand.requiresExact()
-        && Task.estimateDeliveryTime(encoded.length).toNanos() > remainingNanos) {
+        && Task.estimateDeliveryTime(encoded.length).toNanos() > getMaxDeliveryNanos()) {
       return CompletableFuture.failedFuture(
           new SqlException(
               SqlState.INSUFFICIENT_RESOURCES,
@@ -131,6 +132,20 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     context.memory().reserveAllocatedBytes(chargedBytes, this::checkCancellation);
     return runRound(new Round(fragment, encoded, deadlineNanos), List.of(), null)
         .whenComplete((_, _) -> context.memory().releaseBytes(chargedBytes));
+  }
+
+  /**
+   * A broadcast of partitioned rows has the smallest sample as its fallback, so it is of use only
+   * if it arrives before the last round ends. Any other fragment may take until the deadline.
+   */
+  private long getMaxDeliveryNanos() {
+    long nowNanos = eventLoop.getTimeNanos();
+    Goal goal = queryGoal;
+    boolean hasFallback = hasGatheredPartitions && (goal == null || goal.maxShare() == 1);
+    QueryBudget budget = demand.budget();
+    return Math.max(
+        0,
+        (hasFallback ? budget.getRoundEndNanos(nowNanos, 0) : budget.deadlineNanos()) - nowNanos);
   }
 
   private CompletableFuture<FragmentResult> runRound(
@@ -198,6 +213,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           usage.executionCount(),
           usage.hedgeCount());
     }
+    hasGatheredPartitions = true;
     MergeLayout layout = outcome.layout();
     if (layout != null && layout.getByteCount() > MAX_PILOT_BYTES && Goal.PILOT.equals(queryGoal)) {
       throw new SqlException(

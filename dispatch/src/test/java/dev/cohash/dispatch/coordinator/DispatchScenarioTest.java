@@ -14,6 +14,7 @@ import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -86,6 +87,28 @@ class DispatchScenarioTest {
         cluster.submitBudgetedQuery("analyst", 100, createLargeFragment(), ofMillis(300));
     assertThat(getSqlState(cluster.awaitQuery(query))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
     assertThat(cluster.getExecutionCount()).isZero();
+  }
+
+  /** The fragment takes 400 ms, which is past the last round's end but before the deadline. */
+  @Test
+  void sendsNoBroadcastThatCannotArriveBeforeTheLastRoundEnds() {
+    SimulatedCluster cluster = createCluster(4);
+    Fragment broadcast = createLargeFragment();
+    long deadlineNanos = cluster.simulation.getTimeNanos() + ofMillis(500).toNanos();
+    DispatchedQuery requested =
+        cluster.dispatcher.openQuery(cluster.state, "analyst", 100, deadlineNanos);
+    DispatchedQuery smallest =
+        cluster.dispatcher.openQuery(cluster.state, "analyst", 1.25, deadlineNanos);
+    smallest.setGoal(new Goal(false, 0, Goal.PILOT.maxShare()));
+    for (DispatchedQuery query : List.of(requested, smallest)) {
+      cluster.awaitQuery(
+          cluster.submitRound(query, SimulatedCluster.PARTITIONED_FRAGMENT, ofMillis(100)));
+    }
+
+    assertThat(requested.runFragment(broadcast, deadlineNanos).exceptionNow())
+        .hasMessageContaining("cannot reach the nodes");
+    assertThat(smallest.runFragment(broadcast, deadlineNanos)).isNotDone();
+    List.of(requested, smallest).forEach(DispatchedQuery::close);
   }
 
   @Test

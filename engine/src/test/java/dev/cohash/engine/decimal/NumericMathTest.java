@@ -45,6 +45,7 @@ class NumericMathTest {
   void parsesLongNumericsExactly(String template) {
     String text = template.replace("@", "1234567890".repeat(600));
 
-    assertThat(TextFormat.parseValue(DataType.NUMERIC, text, ZoneOffset.UTC)).isEqualTo(TextFormat.fitValue(DataType.NUMERIC, new BigDecimal(text)));
+    assertThat(TextFormat.parseValue(DataType.NUMERIC, text, ZoneOffset.UTC))
+        .isEqualTo(TextFormat.fitValue(DataType.NUMERIC, new BigDecimal(text)));
   }
 }
