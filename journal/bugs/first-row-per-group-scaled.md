@@ -19,11 +19,14 @@ constants with which the query compares the rank, and a join with a unique certa
 Taking the replaced rows to resemble the counted ones was rejected on paper: a count of latest rows with a status that is rare among them, but common among earlier rows, consists mostly of wrong rows.
 That query covered 1.7%.
 
+At first only a filter got these weights, so `count(*) FILTER (WHERE position = 1)` was 1,013 for a true 500 at 50%, and 1,000 rows that tied at rank 1 were estimated as 486. Now any comparison of a rank
+with a constant gets them, later rows make up the difference, and ties beyond the limit are scaled (`WindowCoverageTest`). [A comparison with a maximum](rows-at-group-maximum-scaled.md) is still scaled.
+
 ## Test
 
 `first_row_per_group_scaled.py`, and `first_rows.sql` in `CoverageSweepTest`.
 
 ## Cost
 
-A total of the latest of 8 rows of 500 products is ±2.8% at 99.5% and ±33% at 90%. A percentile or extreme of such rows spans all their values. `count(*) FILTER (WHERE position = 1)` is covered, but its estimate is still scaled.
+A total of the latest of 8 rows of 500 products is ±2.8% at 99.5% and ±33% at 90%. A percentile or extreme of such rows spans all their values.
 The coordinator groups the window's input once more.

@@ -17,9 +17,9 @@ partly read ones, and would also unscale the unrelated pairs that share a partit
 
 ## Test
 
-`self_join_estimate_too_high.py`, and `self_joins.sql` in `CoverageSweepTest`.
+`self_join_estimate_too_high.py`, and `self_joins.sql` in `CoverageSweepTest`. `IncompleteBroadcastTest` joins a table with its own grouped totals, which the first fix left out.
 
 ## Cost
 
-Unless the answer must be exact, such a join reads the key on both sides and broadcasts 2 more bytes per row. Still scaled twice, within their bounds: pairs from different orders of one customer, and a join with
-the table's own grouped totals. If the two rounds lack different partitions, the estimate of same-key pairs is too low by the share that only the broadcast lacks.
+Unless the answer must be exact, such a join reads the key on both sides and broadcasts 2 more bytes per row. Still scaled twice, within their bounds: pairs of lines from different orders of one customer, since a line does not hold
+its customer (`self_join_across_orders_scaled_twice.py`, which is expected to fail). If the two rounds lack different partitions, the estimate of same-key pairs is too low by the share that only the broadcast lacks.

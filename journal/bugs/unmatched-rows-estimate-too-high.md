@@ -19,7 +19,7 @@ Still open: a broadcast that is not distributed by join keys has no such buckets
 
 ## Test
 
-The last query of `self_joins.sql` in `CoverageSweepTest`.
+The last query of `self_joins.sql` in `CoverageSweepTest`. `unmatched_rows_estimate_too_high.py` shows the open case, and is expected to fail.
 
 ## Cost
 

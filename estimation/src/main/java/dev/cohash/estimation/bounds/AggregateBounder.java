@@ -108,8 +108,18 @@ public final class AggregateBounder {
                 ZERO);
     for (AggregateCall call : aggregate.calls()) {
       currentCall = call;
-      values.put(call.output(), boundCall(call, reduction));
+      values.put(
+          call.output(),
+          boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction));
     }
+  }
+
+  /** Weights only move rows between uncertain values, so the terms of such a call need none. */
+  private boolean isPlainSample(AggregateCall call) {
+    return rowState.isCertain()
+        && !input.isUncertain(Reduction.getAggregatedValue(call.arguments(), call.filter()))
+        && !input.unseenRows().isEmpty()
+        && input.unseenRows().stream().allMatch(rows -> rows.frequency().isSample());
   }
 
   public PlanNode.Aggregate getPlainAggregate() {
@@ -164,9 +174,13 @@ public final class AggregateBounder {
 
   private BoundedValue boundCall(AggregateCall call, Reduction reduction) {
     Expression argument = Reduction.getAggregatedValue(call.arguments(), call.filter());
-    BoundedValue value =
-        new ExpressionBounder(input, inputColumns::bindExpression).boundExpression(argument);
     AggregateFunction function = call.function();
+    BoundedValue rowValue =
+        new ExpressionBounder(input, inputColumns::bindExpression).boundExpression(argument);
+    BoundedValue value =
+        function == AggregateFunction.ANY_VALUE || function == AggregateFunction.COUNT
+            ? rowValue
+            : MonthIntervals.openForMerging(rowValue);
     boolean isPlain =
         switch (function) {
           case MIN, MAX -> true;

@@ -29,6 +29,7 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,12 +80,26 @@ final class ExpressionBounder {
     if (linearized != null) {
       value = applyLinearization(bindValue(value), linearized);
     }
-    return bindValue(MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value)) : value);
+    return bindValue(
+        MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value), Literal.TRUE) : value);
   }
 
-  /** Keeps only the bounds of a point or of NULL. */
-  private static BoundedValue openBounds(BoundedValue value) {
-    Expression isKnown = createOr(isAbsent(value.low()), value.isPoint());
+  /** Opens {@code result} where it is an uncertain interval, and an operand has months. */
+  private BoundedValue openForMonths(BoundedValue result, List<BoundedValue> operands) {
+    return result.estimate().type().kind() == TypeKind.INTERVAL
+        ? openBounds(
+            bindValue(result),
+            createOr(
+                operands.stream()
+                    .map(operand -> MonthIntervals.hasMonths(operand.estimate()))
+                    .toList()))
+        : result;
+  }
+
+  /** Where {@code condition} holds, keeps only the bounds of a point or of NULL. */
+  private static BoundedValue openBounds(BoundedValue value, Expression condition) {
+    Expression isKnown =
+        createOr(negatePredicate(condition), isAbsent(value.low()), value.isPoint());
     return value.replaceBounds(
         selectCase(isKnown, value.low(), MINUS_INFINITY),
         selectCase(isKnown, value.high(), PLUS_INFINITY));
@@ -237,7 +252,9 @@ final class ExpressionBounder {
         createAnd(isEvaluated, createAnd(arguments.stream().map(BoundedValue::isCertain).toList()));
     Expression estimate =
         bindGuarded(suppressErrors(new Call(call.type(), call.function(), estimates), isExact));
-    return new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction();
+    return openForMonths(
+        new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction(),
+        arguments);
   }
 
   /** The estimate of a row count is scaled, so only its lower bound can show a second row. */
@@ -319,6 +336,8 @@ final class ExpressionBounder {
                     condition.unseen(),
                     createAnd(mayTakeFirst, first.unseen()),
                     createAnd(mayTakeRest, rest.unseen()))));
-    return bindValue(RoundingErrors.widenUnless(negatePredicate(mayDiffer), merged));
+    return bindValue(
+        openForMonths(
+            RoundingErrors.widenUnless(negatePredicate(mayDiffer), merged), List.of(first, rest)));
   }
 }

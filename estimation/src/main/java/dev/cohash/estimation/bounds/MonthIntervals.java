@@ -2,7 +2,9 @@ package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.MINUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
@@ -11,6 +13,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
 
 import dev.cohash.common.plan.Call;
@@ -74,6 +77,17 @@ final class MonthIntervals {
         createOr(
             negatePredicate(isEqual(extractField("year", value), ZERO)),
             negatePredicate(isEqual(extractField("month", value), ZERO))));
+  }
+
+  /**
+   * Opens the bounds of {@code value} where it has months. Days may cancel them in the encoding, so
+   * bounds that merge such a value with others would not show that the result may have months.
+   */
+  static BoundedValue openForMerging(BoundedValue value) {
+    Expression hasMonths = hasMonths(value.estimate());
+    return value.replaceBounds(
+        selectCase(hasMonths, MINUS_INFINITY, value.low()),
+        selectCase(hasMonths, PLUS_INFINITY, value.high()));
   }
 
   static Expression extractField(String field, Expression interval) {

@@ -128,19 +128,26 @@ final class PrecedingRows {
 
   /** Returns the first position that {@code value} may have, as a number that ascends. */
   static Expression getEarliestPosition(SortKey key, BoundedValue value) {
-    Expression position =
-        key.descending() ? applyFunction(ScalarFunction.NEGATE, value.high()) : value.low();
+    Expression position = getPosition(key, key.descending() ? value.high() : value.low());
     return key.nullsFirst()
         ? selectCase(value.isNullPossible(), MINUS_INFINITY, position)
         : createCoalesce(position, PLUS_INFINITY);
   }
 
   static Expression getLatestPosition(SortKey key, BoundedValue value) {
-    Expression position =
-        key.descending() ? applyFunction(ScalarFunction.NEGATE, value.low()) : value.high();
+    Expression position = getPosition(key, key.descending() ? value.low() : value.high());
     return key.nullsFirst()
         ? createCoalesce(position, MINUS_INFINITY)
         : selectCase(value.isNullPossible(), PLUS_INFINITY, position);
+  }
+
+  /** NaN is above every number, even when it is negated, so it takes the position of infinity. */
+  private static Expression getPosition(SortKey key, Expression end) {
+    Expression number =
+        key.variable().type().kind().isFloatingPoint()
+            ? selectCase(isLess(PLUS_INFINITY, end), PLUS_INFINITY, end)
+            : end;
+    return key.descending() ? applyFunction(ScalarFunction.NEGATE, number) : number;
   }
 
   /** Returns an upper bound of the unseen rows that precede a row with {@code seenPosition}. */

@@ -82,7 +82,7 @@ public final class RangeEvaluator {
     for (Variable variable : measured) {
       // Encoding preserves the order, so only the extremes of a certain column need it.
       boolean encodesRows = plan.isUncertain(variable) || !variable.type().hasLongEncoding();
-      BoundedValue value = plan.getValue(variable);
+      BoundedValue value = MonthIntervals.openForMerging(plan.getValue(variable));
       for (AggregateFunction function : List.of(AggregateFunction.MIN, AggregateFunction.MAX)) {
         Expression bound = function == AggregateFunction.MIN ? value.low() : value.high();
         Expression argument = encodesRows ? bound : variable;

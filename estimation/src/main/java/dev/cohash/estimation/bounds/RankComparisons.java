@@ -46,15 +46,13 @@ final class RankComparisons {
     return maxRank;
   }
 
-  /** Returns the highest rank that a Filter directly above {@code window} keeps, if it has one. */
-  static OptionalLong findRankLimit(PlanNode query, PlanNode.Window window) {
-    List<Variable> ranks = listRanks(window);
+  /** Returns the highest {@code rank} that a Filter directly above {@code window} keeps, if any. */
+  static OptionalLong findRankLimit(PlanNode query, PlanNode.Window window, Variable rank) {
     return Streams.stream(Traverser.forTree(PlanNode::getInputs).breadthFirst(query))
         .filter(node -> node instanceof PlanNode.Filter filter && filter.input().equals(window))
         .flatMap(
             filter -> Expressions.splitConjuncts(((PlanNode.Filter) filter).predicate()).stream())
-        .flatMap(
-            conjunct -> ranks.stream().flatMap(rank -> matchComparison(conjunct, rank).stream()))
+        .flatMap(conjunct -> matchComparison(conjunct, rank).stream())
         .filter(ConstantComparison::isUpperBound)
         .mapToLong(comparison -> (long) getHighestRank(comparison))
         .min();

@@ -42,6 +42,20 @@ public final class RoundingErrors {
             widenEnd(range.high(), getExactLimit(type), ENCODING_ERROR));
   }
 
+  /**
+   * As {@link #widenRange}, for the encodings of seen values. A numeric of many digits may have
+   * been rounded to any double, even to 0.
+   */
+  public static Range widenSeenRange(DataType type, Range range) {
+    boolean hasAnyDigits =
+        type.kind() == TypeKind.NUMERIC && (!type.hasLongEncoding() || getExactLimit(type) == 0);
+    return hasAnyDigits
+        ? new Range(
+            Math.nextDown(widenEnd(range.low(), 0, -ENCODING_ERROR)),
+            Math.nextUp(widenEnd(range.high(), 0, ENCODING_ERROR)))
+        : widenRange(type, range);
+  }
+
   /** Returns {@code value}, with each bound widened that may stand for several values. */
   static BoundedValue widenBounds(BoundedValue value) {
     DataType type = value.estimate().type();

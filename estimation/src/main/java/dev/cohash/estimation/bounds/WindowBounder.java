@@ -19,6 +19,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -35,7 +36,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 
 /** Bounds the window functions of one Window. */
@@ -58,6 +58,10 @@ final class WindowBounder {
   private final List<WindowCall> estimatedRowCalls = new ArrayList<>();
 
   private final List<WindowCall> allRowCalls = new ArrayList<>();
+
+  /** Calls over whole partitions that read the results of the other calls. */
+  private final List<WindowCall> dependentCalls = new ArrayList<>();
+
   private final PrecedingRows precedingRows;
   private final PrecedingRows precedingPeers;
 
@@ -97,7 +101,7 @@ final class WindowBounder {
               : boundCall(call);
       values.put(call.output(), after.bindValue(value));
     }
-    RowState state = weighFirstRows().limitDeviations(createDouble(deviationLimit));
+    RowState state = weighFirstRows(values).limitDeviations(createDouble(deviationLimit));
     List<SortKey> order = PlanBounder.bindEstimateKeys(input, window.orderBy(), before);
     List<SortKey> tieBreakers = PlanBounder.bindEstimateKeys(input, window.tieBreakers(), before);
     List<Variable> estimatedPartition = new ArrayList<>();
@@ -116,6 +120,7 @@ final class WindowBounder {
           WindowFrames.appendCalls(node, estimatedPartition, order, tieBreakers, estimatedRowCalls);
     }
     node = WindowFrames.appendCalls(node, window.partitionBy(), order, tieBreakers, allRowCalls);
+    node = WindowFrames.appendCalls(node, window.partitionBy(), List.of(), dependentCalls);
     if (precedingRows.hasSums() || precedingPeers.hasSums()) {
       Variable rowNumber = context.createVariable("row_number", DataType.BIGINT);
       node = WindowFrames.appendRowNumber(node, rowNumber, List.of(), order);
@@ -299,11 +304,12 @@ final class WindowBounder {
   }
 
   /**
-   * If a filter keeps the first rows of each partition, most unseen rows only replace seen ones.
+   * If the query tells the first rows of each partition from the others, most unseen rows that
+   * would be among them only replace seen ones. Rows that tie beyond the limit are a sample.
    */
-  private RowState weighFirstRows() {
-    OptionalLong rankLimit = RankComparisons.findRankLimit(context.getQuery(), window);
-    if (rankLimit.isEmpty()
+  private RowState weighFirstRows(Map<Expression, BoundedValue> values) {
+    FirstRows first = FirstRows.findFirstRows(context.getQuery(), window).orElse(null);
+    if (first == null
         || !context.isCombined(window)
         || !deviations.canMeasureRows()
         || unseenRows.size() != 1
@@ -311,19 +317,32 @@ final class WindowBounder {
       return input.state();
     }
     double ratio = unseenRows.getFirst().frequency().ratio();
-    Expression isSmall =
+    WindowDeviations.Weights weights = deviations.estimateWeights(first.rowLimit(), ratio);
+    Expression rowLimit = createDouble((double) first.rowLimit());
+    Expression isFirst =
         isAtMost(
-            reducePartition(WindowCall.Function.SUM, ONE),
-            createDouble((double) rankLimit.getAsLong()));
+            requireNonNull(values.get(first.rank().output())).estimate(),
+            Expressions.createBigint(first.rowLimit()));
+    Expression firstCount =
+        first.rank().function() == WindowCall.Function.ROW_NUMBER
+            ? rowLimit
+            : addCall(
+                dependentCalls,
+                WindowCall.Function.SUM,
+                DataType.DOUBLE,
+                List.of(selectCase(isFirst, ONE, ZERO)),
+                WindowFrames.WHOLE_PARTITION);
+    Expression replacedShare = createQuotient(rowLimit, createGreatest(firstCount, rowLimit));
+    Expression firstWeight =
+        selectCase(
+            isAtMost(reducePartition(WindowCall.Function.SUM, ONE), rowLimit),
+            createDouble(weights.smallPartitionWeight()),
+            createDifference(ONE, createProduct(replacedShare, createDouble(ratio / (1 + ratio)))));
     return input
         .state()
         .multiplyWeight(
             after.bindExpression(
-                selectCase(
-                    isSmall,
-                    createDouble(
-                        deviations.estimateSmallPartitionWeight(rankLimit.getAsLong(), ratio)),
-                    createDouble(1 / (1 + ratio)))));
+                selectCase(isFirst, firstWeight, createDouble(weights.laterRowWeight()))));
   }
 
   private boolean hasSparseUnseenRows(double span) {
@@ -354,7 +373,11 @@ final class WindowBounder {
 
   private BoundedValue boundNeighborValue(WindowCall call) {
     Variable estimate = addEstimate(call);
-    List<BoundedValue> arguments = call.arguments().stream().map(bounder::boundExpression).toList();
+    List<BoundedValue> arguments =
+        call.arguments().stream()
+            .map(bounder::boundExpression)
+            .map(MonthIntervals::openForMerging)
+            .toList();
     BoundedValue value = arguments.getFirst();
     // LAG and LEAD have a default value as their third argument.
     BoundedValue fallback =
@@ -471,7 +494,7 @@ final class WindowBounder {
                     .toList());
       }
     }
-    BoundedValue value = bounder.boundExpression(argument);
+    BoundedValue value = MonthIntervals.openForMerging(bounder.boundExpression(argument));
     // Even among certain rows, the frame may hold another one with the same encoding.
     boolean hasUncertainFrame =
         hasUncertainOrder && !WindowFrames.isWholePartition(call.frame(), window.orderBy());

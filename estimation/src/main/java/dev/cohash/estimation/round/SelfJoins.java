@@ -101,7 +101,7 @@ public record SelfJoins(Catalog catalog, Manifest manifest, VariableAllocator va
     return new PlanNode.Project(plan.node(), assignments);
   }
 
-  /** Returns empty unless each row of {@code node} comes from one row of {@code table}. */
+  /** Returns empty unless each row of {@code node} comes from one family of {@code table}. */
   private Optional<KeyedPlan> readColumns(PlanNode node, Table table, List<Integer> columnIndexes) {
     if (node instanceof PlanNode.Scan scan) {
       return scan.tableId() == table.id()
@@ -110,7 +110,7 @@ public record SelfJoins(Catalog catalog, Manifest manifest, VariableAllocator va
     }
     int inputCount =
         switch (node) {
-          case PlanNode.Filter _, PlanNode.Project _, PlanNode.Window _ -> 1;
+          case PlanNode.Filter _, PlanNode.Project _, PlanNode.Window _, PlanNode.Aggregate _ -> 1;
           case PlanNode.Join join when join.type() != JoinType.FULL ->
               join.type() == JoinType.INNER ? 2 : 1;
           default -> 0;
@@ -118,7 +118,9 @@ public record SelfJoins(Catalog catalog, Manifest manifest, VariableAllocator va
     for (int index = 0; index < inputCount; index++) {
       List<PlanNode> inputs = new ArrayList<>(node.getInputs());
       Optional<KeyedPlan> input = readColumns(inputs.get(index), table, columnIndexes);
-      if (input.isPresent()) {
+      if (input.isPresent()
+          && (!(node instanceof PlanNode.Aggregate aggregate)
+              || aggregate.keys().containsAll(input.get().keys()))) {
         inputs.set(index, input.get().node());
         return Optional.of(passKeys(node.replaceInputs(inputs), input.get().keys()));
       }

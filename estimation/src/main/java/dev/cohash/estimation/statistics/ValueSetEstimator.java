@@ -150,7 +150,7 @@ final class ValueSetEstimator {
             return missingRange;
           }
           Range bin = new Range(seen[group], upperSeen[group]);
-          return RoundingErrors.widenRange(
+          return RoundingErrors.widenSeenRange(
               call.output().type(),
               Double.isNaN(lows[group])
                   ? bin

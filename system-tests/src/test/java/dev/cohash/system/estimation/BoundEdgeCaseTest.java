@@ -39,6 +39,13 @@ final class BoundEdgeCaseTest {
                 "INSERT INTO events VALUES (100, 1, NULL)",
                 "CREATE TABLE days (day date) DISTRIBUTED REPLICATED",
                 "INSERT INTO days VALUES ('2023-02-01')",
+                "CREATE TABLE terms (id integer, months integer, days integer) DISTRIBUTED REPLICATED",
+                "INSERT INTO terms VALUES (1, 0, 0), (90, 1, -29)",
+                "CREATE TABLE scores (id integer PRIMARY KEY, score double precision)",
+                """
+                INSERT INTO scores SELECT i, CASE WHEN i % 20 = 0 THEN 'NaN'::float8 END
+                FROM generate_series(0, 199) AS g (i) WHERE i % 20 = 0 OR i = 7
+                """,
                 "CREATE TABLE sales (id integer PRIMARY KEY, store integer, amount integer)",
                 """
                 INSERT INTO sales SELECT i, i % 500, (i::bigint * i % 10007 * 7919) % 101
@@ -69,6 +76,19 @@ final class BoundEdgeCaseTest {
         """
         SELECT extract(epoch FROM timestamp '2020-01-01' + CASE WHEN max(id) = 100
           THEN (SELECT age(day, date '2020-01-01') FROM days) ELSE interval '1 day' END) AS value FROM events
+        """,
+        """
+        SELECT extract(epoch FROM timestamp '2023-01-01' + CASE WHEN max(id) = 100
+          THEN (SELECT make_interval(0, months, 0, days) FROM terms WHERE id = 90) ELSE interval '0' END) AS value
+        FROM events
+        """,
+        """
+        SELECT extract(epoch FROM timestamp '2023-01-01' + max(make_interval(0, months, 0, days))) AS value
+        FROM terms WHERE id < (SELECT max(id) FROM events)
+        """,
+        """
+        SELECT max(extract(epoch FROM timestamp '2023-01-01' + span)) AS value FROM sales
+        LEFT JOIN (SELECT id, make_interval(0, months, 0, days) AS span FROM terms ORDER BY id LIMIT 5) t USING (id)
         """
       })
   void containsTheTrueValueInEveryDraw(String sql) {
@@ -81,6 +101,22 @@ final class BoundEdgeCaseTest {
       assertThat(containsValue(row.get(1), row.get(2), expected))
           .as("%s in %s", expected, row)
           .isTrue();
+    }
+  }
+
+  /** The row with the NULL precedes each NaN, so no answer without it is complete. */
+  @ParameterizedTest
+  @ValueSource(strings = {"DESC", "NULLS FIRST"})
+  void flagsRowsThatPrecedeANaN(String order) {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT id, score FROM scores ORDER BY score %s, id LIMIT 2".formatted(order));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int draw = 0; draw < 20; draw++) {
+      ResultTable answer = query.runSample(50, random).table();
+      if (!"7".equals(answer.getValue(0, "id"))) {
+        assertThat(answer.getValue(0, "_groups_possibly_missing")).isEqualTo("t");
+      }
     }
   }
 

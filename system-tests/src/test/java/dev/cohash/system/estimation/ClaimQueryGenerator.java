@@ -139,6 +139,23 @@ final class ClaimQueryGenerator {
           case 8 ->
               "SELECT order_id AS k, %s AS v FROM orders"
                   .formatted(createWindowCall("order_id", choose("fee", "months")));
+          case 9 ->
+              """
+              SELECT extract(epoch FROM timestamp '2023-01-01' + %s(make_interval(0, product_id, 0, -29 * product_id)))
+                - 1672531200 AS v
+              FROM products WHERE product_id = 0 OR product_id * 5 %s (SELECT count(*) FROM orders WHERE fee > 18)
+              """
+                  .formatted(choose("min", "max", "sum"), choose("<", ">"));
+          case 10 ->
+              "SELECT count(*) FILTER (WHERE r %s) AS v FROM (SELECT %s() OVER (PARTITION BY months ORDER BY day) AS r FROM orders) w"
+                  .formatted(
+                      choose("= 1", "<= 3", "> 2"), choose("rank", "dense_rank", "row_number"));
+          case 11 ->
+              "SELECT customer_id AS k, max(%s) AS v FROM customers GROUP BY 1 ORDER BY 2 %s, 1 LIMIT %s"
+                  .formatted(
+                      choose("score", "-score"),
+                      choose("DESC", "DESC NULLS LAST"),
+                      choose("1", "2", "5"));
           case 4 ->
               "SELECT %s AS k, %s AS v FROM %s GROUP BY 1 HAVING count(*) > 8"
                   .formatted(

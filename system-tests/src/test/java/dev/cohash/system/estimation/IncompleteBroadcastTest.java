@@ -67,6 +67,23 @@ final class IncompleteBroadcastTest {
     assertThat(getNumber(nearlyAll, "total_high")).isBetween(expected, 1.02 * expected);
   }
 
+  /** A product's prices and their total are missing together. */
+  @Test
+  void scalesAJoinWithTheTablesOwnTotalsOnce() {
+    ResultTable half =
+        warehouse
+            .prepareQuery(
+                """
+                SELECT count(*) AS total FROM prices p
+                JOIN (SELECT -sku AS code, sum(price) AS amount FROM prices GROUP BY sku) t
+                  ON t.code = -p.sku AND t.amount > p.price
+                """)
+            .runSample(50, new SplittableRandom(1))
+            .table();
+
+    assertThat(getNumber(half, "total")).isCloseTo(2000, withinPercentage(5));
+  }
+
   @Test
   void doesNotScaleTheGroupOfAProductWhosePricesWereRead() {
     ResultTable answer =

@@ -107,6 +107,8 @@ final class RoundedValueClaimTest {
         "SELECT (max(price) - 0.1 >= 0.2)::integer AS v FROM tickets",
         "SELECT CASE WHEN max(id) = 99 THEN 1.00000000000000000001 ELSE 1 END AS v FROM tickets",
         "SELECT min(1 - id * 1e-20) AS v FROM tickets",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY (id || 'e-900')::numeric) AS v FROM tickets",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY ('1.00000000000000000000' || id)::numeric) AS v FROM tickets",
         """
         SELECT extract(microseconds FROM max(timestamp '6000-01-01' + id * interval '1 microsecond')) AS v
         FROM tickets

@@ -1,6 +1,8 @@
 package dev.cohash.system.estimation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.cohash.bench.coverage.CoverageTally;
 import dev.cohash.common.query.MissingReason;
@@ -13,9 +15,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Window functions that span so many rows that one of them is often missing. */
+/** Window functions whose results often depend on a missing row. */
 final class WindowCoverageTest {
   private static final int DRAW_COUNT = 12;
 
@@ -89,6 +92,33 @@ final class WindowCoverageTest {
       assertThat(tally.getCoverage()).as("at %s%%", percent).isGreaterThanOrEqualTo(0.93);
       assertThat(tally.getMedianHalfWidth()).as("at %s%%", percent).isLessThan(0.1);
     }
+  }
+
+  /** Each of the 100 window partitions has 20 rows, of which 10 tie in {@code id / 1000}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "count(*) FILTER (WHERE value = 1); row_number() OVER (w ORDER BY id); true",
+        "count(*) FILTER (WHERE value > 10); rank() OVER (w ORDER BY id); true",
+        "sum(CASE WHEN value <= 3 THEN amount END); dense_rank() OVER (w ORDER BY id); true",
+        "count(*); rank() OVER (w ORDER BY (id - 1) / 1000); value = 1"
+      })
+  void estimatesTotalsOfFirstRows(String total, String function, String condition) {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            """
+            SELECT %s AS total FROM (SELECT *, %s AS value FROM sales WINDOW w AS (PARTITION BY id %% 100)) s
+            WHERE %s
+            """
+                .formatted(total, function, condition));
+
+    assertThat(getTotal(query.runSample(50, new SplittableRandom(1)).table()))
+        .isCloseTo(getTotal(query.computeTruth()), withinPercentage(15));
+  }
+
+  private static double getTotal(ResultTable table) {
+    return Double.parseDouble(requireNonNull(table.getValue(0, "total")));
   }
 
   private static CoverageTally measureCoverage(String function, double percent) {
