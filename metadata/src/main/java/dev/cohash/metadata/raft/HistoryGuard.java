@@ -167,15 +167,17 @@ final class HistoryGuard {
     LogHistory history = store.getState().history().log();
     LogHistory.CommandId lastCommand = history.findLastCommand();
     long firstIndex = Math.max(appliedIndex, lastCommand == null ? -1 : lastCommand.index()) + 1;
-    for (long index = firstIndex; index <= lastIndex; index++) {
-      LogEntryProto entry = division.getRaftLog().get(index);
-      if (entry == null) {
-        throw new IOException("log entry %d was just truncated or purged".formatted(index));
-      }
-      LogHistory.CommandId command = identifyCommand(entry);
-      history = command == null ? history : history.appendCommand(command);
+    return new HistoryReader(index -> readEntry(division, index))
+        .extendHistory(history, firstIndex, lastIndex);
+  }
+
+  private static LogEntryProto readEntry(RaftServer.Division division, long index)
+      throws IOException {
+    LogEntryProto entry = division.getRaftLog().get(index);
+    if (entry == null) {
+      throw new IOException("log entry %d was just truncated or purged".formatted(index));
     }
-    return history;
+    return entry;
   }
 
   private static long findAppliedIndex(RaftServer.Division division) {
