@@ -169,7 +169,7 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
     return checked;
   }
 
-  /** Content from before an earlier discard counts only if that discard kept it. */
+  /** Content from before an earlier discard counts only if that discard kept its batches. */
   private Optional<Survivor> findSurvivor(int partitionIndex, List<Survivor> candidates) {
     PartitionLoss loss = inventory.state().losses().get(partitionIndex);
     List<Integer> servingIds = inventory.state().placement().getReplicaNodeIds(partitionIndex);
@@ -182,6 +182,8 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
             candidate ->
                 loss == null
                     || candidate.replica().loadVersion() >= loss.loadVersion()
+                    || (loss.survivorVersion() != null
+                        && candidate.replica().loadVersion() <= loss.survivorVersion())
                     || findVersion(partitionIndex, candidate) != NodeReport.UNKNOWN)
         .max(order);
   }
