@@ -46,6 +46,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private final Map<Long, Long> loadVersionsByContentId = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
+  private long deltaLossCount;
   private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
   private final Map<Integer, Replica> unsyncedReplicas = new TreeMap<>();
   private final Set<Integer> disputedIndexes = new TreeSet<>();
@@ -90,6 +91,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   /** The next sync fails, and like the real store returns to the durable replicas. */
   public synchronized void failNextSync() {
     failsNextSync = true;
+  }
+
+  public synchronized void loseStagedBatches() {
+    stagedBatches.clear();
+    deltaLossCount++;
   }
 
   /** Changes the rows of a replica in a way that no checksum shows. */
@@ -206,6 +212,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   @Override
   public int getDeltaCount(long stagingId, int partitionIndex) {
     return getStagedDeltas(stagingId, partitionIndex).size();
+  }
+
+  @Override
+  public synchronized long getDeltaLossCount() {
+    return deltaLossCount;
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.cohash.storage;
 import dev.cohash.storage.compaction.Compactor;
 import dev.cohash.storage.replica.ReplicaSet;
 import dev.cohash.storage.replica.Scrubber;
+import dev.cohash.storage.staging.StagingArea;
+import dev.cohash.storage.staging.StagingScrubber;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,12 +34,16 @@ final class Maintenance implements AutoCloseable {
   private final ReplicaSet replicas;
   private final Compactor compactor;
   private final Scrubber scrubber;
+  private final StagingArea stagingArea;
+  private final StagingScrubber stagingScrubber;
   private volatile boolean isStarted;
 
-  Maintenance(ReplicaSet replicas, Compactor compactor) {
+  Maintenance(ReplicaSet replicas, Compactor compactor, StagingArea stagingArea) {
     this.replicas = replicas;
     this.compactor = compactor;
     this.scrubber = new Scrubber(replicas);
+    this.stagingArea = stagingArea;
+    this.stagingScrubber = new StagingScrubber(stagingArea);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // runTask logs every failure.
@@ -108,6 +114,7 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void checkFiles() {
+    stagingArea.detectMissingFiles();
     replicas.detectMissingFiles();
     if (!replicas.getMissingFiles().isEmpty()) {
       requestCompaction();
@@ -119,6 +126,7 @@ final class Maintenance implements AutoCloseable {
     scrubber.scrubNextReplicas();
     replicas.saveManifest();
     requestCompaction();
+    stagingScrubber.scrubNextBatches();
   }
 
   private void runTask(Runnable task) {

@@ -62,7 +62,7 @@ public final class ReplicaStore implements AutoCloseable {
     this.replicas = new ReplicaSet(disk, directory.resolve("data"), bucketPolicy);
     this.stagingArea = new StagingArea(disk, directory.resolve("staged"));
     this.compactor = new Compactor(replicas, scratchFactory);
-    this.maintenance = new Maintenance(replicas, compactor);
+    this.maintenance = new Maintenance(replicas, compactor, stagingArea);
     this.disputedPartitions = new DisputedPartitions(disk, directory);
   }
 
@@ -213,6 +213,11 @@ public final class ReplicaStore implements AutoCloseable {
   /** Returns how many deltas of a batch this store holds for a partition: all of them or 0. */
   public int getDeltaCount(long stagingId, int partitionIndex) {
     return stagingArea.getDeltaCount(stagingId, partitionIndex);
+  }
+
+  /** Returns a count that grows whenever staged deltas are found to be deleted or corrupt. */
+  public long getDeltaLossCount() {
+    return stagingArea.getLossCount();
   }
 
   /** Returns a delta for another store's {@link StagingWriter}, unless it was dropped. */

@@ -16,6 +16,9 @@ import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.replica.PartitionImport;
+import dev.cohash.storage.staging.StagingArea;
+import dev.cohash.storage.staging.StagingScrubber;
+import dev.cohash.storage.staging.StagingWriter;
 import dev.cohash.storage.table.TableSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -178,6 +181,28 @@ class LateDamageTest {
     try (ReplicaStore store = new ReplicaStore(directory, disk)) {
       readPartition(store);
     }
+  }
+
+  @Test
+  void forgetsStagedDeltasThatAreDeletedOrDamaged() throws IOException {
+    StagingArea stagingArea = new StagingArea(disk, directory);
+    for (long stagingId = 1; stagingId <= 3; stagingId++) {
+      try (StagingWriter writer = stagingArea.beginStaging(stagingId)) {
+        writer.appendDelta(0, model.insertRows(30).getFirst().bytes());
+        writer.finishStaging();
+      }
+    }
+    StagingScrubber scrubber = new StagingScrubber(stagingArea);
+    scrubber.scrubNextBatches();
+    Files.delete(directory.resolve("0000000000000001.deltas"));
+    damageFile(directory.resolve("0000000000000002.deltas"));
+
+    stagingArea.detectMissingFiles();
+    scrubber.scrubNextBatches();
+
+    assertThat(LongStream.rangeClosed(1, 3).mapToObj(id -> stagingArea.getDeltaCount(id, 0)))
+        .containsExactly(0, 0, 1);
+    assertThat(stagingArea.getLossCount()).isEqualTo(2);
   }
 
   @Test

@@ -139,6 +139,20 @@ class LastCopyTest {
   }
 
   @Test
+  void runningSubstituteFetchesTheDeltasThatItLost() {
+    cluster.stopNode(getReplicaIds().getFirst());
+    loader.loadBatches(1);
+    PendingDelta delta = cluster.getState().staging().getPendingDeltas(0).getFirst();
+    // The next assignments omit the deltas that the substitute has.
+    loader.loadBatches(2);
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    cluster.disks.get(findSubstitute(delta)).loseStagedBatches();
+
+    cluster.runUntil(() -> countStagedCopies(delta.stagingId()) == 2, Duration.ofSeconds(30));
+  }
+
+  @Test
   void lostSubstituteIsReplacedWhileTheReplicasAreDown() {
     List<Integer> replicaIds = getReplicaIds();
     replicaIds.forEach(cluster::stopNode);

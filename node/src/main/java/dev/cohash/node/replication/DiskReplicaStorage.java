@@ -109,6 +109,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
+  public long getDeltaLossCount() {
+    return store.getDeltaLossCount();
+  }
+
+  @Override
   public Optional<byte[]> readDelta(long stagingId, int partitionIndex, int deltaIndex) {
     return store.readDelta(stagingId, partitionIndex, deltaIndex);
   }

@@ -58,6 +58,7 @@ final class Reconciler {
   /** The store shows a change before it is on stable storage; reports must not. */
   private Map<Integer, Long> durableContentIds = Map.of();
 
+  private long assignedLossCount;
   private Set<Integer> unobtainableIndexes = Set.of();
   private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
   private boolean isRetryScheduled;
@@ -87,9 +88,14 @@ final class Reconciler {
     return assignment;
   }
 
-  /** Adopts {@code next} unless it is older than the current assignment. */
-  void offerAssignment(NodeAssignment next) {
+  /**
+   * Adopts {@code next} unless it is older than the current assignment.
+   *
+   * @param deltaLossCount that of the storage, before {@code next} was requested
+   */
+  void offerAssignment(NodeAssignment next, long deltaLossCount) {
     if (next.version().includesVersion(assignment.version())) {
+      assignedLossCount = deltaLossCount;
       assignment = next;
       context.storage().setDistributionKeys(next.distributionKeys());
     }
@@ -127,10 +133,18 @@ final class Reconciler {
 
   /** Returns a load version up to which this node has each delta that names it as a holder. */
   long getHeldVersion() {
+    if (hasLostDeltas()) {
+      return 0;
+    }
     return findMissingHeldDeltas(assignment).values().stream()
         .mapToLong(delta -> delta.loadVersion() - 1)
         .min()
         .orElse(assignment.copies().heldVersion());
+  }
+
+  /** Returns whether the assignment may omit held deltas that have been lost since. */
+  boolean hasLostDeltas() {
+    return context.storage().getDeltaLossCount() != assignedLossCount;
   }
 
   /** Returns whether the backup that is being restored may still supply a partition. */

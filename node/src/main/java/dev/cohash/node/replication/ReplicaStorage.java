@@ -64,6 +64,9 @@ public interface ReplicaStorage {
   /** Returns how many deltas of a batch are staged for a partition: all of them or 0. */
   int getDeltaCount(long stagingId, int partitionIndex);
 
+  /** Returns a count that grows whenever staged deltas are found to be deleted or corrupt. */
+  long getDeltaLossCount();
+
   Optional<byte[]> readDelta(long stagingId, int partitionIndex, int deltaIndex);
 
   Writer<ReadDeltas.Delta> beginStaging(long stagingId);

@@ -250,7 +250,8 @@ public final class ReplicationService implements AutoCloseable {
     checkRecipient(request.nodeId());
     wasPolled = true;
     CompletableFuture<Void> synced;
-    if (request.revision() == reconciler.getAssignment().revision()) {
+    if (request.revision() == reconciler.getAssignment().revision()
+        && !reconciler.hasLostDeltas()) {
       synced = applyAssignment();
     } else {
       // The sender is known to be up and to have the revision. One that lags could not answer.
@@ -280,6 +281,7 @@ public final class ReplicationService implements AutoCloseable {
 
   private CompletableFuture<Void> fetchAssignment() {
     Address address = context.transport().getLocalAddress();
+    long deltaLossCount = context.storage().getDeltaLossCount();
     AssignmentRequest request =
         new AssignmentRequest(
             new NodeInfo(context.nodeId(), address.host(), address.port()),
@@ -293,7 +295,7 @@ public final class ReplicationService implements AutoCloseable {
     // A registration is a log entry, which is slow while many nodes start.
     int hedgeCount = isRegistered ? coordinatorAddresses.size() - 1 : 0;
     return requestAssignment(request, askedIndex, hedgeCount)
-        .thenAccept(reply -> acceptAssignment(askedIndex, reply))
+        .thenAccept(reply -> acceptAssignment(askedIndex, reply, deltaLossCount))
         .exceptionally(
             failure -> {
               handleFetchFailure(askedIndex, failure);
@@ -324,13 +326,13 @@ public final class ReplicationService implements AutoCloseable {
     return reply;
   }
 
-  private void acceptAssignment(int askedIndex, AssignmentReply reply) {
+  private void acceptAssignment(int askedIndex, AssignmentReply reply, long deltaLossCount) {
     if (coordinatorIndex == askedIndex) {
       coordinatorIndex = reply.coordinatorIndex();
     }
     retryDelay = MIN_RETRY_DELAY;
     isRegistered = true;
-    reconciler.offerAssignment(reply.assignment());
+    reconciler.offerAssignment(reply.assignment(), deltaLossCount);
   }
 
   private void handleFetchFailure(int askedIndex, Throwable failure) {

@@ -10,13 +10,16 @@ import dev.cohash.storage.partition.SnapshotContext;
 import dev.cohash.storage.segment.SharedDictionaries;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,8 @@ public final class StagingArea {
 
   /** By staging id, oldest file first; guarded by this. */
   private final Map<Long, List<Entry>> entries = new TreeMap<>();
+
+  private final AtomicLong lossCount = new AtomicLong();
 
   public StagingArea(Disk disk, Path directory) {
     this.disk = disk;
@@ -97,6 +102,47 @@ public final class StagingArea {
     if (files != null) {
       files.forEach(file -> disk.deleteGarbage(file.path));
     }
+  }
+
+  /** Returns a count that grows whenever deltas are found to be deleted or corrupt. */
+  public long getLossCount() {
+    return lossCount.get();
+  }
+
+  /** Forgets the files that another program has deleted, so that their deltas are fetched again. */
+  public void detectMissingFiles() {
+    for (long stagingId : listStagingIds()) {
+      for (Entry entry : listEntries(stagingId)) {
+        if (Files.notExists(entry.path) && removeEntry(stagingId, entry)) {
+          LOGGER.error("{} was deleted", entry.path);
+        }
+      }
+    }
+  }
+
+  /** Discards the corrupt deltas of a batch. */
+  public void verifyBatch(long stagingId) {
+    Set<Integer> partitionIndexes = new TreeSet<>();
+    synchronized (this) {
+      listEntries(stagingId).forEach(entry -> partitionIndexes.addAll(entry.partitionIndexes));
+    }
+    try (BatchReader reader = openBatch(stagingId)) {
+      partitionIndexes.forEach(reader::verifyDeltas);
+    }
+  }
+
+  private synchronized List<Entry> listEntries(long stagingId) {
+    return List.copyOf(entries.getOrDefault(stagingId, List.of()));
+  }
+
+  /** Returns false if the batch was dropped meanwhile. */
+  private synchronized boolean removeEntry(long stagingId, Entry entry) {
+    List<Entry> files = entries.get(stagingId);
+    if (files == null || !files.remove(entry)) {
+      return false;
+    }
+    lossCount.incrementAndGet();
+    return true;
   }
 
   public BatchReader openBatch(long stagingId) {
@@ -163,6 +209,14 @@ public final class StagingArea {
       }
     }
 
+    private void verifyDeltas(int partitionIndex) {
+      try {
+        getDeltas(partitionIndex).forEach(delta -> DeltaSet.verifyDelta(delta, "a staged delta"));
+      } catch (CorruptDataException exception) {
+        discardDeltas(partitionIndex, exception);
+      }
+    }
+
     @Override
     public void close() {
       arena.close();
@@ -177,6 +231,7 @@ public final class StagingArea {
       synchronized (StagingArea.this) {
         findEntry(stagingId, partitionIndex)
             .ifPresent(entry -> entry.partitionIndexes.setCount(partitionIndex, 0));
+        lossCount.incrementAndGet();
       }
     }
   }
