@@ -9,7 +9,7 @@
 - **Fix.** The smallest sample gets at least 500 ms, or starts at 1/8 of a shorter timeout, in its cheapest form. A round without partitions lasts until 9/10.
 - **Tests.** `QueryBudgetTest.smallestSampleGetsHalfASecondOrItsShare`, `RoundSchedulerTest.roundWithoutPartitionsMayUseTheTimeOfLaterRounds`, and "P3 short" of `checks`, which replaces the exemption.
   That line rejects the history above, for its 19 early refusals.
-- **Cost.** A query with a timeout under 2.7 s runs its smallest sample sooner, so more often in vain.
+- **Cost.** A query with a timeout under 2.7 s runs its smallest sample sooner, so more often in vain. That includes a pilot run, which has a sixth of the timeout.
 
 ## What no system can meet
 An answer needs, one after another, a plan, a message to a node, a step on 1% of the partitions, a message back, and a final plan. No sample shortens that chain,
