@@ -6,10 +6,14 @@
   1. The smallest sample started at 13/16 of the timeout, which left it 37 ms of 200. Its cost is mostly fixed, and does not shrink with the deadline.
   2. A round over replicated tables ended at its share of the time, although it has no partial result. 19 queries were refused with up to a fifth of their time left.
   3. The queries at 400 ms make up to 216,000 comparisons for each row, and saturate the cores. Beside them, and in the first minute of a process, planning, one step on a node, or the final plan alone can outlast the deadline.
-- **Fix.** The smallest sample gets at least 500 ms, or starts at 1/8 of a shorter timeout, in its cheapest form. A round without partitions lasts until 9/10.
-- **Tests.** `QueryBudgetTest.smallestSampleGetsHalfASecondOrItsShare`, `RoundSchedulerTest.roundWithoutPartitionsMayUseTheTimeOfLaterRounds`, and "P3 short" of `checks`, which replaces the exemption.
+- **Fix.** The smallest sample gets at least 750 ms, or starts at 1/8 of a shorter timeout. Up to a timeout of 1 s it has its cheapest form. A round without partitions lasts until 9/10.
+- **Tests.** `QueryBudgetTest.smallestSampleGetsAMinimumTimeOrItsShare`, `RoundSchedulerTest.roundWithoutPartitionsMayUseTheTimeOfLaterRounds`, and "P3 short" of `checks`, which replaces the exemption.
   That line rejects the history above, for its 19 early refusals.
-- **Cost.** A query with a timeout under 2.7 s runs its smallest sample sooner, so more often in vain. That includes a pilot run, which has a sixth of the timeout.
+- **Cost.** A query with a timeout under 4 s runs its smallest sample sooner, so more often in vain. That includes a pilot run, which has a sixth of the timeout.
+
+- **What failed.** With 500 ms, seed 1 refused 2 of 1,451 queries that "P3 answered" judges, both with a deadline of 1 s. They came 6 and 9 s after all nine servers had restarted, on a host with a load average of 80 on 32 CPUs.
+  One had a slow final plan, and its smallest sample was late too. For the other no node started a partition: for about 6 s the new processes, which were also compiling and working off a backlog of loads, answered almost nothing, not even samples of 4 partitions.
+  Their event loops have the priority of their workers and compilers, and admission shrinks samples only beyond 12 queries for each coordinator. Changing either was not tried, so that collapse can recur.
 
 ## What no system can meet
 An answer needs, one after another, a plan, a message to a node, a step on 1% of the partitions, a message back, and a final plan. No sample shortens that chain,

@@ -11,7 +11,9 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
   /** Past this timeout, the shares that are kept for the end no longer grow. */
   private static final long MAX_SCALED_NANOS = Duration.ofSeconds(40).toNanos();
 
-  private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(750).toNanos();
+
+  private static final long MAX_SHORT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Returns the time from now until {@code deadlineNanos}. */
   public static QueryBudget fromDeadline(long deadlineNanos) {
@@ -89,9 +91,9 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return scaledNanos + Math.min(0, deadlineNanos - MIN_SAMPLE_NANOS - scaledNanos);
   }
 
-  /** Returns whether the smallest sample may need the whole timeout. */
+  /** Returns whether the smallest sample may need most of the timeout. */
   public boolean isShort() {
-    return getTimeoutNanos() <= MIN_SAMPLE_NANOS;
+    return getTimeoutNanos() <= MAX_SHORT_NANOS;
   }
 
   /** Returns when a fallback answer replaces a large one, which could no longer be sent in time. */
