@@ -47,4 +47,25 @@ class LostMachinesTest {
     assertThat(queries.stream().skip(4).map(SimulatedQuery::getLatency))
         .allMatch(latency -> latency.toMillis() < 100);
   }
+
+  /** The two survivors, in different cells, have exactly 1% of the partitions. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 77, 398})
+  void everyQueryIncludesTheLastPercentOfThePartitions(int firstSurvivorId) {
+    SimulatedCluster cluster = new SimulatedCluster(firstSurvivorId, 400, 4_000).warmUp();
+    Set<Address> reachable =
+        Set.of(
+            cluster.coordinator.getLocalAddress(),
+            cluster.nodes[firstSurvivorId].getLocalAddress(),
+            cluster.nodes[firstSurvivorId + 1].getLocalAddress());
+    cluster.simulation.setNetworkPartition(
+        (sender, receiver) -> reachable.contains(sender) != reachable.contains(receiver));
+
+    for (int index = 0; index < 10; index++) {
+      SimulatedQuery query =
+          cluster.submitBudgetedQuery(
+              "analyst", 100, SimulatedCluster.PARTITIONED_FRAGMENT, Duration.ofSeconds(3));
+      assertThat(cluster.awaitQuery(query).getIncludedCount()).isEqualTo(40);
+    }
+  }
 }
