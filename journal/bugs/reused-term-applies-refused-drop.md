@@ -10,3 +10,5 @@
 - **Rejected.** Random jumps of the term would make terms unique, but cause an election at each restart, and would not stop a [snapshot](stale-snapshot-replaces-intact-log.md).
 - **Tests.** The script `reused_term_applies_refused_drop.py`, and `DivergedLogTest`.
 - **Cost.** A write through the diverged coordinator fails with 57P03 after 20 s, not with 55000.
+- **Timing of the script.** Its last step restarts three coordinators and allows 30 s. Each start takes 13 to 15 s of CPU, half of it in the JIT compilers and a third in the main thread, which runs the warm-up.
+  On a busy machine the step took 18 s on 3 cores, and 24 s on 2. It failed once on cores that another job shared.

@@ -40,6 +40,13 @@ public record KeyRanges(long[] bounds) {
     return coverSortedRanges(lows, highs);
   }
 
+  /** Returns at most one range, which covers these. */
+  public KeyRanges closeGaps() {
+    return bounds.length == 0
+        ? this
+        : new KeyRanges(new long[] {bounds[0], bounds[bounds.length - 1]});
+  }
+
   public boolean containsValue(long value) {
     int position = Arrays.binarySearch(bounds, value);
     return position >= 0 || ~position % 2 == 1;

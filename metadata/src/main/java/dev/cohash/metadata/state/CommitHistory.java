@@ -1,5 +1,7 @@
 package dev.cohash.metadata.state;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Bytes;
 import dev.cohash.common.catalog.Catalog;
@@ -33,6 +35,9 @@ final class CommitHistory {
   private static final int MAX_OUTCOME_COUNT = 10_000;
   private static final int MAX_FOOTPRINT_COUNT = 1_024;
   private static final int MAX_FOOTPRINT_BOUND_COUNT = 2 << 20;
+
+  /** 32 MiB, or 256 tables of scattered keys. Wider ranges only cause more key lookups. */
+  static final int MAX_WRITTEN_BOUND_COUNT = 4 << 20;
 
   /**
    * The contents, for a snapshot. Maps are in insertion order.
@@ -178,7 +183,15 @@ final class CommitHistory {
         .tableWrites()
         .forEach(
             write -> writtenKeys.merge(write.tableId(), write.keys(), KeyRanges::computeUnion));
-    writtenKeys.keySet().retainAll(catalog.tables().stream().map(Table::id).toList());
+    writtenKeys.keySet().retainAll(catalog.tables().stream().map(Table::id).collect(toSet()));
+    if (writtenKeys.values().stream().mapToLong(keys -> keys.bounds().length).sum()
+        > MAX_WRITTEN_BOUND_COUNT) {
+      commit
+          .tableWrites()
+          .forEach(
+              write ->
+                  writtenKeys.computeIfPresent(write.tableId(), (_, keys) -> keys.closeGaps()));
+    }
     footprints.put(loadVersion, commit.tableWrites());
     evictOldest(footprints, MAX_FOOTPRINT_COUNT);
     while (footprints.size() > 1 && countFootprintBounds() > MAX_FOOTPRINT_BOUND_COUNT) {
@@ -186,20 +199,28 @@ final class CommitHistory {
     }
   }
 
-  /** Returns whether a batch after the checked version may invalidate the commit's checks. */
-  boolean hasConflict(BatchCommit commit, Catalog catalog) {
+  /**
+   * Returns whether a batch after the checked version may invalidate the commit's checks.
+   *
+   * @param state the latest
+   */
+  boolean hasConflict(BatchCommit commit, Catalog catalog, MetadataState state) {
     BatchExclusion exclusion = commit.identity() == null ? null : commit.identity().exclusion();
     if (exclusion != null && findExcludedId(exclusion, commit.checkedVersion()).isPresent()) {
       return true;
     }
     return commit.tableWrites().stream()
-        .anyMatch(proposed -> hasConflict(proposed, commit.checkedVersion(), catalog));
+        .anyMatch(proposed -> hasConflict(proposed, commit, catalog, state));
   }
 
-  private boolean hasConflict(TableWrite proposed, long checkedVersion, Catalog catalog) {
+  private boolean hasConflict(
+      TableWrite proposed, BatchCommit commit, Catalog catalog, MetadataState state) {
+    long checkedVersion = commit.checkedVersion();
     long firstVersion = Math.min(checkedVersion, proposed.readVersion()) + 1;
     if (!footprints.isEmpty() && firstVersion < footprints.firstKey()) {
-      return true;
+      // The replay of an entry of format 1 or 2 must decide as that release did.
+      return commit.transaction() == null
+          || hasWrittenRelatedTable(proposed, firstVersion, catalog, state);
     }
     for (Map.Entry<Long, List<TableWrite>> footprint :
         footprints.tailMap(firstVersion, true).entrySet()) {
@@ -212,6 +233,16 @@ final class CommitHistory {
       }
     }
     return false;
+  }
+
+  /** Assumes that each write since {@code firstVersion} may have removed any row of its table. */
+  private static boolean hasWrittenRelatedTable(
+      TableWrite proposed, long firstVersion, Catalog catalog, MetadataState state) {
+    return state.losses().values().stream().anyMatch(loss -> loss.loadVersion() >= firstVersion)
+        || state.transactions().lastWriteVersions().entrySet().stream()
+            .filter(entry -> entry.getValue() >= firstVersion)
+            .map(entry -> new TableWrite(entry.getKey(), KeyRanges.ALL, true))
+            .anyMatch(committed -> committed.involvesRemoval(proposed, catalog));
   }
 
   Optional<List<String>> findCatalogNotices(long requestId) {

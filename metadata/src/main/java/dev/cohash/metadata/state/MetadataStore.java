@@ -302,7 +302,7 @@ public final class MetadataStore {
         result == null && changes != null ? editor.checkTransaction(changes) : state.catalog();
     if (result == null) {
       commit.tableWrites().forEach(write -> checkTableExists(write, catalog));
-      if (history.hasConflict(commit, catalog)) {
+      if (history.hasConflict(commit, catalog, state)) {
         return new CommitResult.Conflict(state.getLoadVersion());
       }
       if (editor.hasLostCopies(commit)) {
@@ -368,7 +368,7 @@ public final class MetadataStore {
             command.deltas(),
             Objects.requireNonNullElse(command.stagedRevision(), Long.MAX_VALUE),
             Map.of());
-    if (history.hasConflict(commit, state.catalog())) {
+    if (history.hasConflict(commit, state.catalog(), state)) {
       return new CommitResult.Conflict(state.getLoadVersion());
     }
     if (editor.hasLostCopies(commit)) {
