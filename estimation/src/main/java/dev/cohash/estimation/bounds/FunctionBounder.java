@@ -46,6 +46,9 @@ final class FunctionBounder {
 
   private static final Literal MAX_EXPONENT = createDouble(700);
 
+  /** The product of two such magnitudes is finite. */
+  private static final double MAX_OPERAND = 0x1p511;
+
   private record Ends(Expression low, Expression high) {}
 
   private final Call call;
@@ -204,7 +207,36 @@ final class FunctionBounder {
 
   private Ends getEnds(int argumentIndex) {
     BoundedValue argument = RoundingErrors.widenBounds(arguments.get(argumentIndex));
-    return bindEnds(new Ends(argument.low(), argument.high()));
+    Ends ends = bindEnds(new Ends(argument.low(), argument.high()));
+    boolean mayOverflow =
+        call.type().kind() == TypeKind.DOUBLE
+            && switch (call.function()) {
+              case ADD, SUBTRACT, MULTIPLY, DIVIDE -> true;
+              default -> false;
+            };
+    return mayOverflow
+        ? bindEnds(
+            new Ends(
+                saturateEnd(ends.low(), MINUS_INFINITY, MAX_OPERAND),
+                saturateEnd(ends.high(), PLUS_INFINITY, -MAX_OPERAND)))
+        : ends;
+  }
+
+  /**
+   * Moves an end beyond {@link #MAX_OPERAND} outward: to {@code outerLimit}, or to {@code
+   * innerLimit} if it has that sign. SQL arithmetic would raise an overflow error.
+   */
+  private static Expression saturateEnd(Expression end, Literal outerLimit, double innerLimit) {
+    if (end instanceof Literal(_, Double value) && Math.abs(value) <= MAX_OPERAND) {
+      return end;
+    }
+    return selectCase(
+        isLess(createDouble(MAX_OPERAND), applyFunction(ScalarFunction.ABS, end)),
+        selectCase(
+            innerLimit > 0 ? isLess(ZERO, end) : isLess(end, ZERO),
+            createDouble(innerLimit),
+            outerLimit),
+        end);
   }
 
   /** Returns the ends of the first argument for a function that has steps. */

@@ -7,7 +7,6 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.NULL_DOUBLE;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -78,38 +77,48 @@ public final class RangeEvaluator {
       return ranges;
     }
     List<AggregateCall> calls = new ArrayList<>();
-    List<Assignment> encodedEnds = new ArrayList<>();
     for (Variable variable : measured) {
       // Encoding preserves the order, so only the extremes of a certain column need it.
-      boolean encodesRows = plan.isUncertain(variable) || !variable.type().hasLongEncoding();
+      boolean encodesRows =
+          plan.isUncertain(variable)
+              || !(variable.type().hasLongEncoding() || variable.type().kind() == TypeKind.NUMERIC);
       BoundedValue value = MonthIntervals.openForMerging(plan.getValue(variable));
       for (AggregateFunction function : List.of(AggregateFunction.MIN, AggregateFunction.MAX)) {
         Expression bound = function == AggregateFunction.MIN ? value.low() : value.high();
         Expression argument = encodesRows ? bound : variable;
-        Variable end = context.createVariable("end", argument.type());
-        calls.add(AggregateCall.createCall(end, function, argument));
-        encodedEnds.add(
-            new Assignment(
-                context.createVariable("end", DataType.DOUBLE),
-                ValueEncoding.encodeExpression(end)));
+        calls.add(
+            AggregateCall.createCall(
+                context.createVariable("end", argument.type()), function, argument));
       }
     }
-    Batch ends =
-        context.executePlan(
-            new PlanNode.Project(
-                new PlanNode.Aggregate(plan.node(), List.of(), calls), encodedEnds));
+    Batch ends = context.executePlan(new PlanNode.Aggregate(plan.node(), List.of(), calls));
     for (int index = 0; index < measured.size(); index++) {
-      Range range =
-          ends.getValue(0, 2 * index) instanceof Double low
-                  && ends.getValue(0, 2 * index + 1) instanceof Double high
-              ? RoundingErrors.widenRange(measured.get(index).type(), new Range(low, high))
-              : Range.EMPTY;
+      Range range = readRange(ends, 2 * index, measured.get(index).type());
       for (UnseenRows unseen : plan.unseenRows()) {
         range = range.spanRange(unseen.getRange(measured.get(index)));
       }
       ranges.put(measured.get(index), range);
     }
     return ranges;
+  }
+
+  /** Reads the least and the greatest value of {@code type} from adjacent columns. */
+  private static Range readRange(Batch ends, int lowIndex, DataType type) {
+    Object least = ends.getValue(0, lowIndex);
+    Object greatest = ends.getValue(0, lowIndex + 1);
+    if (least == null || greatest == null) {
+      return Range.EMPTY;
+    }
+    DataType endType = ends.types().get(lowIndex);
+    Range range =
+        new Range(
+            ValueEncoding.encodeValue(endType, least),
+            ValueEncoding.encodeValue(endType, greatest));
+    // A numeric beyond the range of a double is not infinite.
+    return type.kind() == TypeKind.NUMERIC
+            && (range.low() == Double.POSITIVE_INFINITY || range.high() == Double.NEGATIVE_INFINITY)
+        ? Range.UNBOUNDED
+        : RoundingErrors.widenRange(type, range);
   }
 
   private static Expression foldConstant(Expression expression) {

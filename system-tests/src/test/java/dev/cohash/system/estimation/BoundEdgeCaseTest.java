@@ -104,6 +104,31 @@ final class BoundEdgeCaseTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(CASE WHEN id % 2 = 0 THEN 'Infinity'::float8 ELSE id END) * 2 + 1 FROM events",
+        "SELECT sum(id * 1e300::float8) * 1e5 FROM events WHERE id % 50 < 2"
+      })
+  void answersAlthoughArithmeticOnABoundOverflows(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    SplittableRandom random = new SplittableRandom(1);
+    for (int draw = 0; draw < 10; draw++) {
+      assertThat(query.runSample(50, random).table().rows()).hasSize(1);
+    }
+  }
+
+  @Test
+  void broadcastsANumericBeyondTheRangeOfADouble() {
+    String sql =
+        """
+        SELECT count(*) AS total FROM events
+        WHERE (id || 'e900')::numeric >= (SELECT max((id || 'e900')::numeric) FROM events)
+        """;
+
+    assertThat(warehouse.runQuery(sql, Map.of()).table().getValue(0, "total")).isEqualTo("1");
+  }
+
   /** The row with the NULL precedes each NaN, so no answer without it is complete. */
   @ParameterizedTest
   @ValueSource(strings = {"DESC", "NULLS FIRST"})
