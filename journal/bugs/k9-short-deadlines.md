@@ -13,7 +13,11 @@
 
 - **What failed.** With 500 ms, seed 1 refused 2 of 1,451 queries that "P3 answered" judges, both with a deadline of 1 s. They came 6 and 9 s after all nine servers had restarted, on a host with a load average of 80 on 32 CPUs.
   One had a slow final plan, and its smallest sample was late too. For the other no node started a partition: for about 6 s the new processes, which were also compiling and working off a backlog of loads, answered almost nothing, not even samples of 4 partitions.
-  Their event loops have the priority of their workers and compilers, and admission shrinks samples only beyond 12 queries for each coordinator. Changing either was not tried, so that collapse can recur.
+  Their event loops have the priority of their workers and compilers, and admission shrinks samples only beyond 12 queries for each coordinator. With 750 ms, at a load average of 20, seed 1 refused 3 at the same point, one of them at 3 s.
+  Asking only the smallest sample while two queries have no first sample after a quarter of the timeout left 4, all at 1 s, and was not kept. Thread priorities were not tried.
+  Seed 2701 had one refusal 0.27 s late, during planning, 8 s after such a restart; its cause was not isolated.
+
+**That collapse is open, and seed 1 fails on it.** The passing run above had it too: 27 queries of 1 s or more were refused after the restart, against 42, 29 and 17 in the later runs, but its servers counted as starting for 33 s instead of 17.
 
 ## What no system can meet
 An answer needs, one after another, a plan, a message to a node, a step on 1% of the partitions, a message back, and a final plan. No sample shortens that chain,
@@ -27,4 +31,4 @@ every refusal. It requires that the query used its time, that the error does not
 One earlier run had an HTTP response 0.26 s late, of which 0.27 s passed before the server's receipt. That run shared its 6 virtual CPUs with other work, at a load average of 30 to 100, and its history was not kept.
 The receipt is the time at which the event loop has read the request, so authentication and the wait for a worker already count. Only the client's thread, the accept and the read precede it, and none of them blocks:
 they wait for a core, or for a pause of the JVM. On cores of their own, the query logs put that interval at 1 ms in the median and 37 ms at most (341 requests; 11 ms at most through the PostgreSQL protocol, whose connections are already open).
-The wait for a core is therefore the likely cause; it was not reproduced.
+The wait for a core is therefore the likely cause; it was not reproduced. Three longer runs had up to 91 ms.
