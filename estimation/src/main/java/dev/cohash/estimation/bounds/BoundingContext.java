@@ -50,7 +50,7 @@ public final class BoundingContext {
   private double presentShare = 1;
   private long simultaneousCount = 1;
   private Set<AggregateFunction> selectedExtremes = Set.of();
-  private boolean isOneSided;
+  private boolean comparesOnlyExtremes;
   private long maxSharingCount = Long.MAX_VALUE;
 
   /**
@@ -90,7 +90,7 @@ public final class BoundingContext {
     BoundingContext shared = limitSharingCount(1);
     shared.simultaneousCount = Math.max(1, groupCount);
     shared.selectedExtremes = extremes;
-    shared.isOneSided = comparesOnlyExtremes && extremes.size() == 1;
+    shared.comparesOnlyExtremes = comparesOnlyExtremes;
     return shared;
   }
 
@@ -119,12 +119,20 @@ public final class BoundingContext {
    * that of the one group with the true maximum is.
    */
   public boolean isOneSided() {
-    return isOneSided;
+    return comparesOnlyExtremes && selectedExtremes.size() == 1;
   }
 
   /** Returns the probability that the sampling error of one group exceeds its margins. */
   public double getSamplingErrorRate() {
     return errorRate / simultaneousCount;
+  }
+
+  /**
+   * Returns the error rate of the allowance for unseen root keys in one group. Only one group has
+   * an extreme, but each group may have a root key that takes it past a threshold.
+   */
+  public double getUnseenErrorRate() {
+    return comparesOnlyExtremes ? errorRate : getSamplingErrorRate();
   }
 
   /**

@@ -24,6 +24,7 @@ final class ScoreInterval {
 
   private final double errorRate;
   private final double samplingErrorRate;
+  private final double unseenErrorRate;
   private final int rareEventCount;
   private final long maxSharingCount;
   private final double normalQuantile;
@@ -33,11 +34,16 @@ final class ScoreInterval {
   private final List<MixtureMargin> mixtures;
 
   ScoreInterval(double errorRate) {
-    this(errorRate, errorRate, 1, Long.MAX_VALUE);
+    this(errorRate, errorRate, errorRate, 1, Long.MAX_VALUE);
   }
 
   private ScoreInterval(
-      double errorRate, double samplingErrorRate, int rareEventCount, long maxSharingCount) {
+      double errorRate,
+      double samplingErrorRate,
+      double unseenErrorRate,
+      int rareEventCount,
+      long maxSharingCount) {
+    this.unseenErrorRate = unseenErrorRate;
     this.maxSharingCount = maxSharingCount;
     this.rareEventCount = rareEventCount;
     this.errorRate = errorRate;
@@ -61,13 +67,14 @@ final class ScoreInterval {
         : new ScoreInterval(
             context.getErrorRate(),
             context.getSamplingErrorRate(),
+            context.getUnseenErrorRate(),
             context.countRareEvents(),
             context.getMaxSharingCount());
   }
 
   /** Returns intervals of which only one has to hold, at the whole error rate. */
   ScoreInterval createIndividualInterval() {
-    return new ScoreInterval(errorRate, errorRate, 1, maxSharingCount);
+    return new ScoreInterval(errorRate, errorRate, errorRate, 1, maxSharingCount);
   }
 
   /**
@@ -111,7 +118,7 @@ final class ScoreInterval {
 
   /** Returns a weight for {@link UnseenAllowance}. One below that of level 0 is ignored. */
   double getLevelWeight(int level) {
-    return UNSEEN_SHARE * errorRate * Math.pow(2, level / 2.0);
+    return UNSEEN_SHARE * unseenErrorRate * Math.pow(2, level / 2.0);
   }
 
   /**

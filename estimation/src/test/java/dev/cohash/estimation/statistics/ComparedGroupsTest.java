@@ -5,6 +5,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
@@ -117,5 +118,23 @@ final class ComparedGroupsTest extends SecondLevelFixture {
     addProducts(300, _ -> 20);
     IntStream.range(0, 60).forEach(index -> sales.add(new Sale(-1 - index % 2, 0, 1, 1)));
     assertCovers(addCall(AggregateFunction.MAX, total), 50);
+  }
+
+  /** Each of 80 customers decides the median of a product, and 1.2 of them are missing. */
+  @Test
+  void coversACountOfGroupsThatEachRarelyLackTheirLargeCustomer() {
+    addProducts(200, _ -> 40);
+    IntStream.range(0, 4000)
+        .forEach(index -> sales.add(new Sale(-1 - index % 80, index % 80, 1, 2)));
+    IntStream.range(0, 8000).forEach(index -> sales.add(new Sale(-100 - index / 10, 200, 1, 1)));
+    PlanNode medians =
+        aggregateGroups(
+            AggregateCall.createCall(
+                total, AggregateFunction.PERCENTILE_DISC, PRICE, createDouble(0.5)));
+    assertCovers(
+        medians,
+        addCall(
+            AggregateFunction.COUNT, keepWhere(isLess(createDouble(1.5), total), createDouble(1))),
+        98.5);
   }
 }
