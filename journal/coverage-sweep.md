@@ -38,6 +38,8 @@ are a weak search; [replicates.md](replicates.md) lists what 600 found in new co
 | 141 | About 400 random, then stopped | A rare nullable sum covered 91% |
 | 151, 152, 154 | 1,024 random, 228 fixed, 160 on 8 partitions | On 8 partitions a maximum covered 83%, after a narrowing of that day |
 | 161, 164 | 1,024 random, 160 on 8 partitions, at eeabe388 | Nothing |
+| 281, 283, 284 | 271 fixed, 1,024 random, 256 spreads and contrasts, at 05caa622 | A maximum covered 91.7%; see [concentrated-customer-in-any-group.md](bugs/concentrated-customer-in-any-group.md) |
+| 291, 293, 295, 282 | 282 fixed, 1,024 random, 160 on 8 partitions, 157 fixed from 80% to 99%, with the first fix of that | Nothing |
 
 A square now gets its proven bound. The same coincidence broke a product of two different columns in a module test (47%), so a proportional column must also be as large, per mean, as either factor.
 

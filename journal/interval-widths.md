@@ -217,3 +217,78 @@ Seed 153, 20 draws; half-widths in percent. A ratio is uncertain by about a fift
 | `best_day_by_category` | 0.26 | 22 | 13 | 21 |
 
 The hashes of the later runs name builds that never landed. Their changes of the estimator landed together, after `bb043029`.
+
+## After the corrections of coverage
+
+The same data and draws as the last table, with [the proven bound of a product](bugs/proportional-column-allowance.md) and [the allowance in a deciding group](bugs/concentrated-customer-in-any-group.md).
+The later changes of that allowance altered no pricing query's width on 100,000 lines.
+
+| Included | Within ±5%, before | After | Median ratio, before | After |
+|---|---:|---:|---:|---:|
+| 99.9% | 57 | 57 | 1.7 | 1.66 |
+| 50% | 41 | 38 | 1.32 | 1.54 |
+| A quarter of the buckets | 19 | 18 | 7.9 | 10.7 |
+
+The first fix widens the margins and prices at half, such as `category_region_margin` from 1.1% to 16%. The second takes `best_day_by_category` from 13% to 291%.
+
+| Query | 99.9% | Ratio | 50% | Ratio |
+|---|---:|---:|---:|---:|
+| `discount_cost` | 0.0148 | 1.59 | 1.61 | 5.06 |
+| `discount_summary` | 0.0172 | 1.60 | 0.860 | 1.54 |
+| `period_revenue` | 0.0276 | 1.95 | 0.692 | 1.22 |
+| `monthly_segment_revenue` | 0.113 | 1.10 | 3.45 | 1.09 |
+| `category_region_margin` | 0.0497 | 1.66 | 16.1 | 18.4 |
+| `category_margin_rate` | 0.0288 | 1.57 | 78.7 | 195 |
+| `product_revenue` | 0.0506 | 0.420 | 46.0 | 1.21 |
+| `top_products` | 0.249 | 2.99 | 7.75 | 3.73 |
+| `top_stores` | 0.215 | 2.30 | 3.95 | 1.57 |
+| `deep_discount_brands` | 0.0693 | 1.65 | 1.56 | 1.12 |
+| `realized_price` | 0.156 | 1.88 | 242 | 23.6 |
+| `promoted_share` | 0.0624 | 1.93 | 1.37 | 1.32 |
+| `promotion_lift` | 0.0238 | 2.10 | 10.7 | 15.6 |
+| `price_bands` | 0.00555 | 1.67 | 0.122 | 1.20 |
+| `weekday_demand` | 0.0407 | 1.34 | 1.03 | 1.16 |
+| `weekly_product_price` | 0.193 | 1.67 | 52.9 | 85.7 |
+| `daily_orders` | 0.124 | 1.30 | 2.92 | 1.03 |
+| `guest_revenue` | 0.0590 | 1.70 | 1.34 | 1.20 |
+| `loyalty_discount` | 0.0969 | 1.98 | 64.1 | 37.1 |
+| `rare_segment_revenue` | 0.452 | 1.78 | 81.1 | 7.01 |
+| `discount_range` | 0.0116 | 1.97 | 0.206 | 1.11 |
+| `below_cost_sales` | 0.0815 | 1.43 | 983 | 198 |
+| `year_over_year` | 0.0378 | 1.58 | 0.948 | 1.11 |
+| `refund_reasons` | 0.129 | 1.23 | 2.97 | 1.05 |
+| `signup_cohorts` | 0.115 | 1.49 | 2.78 | 0.994 |
+| `store_category_revenue` | 0.265 | 1.21 | 6.70 | 1.05 |
+| `high_spenders` | 0.0340 | 0.947 | 0.992 | 0.991 |
+| `basket_size` | 0.0161 | 1.47 | 0.332 | 1.29 |
+| `category_buyers` | 0.0278 | 0.857 | 0.961 | 1.03 |
+| `promoted_orders` | 0.0176 | 1.47 | 0.402 | 1.05 |
+| `lapsed_customers` | 0.0440 | 1.10 | 1.30 | 0.989 |
+| `above_average_lines` | 0.0144 | 1.51 | 0.430 | 1.39 |
+| `return_rate` | 0.0557 | 1.26 | 1.38 | 0.976 |
+| `median_line` | 0.131 | 1.75 | 7.11 | 10.9 |
+| `category_share` | 0.0540 | 2.02 | 1.60 | 1.80 |
+| `discount_elasticity` | 0.0554 | 1.84 | 2.10 | 1.54 |
+| `revenue_by_text_expression` | 0.0502 | 1.30 | 1.80 | 1.01 |
+| `buyers_by_category` | 0.0106 | 1.07 | 0.328 | 1.05 |
+| `monthly_buyers` | 0.0202 | 1.03 | 0.651 | 1.13 |
+| `products_by_store` | 0.430 | 1.61 | 22.3 | 2.23 |
+| `promotion_share_bands` | 0.0865 | 2.11 | 1.17 | 1.09 |
+| `orders_above_own_average` | 0.117 | 10.2 | 4.18 | 11.3 |
+| `days_between_orders` | 0.0853 | 5.59 | 12.1 | 22.7 |
+| `first_order_channel` | 0.0587 | 3.58 | 0.586 | 1.13 |
+| `repurchase_price_ratio` | 1.17 | 5300 | 6070 | 233000 |
+| `cohort_retention` | 0.0130 | 1.09 | 0.409 | 1.03 |
+| `category_affinity` | 0.0798 | 1.35 | 2.93 | 1.54 |
+| `price_percentile` | 0.137 | 1.50 | 2.78 | 8.69 |
+| `median_basket` | 0.0238 | 2.50 | 1.07 | 3.75 |
+| `category_elasticity` | 7.78 | 14.9 | 828 | 53.2 |
+| `top_customers` | 0.888 | 1.93 | 106 | 5.27 |
+| `overall_margin` | 0.00459 | 1.93 | 2.88 | 36.0 |
+| `two_distinct_counts` | 0.0840 | 13 | 2.44 | 1.54 |
+| `returning_share` | 0.0363 | 1.11 | 1.08 | 1.03 |
+| `never_returned` | 0.0416 | 1.22 | 1.22 | 1.15 |
+| `dearest_line_last_week` | 0.167 | 1.73 | 12.2 | 3.88 |
+| `line_price_spread` | 5.44 | 3.31 | 52900 | 144000 |
+| `abc_classes` | 0.129 | 26.8 | 40.7 | 26 |
+| `best_day_by_category` | 0.258 | 22.0 | 291 | 43.6 |

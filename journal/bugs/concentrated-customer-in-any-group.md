@@ -25,9 +25,11 @@ The replicates also add the amount in parts of up to a whole customer, and all o
 
 I first gave only extremes the whole allowance; the other three rows of the table came from further queries on the same data. Parts of only the largest customer's size were rejected on paper: they undercount smaller customers who also cross a threshold.
 
+With 1.5% missing, a count of the products above a threshold still covered 62% when 80 customers each decided one, since each was rare enough to be ignored. That allowance now has the groups' simultaneous error rate, unless only extremes are read.
+
 ## Test
 
-`concentrated_customer_in_any_group.py`, `concentrated_customers.sql` in `CoverageSweepTest`, `ComparedGroupsTest`, `GroupComparisonsTest` and `ReplicateEnvelopeTest`.
+`concentrated_customers.sql` in `CoverageSweepTest`, `ComparedGroupsTest`, `GroupComparisonsTest` and `ReplicateEnvelopeTest`.
 
 ## Cost
 
