@@ -25,6 +25,10 @@ final class FileRows {
   private final List<Integer> loadedFieldIndexes = new ArrayList<>();
   private final List<Integer> unnamedFieldIndexes = new ArrayList<>();
   private final ValueReader valueReader;
+
+  /** Reads the string columns of a typed file as those of a CSV file. */
+  private final ValueReader textReader;
+
   private final FileOptions options;
 
   private long rowCount;
@@ -34,6 +38,10 @@ final class FileRows {
     this.table = table;
     this.options = options;
     valueReader = new ValueReader(options, source.getNumberStyle());
+    textReader =
+        source.getNumberStyle() == RowSource.NumberStyle.TYPED
+            ? new ValueReader(options, RowSource.NumberStyle.DECIMAL_POINT)
+            : valueReader;
     List<String> names = source.getFieldNames();
     List<Column> columns = new ArrayList<>();
     for (String name : names) {
@@ -138,7 +146,9 @@ final class FileRows {
       int fieldIndex = loadedFieldIndexes.get(index);
       String field = fields[fieldIndex];
       try {
-        values[index] = valueReader.readValue(layout.columns().get(fieldIndex), field);
+        values[index] =
+            (source.isTextField(fieldIndex) ? textReader : valueReader)
+                .readValue(layout.columns().get(fieldIndex), field);
       } catch (SqlException e) {
         valid = false;
         String location =

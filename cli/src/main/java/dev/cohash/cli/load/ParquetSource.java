@@ -2,6 +2,7 @@ package dev.cohash.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -26,12 +27,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +63,12 @@ final class ParquetSource implements RowSource {
   private final ParquetFileReader file;
   private final List<String> fieldNames;
 
+  /** Of the fields, from the start of {@link #readRows}. */
+  private List<ColumnSchema> columns = List.of();
+
+  /** Read only if a timestamp or date column would drop the offset of an instant. */
+  private final Supplier<Map<String, ZoneId>> zonesByName;
+
   ParquetSource(Path path, FileOptions options, LongConsumer positionListener) throws IOException {
     this.byteCount = Files.size(path);
     this.positionListener = positionListener;
@@ -73,6 +83,9 @@ final class ParquetSource implements RowSource {
             .map(SchemaNode::name)
             .filter(name -> !options.isIgnored(name))
             .toList();
+    zonesByName =
+        Suppliers.memoize(
+            () -> ArrowTimeZones.readZones(file.getFileMetaData().keyValueMetadata()));
   }
 
   @Override
@@ -86,9 +99,19 @@ final class ParquetSource implements RowSource {
   }
 
   @Override
+  public boolean isTextField(int fieldIndex) {
+    return isText(columns.get(fieldIndex));
+  }
+
+  private static boolean isText(ColumnSchema column) {
+    return column.type() == PhysicalType.BYTE_ARRAY
+        && (column.logicalType() == null || column.logicalType() instanceof LogicalType.StringType);
+  }
+
+  @Override
   public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
-    List<ColumnSchema> columns = fieldNames.stream().map(this::getFlatColumn).toList();
+    columns = fieldNames.stream().map(this::getFlatColumn).toList();
     @Nullable String[] fields = new String[columns.size()];
     long rowCount = file.getFileMetaData().numRows();
     long rowNumber = 0;
@@ -98,7 +121,7 @@ final class ParquetSource implements RowSource {
         continue;
       }
       try (RowReader rows = openRows(rowNumber, group.numRows())) {
-        while (readRow(rows, columns, layout, fields)) {
+        while (readRow(rows, layout, fields)) {
           listener.acceptRow(++rowNumber, fields);
         }
       }
@@ -145,8 +168,7 @@ final class ParquetSource implements RowSource {
   }
 
   /** Fills {@code fields}; returns false at the end of the file. */
-  private static boolean readRow(
-      RowReader rows, List<ColumnSchema> columns, Table layout, @Nullable String[] fields) {
+  private boolean readRow(RowReader rows, Table layout, @Nullable String[] fields) {
     try {
       if (!rows.hasNext()) {
         return false;
@@ -166,16 +188,13 @@ final class ParquetSource implements RowSource {
     }
   }
 
-  private static String formatValue(
-      RowReader rows, int index, ColumnSchema column, DataType targetType) {
+  private String formatValue(RowReader rows, int index, ColumnSchema column, DataType targetType) {
     if (column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
       return column.type() == PhysicalType.INT64
           ? Long.toUnsignedString(rows.getLong(index))
           : Integer.toUnsignedString(rows.getInt(index));
     }
-    if (column.type() == PhysicalType.BYTE_ARRAY
-        && (column.logicalType() == null
-            || column.logicalType() instanceof LogicalType.StringType)) {
+    if (isText(column)) {
       return decodeText(column, rows.getBinary(index));
     }
     Object value =
@@ -188,14 +207,21 @@ final class ParquetSource implements RowSource {
       case LocalDateTime timestamp when timestamp.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
           timestamp.toString();
       case Instant instant when instant.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
-          instant.toString();
+          instant.atZone(getZone(column, targetType)).toOffsetDateTime().toString();
       case String _, Number _, Boolean _, UUID _ -> value.toString();
       case LocalDate _ -> TextFormat.formatValue(DataType.DATE, value, ZoneOffset.UTC);
       case LocalDateTime _ -> TextFormat.formatValue(DataType.TIMESTAMP, value, ZoneOffset.UTC);
-      case Instant _ -> TextFormat.formatValue(DataType.TIMESTAMPTZ, value, ZoneOffset.UTC);
+      case Instant _ ->
+          TextFormat.formatValue(DataType.TIMESTAMPTZ, value, getZone(column, targetType));
       case byte[] _ -> throw createTypeError(column.name(), "binary data");
       default -> throw createTypeError(column.name(), "of type " + column.logicalType());
     };
+  }
+
+  private ZoneId getZone(ColumnSchema column, DataType targetType) {
+    return targetType.kind() == TypeKind.TIMESTAMP || targetType.kind() == TypeKind.DATE
+        ? zonesByName.get().getOrDefault(column.name(), ZoneOffset.UTC)
+        : ZoneOffset.UTC;
   }
 
   /**

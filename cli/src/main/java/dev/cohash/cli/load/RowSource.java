@@ -55,6 +55,11 @@ interface RowSource extends Closeable {
 
   NumberStyle getNumberStyle();
 
+  /** Returns whether the file stores a field as text, and not as a binary type. */
+  default boolean isTextField(int fieldIndex) {
+    return true;
+  }
+
   /**
    * Reads every record. Line numbers increase; in a file without lines they count the records.
    *

@@ -147,7 +147,7 @@ final class WindowBinder {
           case ROW_NUMBER, RANK, DENSE_RANK -> DataType.BIGINT;
           case PERCENT_RANK, CUME_DIST -> DataType.DOUBLE;
           case NTILE -> DataType.INTEGER;
-          default -> converted.getFirst().type();
+          default -> Types.removePrecision(converted.getFirst().type());
         };
     return addCall(function, type, converted, window);
   }

@@ -131,7 +131,7 @@ public final class Operators {
           createCall(Types.removePrecision(operand.type()), ScalarFunction.NEGATE, operand));
     }
     return symbol.equals("+") && kind.isNumber()
-        ? Optional.of(operand)
+        ? Optional.of(Expressions.createCast(operand, Types.removePrecision(operand.type())))
         : OVERLOADS.findCall(symbol, operands, context);
   }
 
