@@ -1,0 +1,27 @@
+"""P2: the estimate of the rows without a match in a broadcast is near the true value.
+
+With --control, the broadcast table is distributed by the join key.
+
+Expected: at 50% of the partitions, the mean estimate is within 20% of the true value. With the bug, it is at least
+1.4 times that, inside valid bounds.
+"""
+
+from harness import IS_CONTROL, report_result, start_cluster
+from interval_checks import fetch_exact, fetch_samples, open_session
+
+DRAW_COUNT = 10
+DISTRIBUTION_KEY = "code" if IS_CONTROL else "return_id"
+STATEMENTS = [
+    "CREATE TABLE sales (sale_id integer PRIMARY KEY, code integer)",
+    f"CREATE TABLE returns (return_id integer, code integer) DISTRIBUTED BY ({DISTRIBUTION_KEY})",
+    "INSERT INTO sales SELECT i, -i FROM generate_series(1, 8000) AS g (i)",
+    "INSERT INTO returns SELECT 10000 + i, -i FROM generate_series(1, 6000) AS g (i)",
+]
+QUERY = "SELECT count(*) AS value FROM sales s WHERE NOT EXISTS (SELECT 1 FROM returns r WHERE r.code = s.code)"
+
+with start_cluster(2, 50) as cluster, open_session(cluster) as connection:
+    for statement in STATEMENTS:
+        connection.execute(statement)
+    expected = fetch_exact(connection, QUERY)[0]["value"]
+    mean = sum(row["value"] for (row,) in fetch_samples(connection, QUERY, 50, DRAW_COUNT)) / DRAW_COUNT
+report_result(abs(mean / expected - 1) <= 0.2, f"the mean estimate is {mean:.0f} for a true {expected}")
