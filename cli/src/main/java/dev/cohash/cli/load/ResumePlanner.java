@@ -118,7 +118,9 @@ final class ResumePlanner {
     }
     DirectoryBatchId id = directory.id().get();
     String location = id.location();
-    Optional<String> legacyId = findLegacyId(directory);
+    // A later upsert of the directory has superseded what an earlier release loaded.
+    Optional<String> legacyId =
+        upsert && !listLoadedIds(batch, id).isEmpty() ? Optional.empty() : findLegacyId(directory);
     List<CommittedId> relevantIds = listMatchingIds(id);
     if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
         && (legacyId.isPresent() || !relevantIds.isEmpty())) {
@@ -182,12 +184,16 @@ final class ResumePlanner {
    * an id that differs from the first.
    */
   private boolean isReverted(BatchFiles batch, DirectoryBatchId id, List<CommittedId> matchingIds) {
-    List<CommittedId> loadedIds =
-        idsByLocation.get(id.location()).stream()
-            .filter(committed -> sharesTable(committed.id(), id) && committed.hasName(batch.name()))
-            .toList();
+    List<CommittedId> loadedIds = listLoadedIds(batch, id);
     return !Collections.disjoint(loadedIds, matchingIds)
         && !matchingIds.contains(loadedIds.getLast());
+  }
+
+  /** Returns the ids under which the directory was loaded with any files, in commit order. */
+  private List<CommittedId> listLoadedIds(BatchFiles batch, DirectoryBatchId id) {
+    return idsByLocation.get(id.location()).stream()
+        .filter(committed -> sharesTable(committed.id(), id) && committed.hasName(batch.name()))
+        .toList();
   }
 
   /** Keeps the files whose tables were created after the directory was loaded. */

@@ -70,6 +70,9 @@ final class Transaction {
   /** The load version that the running write statement reads, if there is one. */
   private @Nullable Long activeWriteVersion;
 
+  /** The load version that the last statement reads. */
+  private long statementVersion;
+
   /** Whether the last write statement has read a table. */
   private boolean hasWriteReadTables;
 
@@ -241,7 +244,7 @@ final class Transaction {
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
     catalog.tables().stream()
         .filter(table -> tableIds.contains(table.id()))
-        .forEach(schemaChanges::recordNames);
+        .forEach(table -> schemaChanges.recordRead(table, statementVersion));
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : tableIds) {
@@ -251,6 +254,15 @@ final class Transaction {
       tableIds.forEach(schemaChanges::recordQuery);
     }
     return batch == null ? query : batch.applyWrites(query, catalog);
+  }
+
+  void setStatementVersion(long loadVersion) {
+    statementVersion = loadVersion;
+  }
+
+  /** See {@link SchemaChanges#checkNotReloaded}. */
+  void checkNotReloaded(Table table) {
+    schemaChanges.checkNotReloaded(table, statementVersion);
   }
 
   /** Returns the batch for a statement that writes rows of {@code target}. */

@@ -4,9 +4,7 @@ import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
@@ -43,7 +41,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE and DELETE to the queries that compute their rows, and TRUNCATE. */
@@ -134,7 +131,7 @@ final class ModificationBinder {
             context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
     // As in PostgreSQL, WHERE decides the type of a parameter that SET also uses.
     Expression condition = binder.bindCondition(update.where(), "WHERE");
-    Map<String, ParsedExpression> values = new HashMap<>(update.assignments());
+    Map<String, ParsedExpression> values = new LinkedHashMap<>(update.assignments());
     for (Column column : table.columns()) {
       values.putIfAbsent(
           column.name(),
@@ -292,23 +289,29 @@ final class ModificationBinder {
   }
 
   /**
-   * Returns the assignments by ascending column index. All are bound before any is converted, so
-   * that one column cannot narrow a parameter of another.
+   * Returns the assignments by ascending column index. All are bound, in the written order, before
+   * any is converted, so that one column cannot narrow a parameter of another.
    */
   private Map<Integer, Expression> bindAssignments(
       ExpressionBinder binder, Table table, Map<String, ParsedExpression> values) {
-    Map<Integer, Supplier<Expression>> conversions = new LinkedHashMap<>();
+    Map<String, Expression> boundValues = new HashMap<>();
+    values.forEach(
+        (name, value) -> {
+          if (!(value instanceof DefaultValue)) {
+            boundValues.put(name, binder.bindExpression(value));
+          }
+        });
+    Map<Integer, Expression> assignments = new LinkedHashMap<>();
     for (int index = 0; index < table.columns().size(); index++) {
       Column column = table.columns().get(index);
-      ParsedExpression value = values.get(column.name());
-      if (value instanceof DefaultValue) {
-        conversions.put(index, () -> defaultBinder.bindDefault(column));
-      } else if (value != null) {
-        Expression bound = binder.bindExpression(value);
-        conversions.put(index, () -> context.getCoercer().assignValue(bound, column));
+      Expression bound = boundValues.get(column.name());
+      if (bound != null) {
+        assignments.put(index, context.getCoercer().assignValue(bound, column));
+      } else if (values.containsKey(column.name())) {
+        assignments.put(index, defaultBinder.bindDefault(column));
       }
     }
-    return ImmutableMap.copyOf(Maps.transformValues(conversions, Supplier::get));
+    return assignments;
   }
 
   private static void checkConflictTarget(Table table, Command.OnConflict onConflict) {
