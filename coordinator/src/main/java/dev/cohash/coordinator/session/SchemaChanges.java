@@ -6,18 +6,14 @@ import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.metadata.MetadataService;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.CatalogEditor;
 import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,9 +51,6 @@ final class SchemaChanges {
 
   private ReadTables readTables = ReadTables.EMPTY;
 
-  /** By table id, the version at which any statement first read it. */
-  private final Map<Integer, Long> firstReadVersions = new HashMap<>();
-
   SchemaChanges(MetadataService metadata) {
     this.metadata = metadata;
   }
@@ -92,30 +85,9 @@ final class SchemaChanges {
     return preview.notices();
   }
 
-  /** Records that any statement reads {@code table}, by its names, at {@code loadVersion}. */
-  void recordRead(Table table, long loadVersion) {
+  /** Records the names by which any statement reads {@code table}. */
+  void recordNames(Table table) {
     readTables = readTables.addTable(table);
-    firstReadVersions.putIfAbsent(table.id(), loadVersion);
-  }
-
-  /**
-   * Precedes a removal of the rows that {@code table} has at {@code loadVersion}. Fails with 40001
-   * if they may have replaced the rows that the transaction has read, and perhaps copied.
-   */
-  void checkNotReloaded(Table table, long loadVersion) {
-    long readVersion = firstReadVersions.getOrDefault(table.id(), loadVersion);
-    if (readVersion < loadVersion
-        && metadata.listWrites(table.id(), readVersion, loadVersion).stream()
-            .anyMatch(
-                write ->
-                    write.removesRows()
-                        && Arrays.equals(write.keys().bounds(), KeyRanges.ALL.bounds()))) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: a concurrent transaction may have truncated table \"%s\" after this one had read it"
-              .formatted(table.name()),
-          "Nothing was stored. Repeat the transaction.");
-    }
   }
 
   /** See {@link ReadTables#checkTarget}. */
@@ -139,7 +111,6 @@ final class SchemaChanges {
   /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
   void recordRemovals(List<Table> tables, long loadVersion) {
     tables.forEach(this::checkTarget);
-    tables.forEach(table -> checkNotReloaded(table, loadVersion));
     Map<Integer, Long> versions = new TreeMap<>(removalVersions);
     tables.forEach(
         table ->
@@ -213,7 +184,6 @@ final class SchemaChanges {
     columnRemovalVersions = Map.of();
     firstAccessVersions.clear();
     readTableIds.clear();
-    firstReadVersions.clear();
     readTables = ReadTables.EMPTY;
     if (!reservedTableIds.isEmpty()) {
       metadata.releaseTableIds(List.copyOf(reservedTableIds));

@@ -518,7 +518,6 @@ public final class Session implements ClientSession {
         List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
       ClusterState state = committedRead.state();
       long loadVersion = settings.getPinnedLoadVersion().orElse(state.getLoadVersion());
-      transaction.setStatementVersion(loadVersion);
       // A purge waits for the deletion of moved replicas, which its own lease would prevent.
       try (var _ =
           parsed.isPurge()

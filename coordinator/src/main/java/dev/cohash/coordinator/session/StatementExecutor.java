@@ -402,7 +402,6 @@ final class StatementExecutor {
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
     beginWrite(AccessLevel.LOADER, "DELETE", execution);
     checkPinnedTarget(delete.table(), execution);
-    transaction.checkNotReloaded(delete.table());
     LoadBatch batch = transaction.getBatchFor(delete.table());
     batch.digestStatement(delete.table(), execution.text().get(), delete.keys());
     Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());

@@ -70,9 +70,6 @@ final class Transaction {
   /** The load version that the running write statement reads, if there is one. */
   private @Nullable Long activeWriteVersion;
 
-  /** The load version that the last statement reads. */
-  private long statementVersion;
-
   /** Whether the last write statement has read a table. */
   private boolean hasWriteReadTables;
 
@@ -244,7 +241,7 @@ final class Transaction {
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
     catalog.tables().stream()
         .filter(table -> tableIds.contains(table.id()))
-        .forEach(table -> schemaChanges.recordRead(table, statementVersion));
+        .forEach(schemaChanges::recordNames);
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : tableIds) {
@@ -254,15 +251,6 @@ final class Transaction {
       tableIds.forEach(schemaChanges::recordQuery);
     }
     return batch == null ? query : batch.applyWrites(query, catalog);
-  }
-
-  void setStatementVersion(long loadVersion) {
-    statementVersion = loadVersion;
-  }
-
-  /** See {@link SchemaChanges#checkNotReloaded}. */
-  void checkNotReloaded(Table table) {
-    schemaChanges.checkNotReloaded(table, statementVersion);
   }
 
   /** Returns the batch for a statement that writes rows of {@code target}. */

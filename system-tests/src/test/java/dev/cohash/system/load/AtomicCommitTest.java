@@ -398,25 +398,6 @@ class AtomicCommitTest {
     assertThat(readRows(other, "stage")).containsExactly("2 new");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM stage", "TRUNCATE stage", "DROP TABLE stage"})
-  void keepsRowsThatWereReloadedAfterARead(String removal) throws SQLException {
-    execute(connection, "BEGIN; TABLE stage");
-    execute(other, "TRUNCATE stage; INSERT INTO stage VALUES (2, 'new')");
-
-    assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
-    assertThat(readRows(other, "stage")).containsExactly("2 new");
-  }
-
-  @Test
-  void deletesRowsAfterAConcurrentDeletionOfOthers() throws SQLException {
-    execute(connection, "BEGIN; TABLE customers");
-    execute(other, "DELETE FROM customers WHERE id = 1");
-    execute(connection, "DELETE FROM customers WHERE id = 2; COMMIT");
-
-    assertThat(readRows(other, "customers")).isEmpty();
-  }
-
   @Test
   void keepsAColumnThatTookTheNameOfOneThatWasRead() throws SQLException {
     execute(other, "ALTER TABLE stage ADD next text; UPDATE stage SET next = 'new'");
