@@ -74,17 +74,20 @@ class RepairTest {
       for (int nodeId = 0; nodeId < 4; nodeId++) {
         await().atMost(TIMEOUT).until(createStagingCheck(nodeId), hasFiles -> !hasFiles);
       }
-      // Without these directories the pair answers key lookups, but cannot stage.
-      Files.delete(getStagingDirectory(0));
-      Files.delete(getStagingDirectory(1));
+      // With files in place of these directories, the pair answers key lookups, but cannot stage.
+      for (int nodeId = 0; nodeId < 2; nodeId++) {
+        Files.delete(getStagingDirectory(nodeId));
+        Files.createFile(getStagingDirectory(nodeId));
+      }
       Future<Long> upsert =
           executor.submit(
               () ->
                   copyIn(connection, "COPY events FROM STDIN (ON_CONFLICT update)", formatRows()));
       await().atMost(TIMEOUT).until(createStagingCheck(2));
       await().during(Duration.ofSeconds(1)).until(() -> !upsert.isDone());
-      Files.createDirectory(getStagingDirectory(0));
-      Files.createDirectory(getStagingDirectory(1));
+      // A node creates a missing directory again.
+      Files.delete(getStagingDirectory(0));
+      Files.delete(getStagingDirectory(1));
 
       assertThat(upsert.get()).isEqualTo(ROW_COUNT);
       assertExactSum(cluster);
