@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
+import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.StatementRecord;
@@ -59,7 +60,8 @@ final class BatchAttempt {
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
             ? change.statement().toString()
             : statement.sql());
-    parameters.forEach(parameter -> addText(parameter == null ? "" : "=" + parameter));
+    parameters.forEach(
+        parameter -> addText(parameter == null ? "" : "=" + StatementText.formatValue(parameter)));
     addText(settings.getValue(Setting.TIME_ZONE) + " " + settings.getValue(Setting.DATE_STYLE));
     temporaryNames =
         ImmutableSet.<String>builder()

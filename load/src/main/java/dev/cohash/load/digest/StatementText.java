@@ -1,16 +1,30 @@
 package dev.cohash.load.digest;
 
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** A statement as the client sent it. */
 public record StatementText(String sql, List<@Nullable Object> parameters) {
   /** Returns a text that differs for any two lists of parameters. */
   public String formatText() {
-    return parameters.stream()
-        .map(value -> value == null ? "null" : value.toString().length() + ":" + value)
-        .collect(Collectors.joining(" ", sql.length() + ":" + sql + " ", ""));
+    return sql.length() + ":" + sql + " " + formatValues(parameters);
+  }
+
+  /** Returns a text that differs for any two values of one type, including an array type. */
+  public static String formatValue(Object value) {
+    return value instanceof List<?> elements
+        ? "[" + formatValues(elements) + "]"
+        : value.toString();
+  }
+
+  private static String formatValues(List<? extends @Nullable Object> values) {
+    StringJoiner joiner = new StringJoiner(" ");
+    for (Object value : values) {
+      String text = value == null ? null : formatValue(value);
+      joiner.add(text == null ? "null" : text.length() + ":" + text);
+    }
+    return joiner.toString();
   }
 
   /** Returns the text that formats 1 and 2 digested. */

@@ -63,7 +63,12 @@ class ContentDigestTest {
             Stream.of(
                     Arrays.<Object>asList("a, b", "null"),
                     Arrays.<Object>asList("a", "b, null"),
-                    Arrays.<Object>asList("a, b", null))
+                    Arrays.<Object>asList("a, b", null),
+                    List.<Object>of(List.of("a, b", "null")),
+                    List.<Object>of(List.of("a", "b", "null")),
+                    List.<Object>of(Arrays.asList("a", "b", null)),
+                    List.<Object>of(List.of("")),
+                    List.<Object>of(List.of()))
                 .map(
                     parameters -> {
                       ContentDigest digest = new ContentDigest(_ -> List.of("1"));

@@ -6,6 +6,7 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
@@ -243,6 +244,23 @@ class ResendTest {
     }
     assertThat(queryColumn(connection, "SELECT price FROM stage"))
         .containsExactly("0.1234567890123");
+  }
+
+  @Test
+  void distinguishesArrayParametersThatPrintAlike() throws SQLException {
+    String sql = "UPDATE stage SET price = cardinality(?::text[])";
+    beginBatch(connection);
+    executeUntyped(sql, "{a,b}");
+    assertThat(commitBatch(connection)).isFalse();
+    beginBatch(connection);
+    executeUntyped(sql, "{a,b}");
+    assertThat(commitBatch(connection)).isTrue();
+    beginBatch(connection);
+    executeUntyped(sql, "{\"a, b\"}");
+    assertThatExceptionOfType(SQLException.class)
+        .isThrownBy(() -> commitBatch(connection))
+        .extracting(SQLException::getSQLState)
+        .isEqualTo("23505");
   }
 
   @Test
