@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
@@ -13,10 +15,12 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.statement.Statement;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +48,8 @@ final class BinderTest {
           INSERT INTO products VALUES ($1, $2, $3) => [integer, character varying, numeric]
           INSERT INTO orders (order_id, order_date) SELECT $1, $2 => [bigint, date]
           INSERT INTO orders (order_id, customer_id) VALUES ($1, $1) => [bigint]
+          INSERT INTO orders (order_id, total) VALUES (1, $1), ($1, DEFAULT) => [numeric]
+          INSERT INTO orders (order_id, total) VALUES ($1, 1), (2, $1 + 0.5) => [bigint]
           UPDATE orders SET total = $1 WHERE customer_id = $1 => [bigint]
           """)
   void infersParameterTypes(String sql, String expectedTypes) {
@@ -58,14 +64,36 @@ final class BinderTest {
         "INSERT INTO orders (order_id, total) VALUES ($1, $1)",
         "INSERT INTO orders (order_id, total) SELECT $1, $1",
         "UPDATE orders SET customer_id = $1, total = $1",
+        "UPDATE labels SET code = $1, title = $1",
+        "INSERT INTO labels VALUES (1, $1, $1)",
         "INSERT INTO orders (order_id) VALUES (1) ON CONFLICT (order_id) DO UPDATE SET customer_id = $1, total = $1"
       })
   void refusesOneParameterForColumnsOfDifferentTypes(String sql) {
+    schema.executeDdl("CREATE TABLE labels (id integer PRIMARY KEY, code char(5), title text)");
     assertThatThrownBy(
             () ->
                 Binder.describeStatement(
                     TestSchema.parseStatement(sql), schema.createContext(), List.of()))
         .hasMessage("inconsistent types deduced for parameter $1");
+  }
+
+  @Test
+  void keepsColumnTypesOfViewFromEarlierRelease() {
+    DataType charType = new DataType(TypeKind.CHAR, DataType.UNSPECIFIED, 0, null);
+    schema.addView(
+        new View(
+            "stored",
+            List.of(
+                new Column("day", DataType.TIMESTAMP, true), new Column("code", charType, true)),
+            """
+            SELECT nullif(date '2024-01-02', timestamp '2024-01-01'), code
+            FROM (SELECT 'a' AS code UNION SELECT 'b' UNION SELECT 'c'::char(3)) AS codes
+            """,
+            Map.of(),
+            null));
+    assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
+        .extracting(Variable::type)
+        .containsExactly(DataType.TIMESTAMP, charType);
   }
 
   @Test

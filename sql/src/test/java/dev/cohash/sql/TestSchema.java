@@ -68,6 +68,10 @@ final class TestSchema {
     return createContext().catalog().findTable(name).orElseThrow();
   }
 
+  void addView(View view) {
+    views.add(view);
+  }
+
   /** Runs CREATE TABLE and CREATE VIEW statements. */
   void executeDdl(String sql) {
     for (ParsedStatement parsed : SqlParser.parseStatements(sql)) {

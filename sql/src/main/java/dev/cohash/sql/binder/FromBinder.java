@@ -19,6 +19,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.parser.ScriptParser;
@@ -28,6 +29,7 @@ import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.syntax.TableReference.JoinKind;
+import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -224,7 +226,28 @@ final class FromBinder {
     List<Field> fields =
         Field.renameFields(query.fields(), view.columnNames(), "view \"" + view.name() + "\"")
             .subList(0, columnCount);
-    return nameSource(view.name(), projectQuery(new BoundQuery(query.plan(), fields)));
+    List<Field> typedFields =
+        IntStream.range(0, columnCount)
+            .mapToObj(
+                index -> restoreStoredType(fields.get(index), view.columns().get(index).type()))
+            .toList();
+    return nameSource(view.name(), projectQuery(new BoundQuery(query.plan(), typedFields)));
+  }
+
+  /**
+   * Converts a view's column to {@code storedType} where an earlier release derived another type: a
+   * wider temporal type for nullif, and char instead of text for a chain of UNIONs.
+   */
+  private Field restoreStoredType(Field field, DataType storedType) {
+    TypeKind kind = field.value().type().kind();
+    TypeKind storedKind = storedType.kind();
+    boolean isNarrowed =
+        kind != storedKind
+            && kind.isTemporal()
+            && Types.canCast(kind, storedKind, Types.CastContext.IMPLICIT);
+    return isNarrowed || (kind == TypeKind.TEXT && storedKind == TypeKind.CHAR)
+        ? field.replaceValue(context.getCoercer().convertValue(field.value(), storedType))
+        : field;
   }
 
   /** A view does not see the columns that its tables and views gained after it was created. */

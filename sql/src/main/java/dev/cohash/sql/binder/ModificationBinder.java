@@ -5,7 +5,6 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -41,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE and DELETE to the queries that compute their rows, and TRUNCATE. */
@@ -246,18 +246,19 @@ final class ModificationBinder {
                                         ? new UntypedLiteral(null)
                                         : value))),
                 rootScope,
-                (position, column) ->
-                    Streams.mapWithIndex(
-                            column.stream(),
-                            (value, rowIndex) -> {
-                              Expression assigned = assignValue.apply(position, value);
-                              return values.rows().get((int) rowIndex).get(position)
+                (rowIndex, row) ->
+                    IntStream.range(0, row.size())
+                        .mapToObj(
+                            position -> {
+                              Expression assigned = assignValue.apply(position, row.get(position));
+                              return values.rows().get(rowIndex).get(position)
                                       instanceof DefaultValue
                                   ? defaultBinder.bindDefault(
                                       table.columns().get(targets.get(position)))
                                   : assigned;
                             })
-                        .toList())
+                        .toList(),
+                column -> column)
             : binder.bindQuery(insert.source(), rootScope);
     if (source.fields().size() < insert.columnNames().size()) {
       throw createError(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");

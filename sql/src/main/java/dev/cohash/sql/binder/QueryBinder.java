@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,16 @@ final class QueryBinder {
         });
   }
 
-  /** Binds the rows of VALUES; {@code convertColumn} gives the values of one column one type. */
+  /**
+   * Binds the rows of VALUES. {@code convertRow} receives each row and its index before the next is
+   * bound, and so can decide the type of a parameter that they share. {@code convertColumn} then
+   * gives the values of one column one type.
+   */
   BoundQuery bindValues(
       ParsedQuery.Values values,
       Scope outer,
-      BiFunction<Integer, List<Expression>, List<Expression>> convertColumn) {
+      BiFunction<Integer, List<Expression>, List<Expression>> convertRow,
+      UnaryOperator<List<Expression>> convertColumn) {
     int columnCount = values.rows().getFirst().size();
     Limits.COLUMN_COUNT.checkCount(columnCount);
     if (values.rows().stream().anyMatch(row -> row.size() != columnCount)) {
@@ -56,11 +62,14 @@ final class QueryBinder {
     }
     ExpressionBinder binder =
         new ExpressionBinder(context, outer.enterQuery(Namespace.EMPTY, Clause.VALUES, null));
-    List<List<Expression>> rows = values.rows().stream().map(binder::bindExpressions).toList();
+    List<List<Expression>> rows = new ArrayList<>();
+    for (List<ParsedExpression> row : values.rows()) {
+      rows.add(convertRow.apply(rows.size(), binder.bindExpressions(row)));
+    }
     List<List<Expression>> columns = new ArrayList<>();
     List<Variable> outputs = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
-      List<Expression> column = convertColumn.apply(index, selectElements(rows, index));
+      List<Expression> column = convertColumn.apply(selectElements(rows, index));
       columns.add(column);
       outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
     }
@@ -116,7 +125,10 @@ final class QueryBinder {
       case ParsedQuery.Values values ->
           sortOutputs(
               bindValues(
-                  values, scope, (_, column) -> context.getCoercer().unifyTypes("VALUES", column)),
+                  values,
+                  scope,
+                  (_, row) -> row,
+                  column -> context.getCoercer().unifyTypes("VALUES", column)),
               query.orderBy());
       case ParsedQuery.Nested nested ->
           sortOutputs(bindQuery(nested.query(), scope), query.orderBy());

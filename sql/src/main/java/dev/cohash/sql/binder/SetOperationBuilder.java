@@ -61,7 +61,7 @@ final class SetOperationBuilder {
                 index ->
                     context
                         .getCoercer()
-                        .unifyTypes(
+                        .unifyTypesPairwise(
                             operator.name(),
                             Lists.transform(
                                 operands, item -> item.fields().get(index).getPlainValue())))

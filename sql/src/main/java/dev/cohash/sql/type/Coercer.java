@@ -24,6 +24,7 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Types.CastContext;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -147,6 +148,34 @@ public final class Coercer {
     return typed.stream()
         .map(expression -> Expressions.createCast(convertValue(expression, type), type))
         .toList();
+  }
+
+  /**
+   * Like {@link #unifyTypes}, but from left to right, as in a chain of UNIONs: before an operand
+   * widens the common type, the preceding ones are converted to theirs.
+   */
+  public List<Expression> unifyTypesPairwise(String construct, List<Expression> expressions) {
+    List<Expression> operands = new ArrayList<>();
+    DataType type = PseudoTypes.UNKNOWN;
+    for (Expression operand : expressions) {
+      if (type.equals(PseudoTypes.UNKNOWN)) {
+        type = operand.type();
+        // Two untyped operands are text, whose trailing spaces a conversion to char would remove.
+        if (type.kind() == TypeKind.CHAR && operands.size() > 1) {
+          operands.replaceAll(this::resolveUnknown);
+          type = DataType.TEXT;
+        }
+      } else if (!isUnknown(operand)) {
+        DataType commonType = findCommonType(type, operand.type()).orElse(type);
+        if (operands.size() > 1
+            && !Types.removeModifiers(commonType).equals(Types.removeModifiers(type))) {
+          operands = new ArrayList<>(unifyTypes(construct, operands));
+        }
+        type = commonType;
+      }
+      operands.add(operand);
+    }
+    return unifyTypes(construct, operands);
   }
 
   /**

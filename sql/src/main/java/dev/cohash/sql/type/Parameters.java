@@ -68,7 +68,7 @@ public final class Parameters {
     TypeKind inferredKind = value == null ? kind : value.type().kind();
     if (inferredKind != kind
         && !(inferredKind.isInteger() && kind.isInteger())
-        && !(inferredKind.isString() && kind.isString())) {
+        && !(inferredKind.isString() && inferredKind != TypeKind.CHAR && kind.isString())) {
       throw new SqlException(
           SqlState.AMBIGUOUS_PARAMETER,
           "inconsistent types deduced for parameter " + parameter.name(),
