@@ -104,7 +104,8 @@ final class ExpressionBinder {
 
   /**
    * Two grouping keys stay distinct even if their parameters have equal values, so under grouping
-   * sets a value carries its number, in a condition that the planner folds.
+   * sets a value carries its number, in a condition that the planner folds. Type inference omits
+   * it, since the first use of a parameter is not yet a literal.
    */
   private Expression bindParameter(int number) {
     Expression value = context.getParameters().getParameter(number);
@@ -112,6 +113,7 @@ final class ExpressionBinder {
     if (calls == null
         || !calls.hasGroupingSets()
         || scope.clause() == Clause.WHERE
+        || context.getParameters().isInferringTypes()
         || !(value instanceof Literal)) {
       return value;
     }
@@ -234,10 +236,15 @@ final class ExpressionBinder {
   }
 
   private Expression bindCase(Case parsedCase) {
-    List<Expression> conditions =
-        parsedCase.conditions().stream().map(item -> bindCondition(item, "CASE/WHEN")).toList();
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    // Binds in the written order, since the first use of a parameter decides its type.
+    for (ParsedExpression condition : parsedCase.conditions()) {
+      conditions.add(bindCondition(condition, "CASE/WHEN"));
+      results.add(bindExpression(parsedCase.results().get(results.size())));
+    }
+    results.add(bindExpression(parsedCase.results().getLast()));
     // PostgreSQL considers the ELSE result first when it chooses the type.
-    List<Expression> results = new ArrayList<>(bindExpressions(parsedCase.results()));
     Collections.rotate(results, 1);
     List<Expression> unified = coercer.unifyTypes("CASE", results);
     List<Expression> arguments = new ArrayList<>();

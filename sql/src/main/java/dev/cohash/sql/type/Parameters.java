@@ -22,10 +22,12 @@ public final class Parameters {
   private final List<@Nullable Literal> values;
 
   private final boolean hasValues;
+  private final boolean isInferringTypes;
 
   private Parameters(List<@Nullable Literal> values, boolean hasValues) {
     this.values = values;
     this.hasValues = hasValues;
+    this.isInferringTypes = values.contains(null);
   }
 
   public static Parameters fromValues(List<Literal> values) {
@@ -44,6 +46,11 @@ public final class Parameters {
   /** Returns false while a statement is only described. */
   public boolean hasValues() {
     return hasValues;
+  }
+
+  /** Returns whether any parameter had no type when binding began. */
+  public boolean isInferringTypes() {
+    return isInferringTypes;
   }
 
   public Expression getParameter(int number) {
