@@ -280,6 +280,11 @@ public final class MetadataService implements AutoCloseable {
     return store.listWrites(tableId, afterVersion, lastVersion);
   }
 
+  /** Returns the load version of the last batch that truncated a table, or 0. */
+  public long getLastTruncationVersion(int tableId) {
+    return store.getState().transactions().lastTruncationVersions().getOrDefault(tableId, 0L);
+  }
+
   /**
    * Returns the names whose table, or one of its columns, was replaced since {@code loadVersion}.
    */

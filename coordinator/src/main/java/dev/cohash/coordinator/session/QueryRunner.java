@@ -31,7 +31,6 @@ import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -39,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans and runs the queries of one session, under its settings. */
 final class QueryRunner {
+  interface WriteOverlayFunction {
+    /** {@code latestVersion} is the load version that {@code query} reads unless one is pinned. */
+    QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion);
+  }
 
   /** A write waits this long for a quorum. */
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
@@ -54,7 +57,7 @@ final class QueryRunner {
   private final ClientMemory.Account memory;
 
   /** Makes a query see the uncommitted writes of the session. */
-  private final BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay;
+  private final WriteOverlayFunction writeOverlay;
 
   /** Adds the uncommitted schema changes of the session. */
   private final UnaryOperator<ClusterState> schemaOverlay;
@@ -70,7 +73,7 @@ final class QueryRunner {
       SessionSettings settings,
       String user,
       ClientMemory.Account memory,
-      BiFunction<QueryPlan, Catalog, QueryPlan> writeOverlay,
+      WriteOverlayFunction writeOverlay,
       UnaryOperator<ClusterState> schemaOverlay) {
     this.schemaOverlay = schemaOverlay;
     this.writeOverlay = writeOverlay;
@@ -95,7 +98,9 @@ final class QueryRunner {
   Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     StateRead pinned = pinVersion(read);
     return executeWithSettings(
-        planQuery(query, pinned.state(), getDeadlineNanos(receiptNanos)), pinned, receiptNanos);
+        planQuery(query, read, pinned.state(), getDeadlineNanos(receiptNanos)),
+        pinned,
+        receiptNanos);
   }
 
   /** Computes the rows that a write stores, which must be exact. */
@@ -103,7 +108,7 @@ final class QueryRunner {
     StateRead pinned = pinVersion(read);
     long deadlineNanos = System.nanoTime() + settings.getMaxDeadline().toNanos();
     return executePlan(
-        planQuery(query, pinned.state(), deadlineNanos),
+        planQuery(query, read, pinned.state(), deadlineNanos),
         pinned,
         AnswerMode.EXACT,
         100,
@@ -119,7 +124,7 @@ final class QueryRunner {
     return step -> {
       StateRead pinned = pinVersion(read);
       checkPlanning(deadlineNanos);
-      QueryPlan plan = planQuery(step, pinned.state(), deadlineNanos);
+      QueryPlan plan = planQuery(step, read, pinned.state(), deadlineNanos);
       Catalog catalog = pinned.state().catalog();
       if (isQuery
           && settings.getAnswerMode() == AnswerMode.BEST_EFFORT
@@ -140,7 +145,7 @@ final class QueryRunner {
   List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
     StateRead pinned = pinVersion(read);
     ClusterState state = pinned.state();
-    QueryPlan plan = planQuery(query, state, getDeadlineNanos(receiptNanos));
+    QueryPlan plan = planQuery(query, read, state, getDeadlineNanos(receiptNanos));
     long plannedNanos = System.nanoTime();
     List<String> lines =
         new ArrayList<>(
@@ -245,7 +250,9 @@ final class QueryRunner {
     return new QueryBudget(receiptNanos, receiptNanos + settings.getDeadline().toNanos());
   }
 
-  private QueryPlan planQuery(QueryPlan query, ClusterState state, long deadlineNanos) {
+  /** {@code state} is that of {@code latest}, or of the pinned load version. */
+  private QueryPlan planQuery(
+      QueryPlan query, StateRead latest, ClusterState state, long deadlineNanos) {
     settings
         .getPinnedLoadVersion()
         .ifPresent(
@@ -254,7 +261,11 @@ final class QueryRunner {
                         state.catalog(), version, services.metadata().listReplacedNames(version))
                     .checkPlan(query.root()));
     Runnable check = () -> checkPlanning(deadlineNanos);
-    QueryPlan overlaid = runPlanningStep(check, () -> writeOverlay.apply(query, state.catalog()));
+    QueryPlan overlaid =
+        runPlanningStep(
+            check,
+            () ->
+                writeOverlay.applyWrites(query, state.catalog(), latest.state().getLoadVersion()));
     return runPlanningStep(
         check,
         () -> Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check));

@@ -13,18 +13,37 @@ import java.util.Map;
  * What each table name meant when a transaction first read it. PostgreSQL's locks keep that meaning
  * until the commit. Without them, a transaction that copies a table and then empties it could empty
  * its replacement.
+ *
+ * @param firstReadVersions by table id, the latest load version at the first read
  */
-record ReadTables(ImmutableMap<String, WrittenTable> tablesByName) {
-  static final ReadTables EMPTY = new ReadTables(ImmutableMap.of());
+record ReadTables(
+    ImmutableMap<String, WrittenTable> tablesByName,
+    ImmutableMap<Integer, Long> firstReadVersions) {
+  static final ReadTables EMPTY = new ReadTables(ImmutableMap.of(), ImmutableMap.of());
 
-  ReadTables addTable(Table table) {
-    return tablesByName.containsKey(table.name())
-        ? this
-        : new ReadTables(
-            ImmutableMap.<String, WrittenTable>builder()
-                .putAll(tablesByName)
-                .put(table.name(), WrittenTable.fromTable(table))
-                .buildOrThrow());
+  ReadTables addTable(Table table, long loadVersion) {
+    return new ReadTables(
+        addEntryIfAbsent(tablesByName, table.name(), WrittenTable.fromTable(table)),
+        addEntryIfAbsent(firstReadVersions, table.id(), loadVersion));
+  }
+
+  private static <K, V> ImmutableMap<K, V> addEntryIfAbsent(
+      ImmutableMap<K, V> map, K key, V value) {
+    return map.containsKey(key)
+        ? map
+        : ImmutableMap.<K, V>builder().putAll(map).put(key, value).buildOrThrow();
+  }
+
+  /** Fails with 40001 if {@code target} was read before its {@code lastTruncationVersion}. */
+  void checkNotTruncated(Table target, long lastTruncationVersion) {
+    Long readVersion = firstReadVersions.get(target.id());
+    if (readVersion != null && readVersion < lastTruncationVersion) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent transaction truncated table \"%s\" after this one had read it"
+              .formatted(target.name()),
+          "Nothing was stored. Repeat the transaction.");
+    }
   }
 
   /** Fails with 40001 if the name or a column name of {@code target} has another meaning now. */
@@ -52,6 +71,6 @@ record ReadTables(ImmutableMap<String, WrittenTable> tablesByName) {
                 .forEach(table -> followed.put(table.name(), WrittenTable.fromTable(table)));
           }
         });
-    return new ReadTables(ImmutableMap.copyOf(followed));
+    return new ReadTables(ImmutableMap.copyOf(followed), firstReadVersions);
   }
 }

@@ -71,6 +71,9 @@ final class SchemaChanges {
       return preview.notices();
     }
     findAlteredTableId(change).ifPresent(id -> checkTarget(before.getTable(id)));
+    if (change instanceof CatalogChange.DropColumn drop) {
+      checkNotReloaded(before.getTable(drop.tableId()));
+    }
     if (change instanceof CatalogChange.DropTables drop) {
       dropTables(drop.names(), state, preview.catalog(), batch);
     }
@@ -85,9 +88,18 @@ final class SchemaChanges {
     return preview.notices();
   }
 
-  /** Records the names by which any statement reads {@code table}. */
-  void recordNames(Table table) {
-    readTables = readTables.addTable(table);
+  /** Records that any statement reads {@code table} while {@code loadVersion} is the latest. */
+  void recordRead(Table table, long loadVersion) {
+    readTables = readTables.addTable(table, loadVersion);
+  }
+
+  /**
+   * Precedes a statement that removes or overwrites stored rows of {@code table}. Fails with 40001
+   * if they have replaced the rows that the transaction has read, and perhaps copied.
+   */
+  void checkNotReloaded(Table table) {
+    checkTarget(table);
+    readTables.checkNotTruncated(table, metadata.getLastTruncationVersion(table.id()));
   }
 
   /** See {@link ReadTables#checkTarget}. */
@@ -110,7 +122,7 @@ final class SchemaChanges {
 
   /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
   void recordRemovals(List<Table> tables, long loadVersion) {
-    tables.forEach(this::checkTarget);
+    tables.forEach(this::checkNotReloaded);
     Map<Integer, Long> versions = new TreeMap<>(removalVersions);
     tables.forEach(
         table ->

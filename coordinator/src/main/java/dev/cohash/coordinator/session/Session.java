@@ -206,8 +206,8 @@ public final class Session implements ClientSession {
     temporaryTables.close();
   }
 
-  private QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
-    return transaction.applyWrites(query, catalog);
+  private QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
+    return transaction.applyWrites(query, catalog, latestVersion);
   }
 
   private ClusterState applySchemaChanges(ClusterState committed) {

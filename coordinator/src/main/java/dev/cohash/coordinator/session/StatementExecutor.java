@@ -286,7 +286,7 @@ final class StatementExecutor {
 
   private StatementResult copyFromClient(Statement.CopyFrom copy, Execution execution) {
     beginWrite(AccessLevel.LOADER, "COPY FROM", execution);
-    LoadBatch batch = transaction.getBatchFor(copy.table());
+    LoadBatch batch = transaction.getBatchFor(copy.table(), copy.onConflict());
     return new StatementResult.CopyIn(
         copy.columnIndexes().size(),
         copy.options().isBinary(),
@@ -360,7 +360,7 @@ final class StatementExecutor {
   }
 
   private long writeRows(Statement.Insert insert, Execution execution) {
-    LoadBatch batch = transaction.getBatchFor(insert.table());
+    LoadBatch batch = transaction.getBatchFor(insert.table(), insert.onConflict());
     if (insert.source().readsUserTable()) {
       digestQuery(insert, execution);
     }
@@ -402,7 +402,8 @@ final class StatementExecutor {
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
     beginWrite(AccessLevel.LOADER, "DELETE", execution);
     checkPinnedTarget(delete.table(), execution);
-    LoadBatch batch = transaction.getBatchFor(delete.table());
+    transaction.checkDeletion(delete.table(), execution.read().state().catalog());
+    LoadBatch batch = transaction.getBatch();
     batch.digestStatement(delete.table(), execution.text().get(), delete.keys());
     Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());
     batch.deleteRows(delete.table(), keys.rows(), getReadVersion(keys, execution));

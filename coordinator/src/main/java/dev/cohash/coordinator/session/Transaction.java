@@ -8,6 +8,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.load.CommitRequest;
@@ -236,12 +237,12 @@ final class Transaction {
   }
 
   /** Returns {@code query} as it reads the tables after the transaction's writes. */
-  QueryPlan applyWrites(QueryPlan query, Catalog catalog) {
+  QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
     hasObservedState |= query.readsUserTable();
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
     catalog.tables().stream()
         .filter(table -> tableIds.contains(table.id()))
-        .forEach(schemaChanges::recordNames);
+        .forEach(table -> schemaChanges.recordRead(table, latestVersion));
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : tableIds) {
@@ -254,9 +255,24 @@ final class Transaction {
   }
 
   /** Returns the batch for a statement that writes rows of {@code target}. */
-  LoadBatch getBatchFor(Table target) {
-    schemaChanges.checkTarget(target);
+  LoadBatch getBatchFor(Table target, ConflictAction onConflict) {
+    if (onConflict == ConflictAction.REPLACE) {
+      schemaChanges.checkNotReloaded(target);
+    } else {
+      schemaChanges.checkTarget(target);
+    }
     return getBatch();
+  }
+
+  /** Applies {@link SchemaChanges#checkNotReloaded} to each table that a DELETE reaches. */
+  void checkDeletion(Table target, Catalog catalog) {
+    schemaChanges.checkNotReloaded(target);
+    for (Table child : catalog.tables()) {
+      if (child.foreignKeys().stream()
+          .anyMatch(key -> key.referencedTableId() == target.id() && child.cascadesDeletes(key))) {
+        checkDeletion(child, catalog);
+      }
+    }
   }
 
   /** Returns {@code committed} with the transaction's schema changes. */

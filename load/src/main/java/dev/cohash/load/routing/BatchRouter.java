@@ -100,7 +100,8 @@ public final class BatchRouter implements AutoCloseable {
                 deletedKeys.affectsTable(table),
                 new ReadVersionCheck(context, contents, clusterState).checkReadVersion(table),
                 coverParentKeys(rows),
-                coverKeyHashes(rows)));
+                coverKeyHashes(rows),
+                deletedKeys.isTruncated(table)));
       }
     }
     return new Routing(tableWrites, state.getRouteDigest(), splitRows);

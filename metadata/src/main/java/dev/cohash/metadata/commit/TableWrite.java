@@ -16,6 +16,7 @@ import java.util.Objects;
  *     null in formats 1 and 2
  * @param keyHashes covers the hashes of the same keys as {@code keys}, which may represent a key by
  *     its first column alone; null if it was not recorded
+ * @param isTruncation whether the batch truncates the table; null if it was not recorded
  */
 public record TableWrite(
     int tableId,
@@ -23,17 +24,19 @@ public record TableWrite(
     boolean removesRows,
     long readVersion,
     KeyRanges parentKeys,
-    KeyRanges keyHashes) {
+    KeyRanges keyHashes,
+    Boolean isTruncation) {
   public static final long NO_READ_VERSION = Long.MAX_VALUE;
 
   @JsonCreator
   public TableWrite {
     parentKeys = Objects.requireNonNullElse(parentKeys, KeyRanges.ALL);
     keyHashes = Objects.requireNonNullElse(keyHashes, KeyRanges.ALL);
+    isTruncation = Objects.requireNonNullElse(isTruncation, false);
   }
 
   public TableWrite(int tableId, KeyRanges keys, boolean removesRows) {
-    this(tableId, keys, removesRows, NO_READ_VERSION, KeyRanges.ALL, KeyRanges.ALL);
+    this(tableId, keys, removesRows, NO_READ_VERSION, KeyRanges.ALL, KeyRanges.ALL, false);
   }
 
   public boolean overlapsWith(TableWrite other) {

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -26,21 +27,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reservedTableIds the ids of the tables that open transactions create, in ascending order
  * @param lastWriteVersions by table id, the load version of the last transaction that wrote it
+ * @param lastTruncationVersions likewise, of the last that truncated it; null if not recorded
  * @param previousCatalog what queries see while a batch that changed the catalog is withheld
  * @param priorityClaims those of open batches, in ascending order of staging id
  */
 public record TransactionState(
     List<Integer> reservedTableIds,
     Map<Integer, Long> lastWriteVersions,
+    Map<Integer, Long> lastTruncationVersions,
     @Nullable PreviousCatalog previousCatalog,
     List<PriorityClaim> priorityClaims) {
-  static final TransactionState EMPTY = new TransactionState(List.of(), Map.of(), null, List.of());
+  static final TransactionState EMPTY =
+      new TransactionState(List.of(), Map.of(), Map.of(), null, List.of());
 
   /** The oldest reservation expires beyond this count, since a crash leaves reservations behind. */
   private static final int MAX_RESERVATION_COUNT = CatalogEditor.MAX_RELATION_COUNT;
 
   /** The catalog of the load versions before {@code nextLoadVersion}. */
   public record PreviousCatalog(Catalog catalog, long nextLoadVersion) {}
+
+  public TransactionState {
+    lastTruncationVersions = Objects.requireNonNullElse(lastTruncationVersions, Map.of());
+  }
 
   /** Returns the ids that a node must not treat as dropped, although the catalog may lack them. */
   public Stream<Integer> streamRetainedTableIds() {
@@ -58,29 +66,42 @@ public record TransactionState(
       tableIds.removeFirst();
     }
     return new TransactionState(
-        List.copyOf(tableIds), lastWriteVersions, previousCatalog, priorityClaims);
+        List.copyOf(tableIds),
+        lastWriteVersions,
+        lastTruncationVersions,
+        previousCatalog,
+        priorityClaims);
   }
 
   TransactionState releaseTableIds(Collection<Integer> tableIds) {
     return new TransactionState(
         reservedTableIds.stream().filter(id -> !tableIds.contains(id)).toList(),
         lastWriteVersions,
+        lastTruncationVersions,
         previousCatalog,
         priorityClaims);
   }
 
   TransactionState recordWrites(List<TableWrite> writes, long loadVersion, Set<Integer> tableIds) {
     Map<Integer, Long> versions = new TreeMap<>(lastWriteVersions);
-    writes.forEach(write -> versions.put(write.tableId(), loadVersion));
+    Map<Integer, Long> truncationVersions = new TreeMap<>(lastTruncationVersions);
+    for (TableWrite write : writes) {
+      versions.put(write.tableId(), loadVersion);
+      if (write.isTruncation()) {
+        truncationVersions.put(write.tableId(), loadVersion);
+      }
+    }
     return new TransactionState(
         reservedTableIds,
         ImmutableMap.copyOf(Maps.filterKeys(versions, tableIds::contains)),
+        ImmutableMap.copyOf(Maps.filterKeys(truncationVersions, tableIds::contains)),
         previousCatalog,
         priorityClaims);
   }
 
   TransactionState withPreviousCatalog(@Nullable PreviousCatalog catalog) {
-    return new TransactionState(reservedTableIds, lastWriteVersions, catalog, priorityClaims);
+    return new TransactionState(
+        reservedTableIds, lastWriteVersions, lastTruncationVersions, catalog, priorityClaims);
   }
 
   /** Replaces the claim of {@code stagingId}, or with a null {@code claim} removes it. */
@@ -91,7 +112,8 @@ public record TransactionState(
                 Stream.ofNullable(claim))
             .sorted(Comparator.comparingLong(PriorityClaim::stagingId))
             .toList();
-    return new TransactionState(reservedTableIds, lastWriteVersions, previousCatalog, claims);
+    return new TransactionState(
+        reservedTableIds, lastWriteVersions, lastTruncationVersions, previousCatalog, claims);
   }
 
   /** Returns {@code catalog} after {@code changes}, or fails if one of their conditions does. */

@@ -398,6 +398,62 @@ class AtomicCommitTest {
     assertThat(readRows(other, "stage")).containsExactly("2 new");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM stage",
+        "TRUNCATE stage",
+        "DROP TABLE stage",
+        "UPDATE stage SET note = 'copied'",
+        "ALTER TABLE stage DROP note",
+        "INSERT INTO stage VALUES (2, 'old') ON CONFLICT (id) DO UPDATE SET note = excluded.note"
+      })
+  void keepsRowsThatWereReloadedAfterARead(String removal) throws SQLException {
+    execute(connection, "BEGIN; TABLE stage");
+    execute(other, "TRUNCATE stage; INSERT INTO stage VALUES (2, 'new')");
+
+    assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
+    assertThat(readRows(other, "stage")).containsExactly("2 new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE note_view", "DECLARE note_cursor CURSOR FOR TABLE notes"})
+  void keepsReloadedRowsFromACascadingDeletion(String read) throws SQLException {
+    execute(
+        other,
+        """
+        CREATE TABLE notes (id integer PRIMARY KEY, stage_id integer REFERENCES stage ON DELETE CASCADE);
+        CREATE VIEW note_view AS TABLE notes;
+        INSERT INTO stage VALUES (7, 'parent')
+        """);
+    execute(connection, "BEGIN; " + read);
+    execute(other, "TRUNCATE notes; INSERT INTO notes VALUES (2, 7)");
+
+    assertSqlState("40001", () -> execute(connection, "DELETE FROM stage; COMMIT"));
+    assertThat(readRows(other, "notes")).containsExactly("2 7");
+  }
+
+  @Test
+  void keepsAReplacementTableFromACascadingDeletion() throws SQLException {
+    String createNotes = "CREATE TABLE notes (id integer REFERENCES stage ON DELETE CASCADE)";
+    execute(other, createNotes);
+    execute(connection, "BEGIN; TABLE notes");
+    execute(other, "DROP TABLE notes; %s; INSERT INTO notes VALUES (1)".formatted(createNotes));
+
+    assertSqlState("40001", () -> execute(connection, "DELETE FROM stage; COMMIT"));
+    assertThat(readRows(other, "notes")).containsExactly("1");
+  }
+
+  @Test
+  void deletesRowsAfterAConcurrentDeletionOfOthers() throws SQLException {
+    execute(other, "TRUNCATE stage; INSERT INTO stage VALUES (1, 'a'), (2, 'b')");
+    execute(connection, "BEGIN; TABLE stage");
+    execute(other, "DELETE FROM stage WHERE id = 1");
+    execute(connection, "DELETE FROM stage WHERE id = 2; COMMIT");
+
+    assertThat(readRows(other, "stage")).isEmpty();
+  }
+
   @Test
   void keepsAColumnThatTookTheNameOfOneThatWasRead() throws SQLException {
     execute(other, "ALTER TABLE stage ADD next text; UPDATE stage SET next = 'new'");
