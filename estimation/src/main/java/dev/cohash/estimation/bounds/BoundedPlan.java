@@ -5,6 +5,7 @@ import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
@@ -71,7 +72,7 @@ public record BoundedPlan(
     RowState newState =
         frequency.isSample()
             ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio()))
-                .multiplyWeight(state.weight())
+                .multiplyWeight(state.weight(), state.enablesWeights())
             : state;
     return new BoundedPlan(
         node,
@@ -89,6 +90,16 @@ public record BoundedPlan(
     return new BoundedPlan(
             node, values, state.multiplyWeight(createDouble(divisor)), unseenRows, order)
         .addUnseenRows(UnseenRows.UNKNOWN);
+  }
+
+  /** Returns the constant weight that {@link #addUnsampledRows} gave to every row, or else 1. */
+  public Expression getSampleWeight() {
+    return Expressions.getVariables(state.weight()).isEmpty()
+            && state.enablesWeights().equals(Literal.TRUE)
+            && unseenRows.stream()
+                .anyMatch(rows -> rows.frequency().equals(UnseenRows.Frequency.UNKNOWN))
+        ? state.weight()
+        : DoubleExpressions.ONE;
   }
 
   /** Returns this relation without the claim that its rows are a sample, which only sums use. */

@@ -39,8 +39,12 @@ public final class Certainty {
             .map(output -> new Assignment(output, plan.getValue(output).estimate()))
             .toList();
     return context.materializePlan(
-        BoundedPlan.createCertain(new PlanNode.Project(plan.node(), estimates))
-            .replaceUnseenRows(plan.unseenRows()));
+        new BoundedPlan(
+            new PlanNode.Project(plan.node(), estimates),
+            Map.of(),
+            RowState.CERTAIN.multiplyWeight(plan.getSampleWeight()),
+            plan.unseenRows(),
+            List.of()));
   }
 
   /**
@@ -55,10 +59,8 @@ public final class Certainty {
                 .toList()
             : node.getOutputs().stream().filter(plan::isUncertain).toList();
     Map<Expression, BoundedValue> values = new LinkedHashMap<>(plan.values());
-    values.replaceAll((_, value) -> BoundedValue.createUnbounded(value.estimate()));
-    uncertainOutputs.forEach(
-        output ->
-            values.put(output, BoundedValue.createUnbounded(plan.getValue(output).estimate())));
+    values.replaceAll((_, value) -> openBounds(value));
+    uncertainOutputs.forEach(output -> values.put(output, openBounds(plan.getValue(output))));
     boolean hasOneRow = node instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty();
     return new BoundedPlan(
         plan.node(),
@@ -66,5 +68,12 @@ public final class Certainty {
         plan.state(),
         hasOneRow ? List.of() : List.of(UnseenRows.UNKNOWN),
         plan.order());
+  }
+
+  /** Keeps {@link BoundedValue#unseen}, without which an unseen count would be shown as 0. */
+  private static BoundedValue openBounds(BoundedValue value) {
+    BoundedValue open = BoundedValue.createUnbounded(value.estimate());
+    return new BoundedValue(
+        open.estimate(), open.low(), open.high(), open.mayBeNull(), value.unseen());
   }
 }

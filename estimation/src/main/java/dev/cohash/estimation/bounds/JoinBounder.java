@@ -5,6 +5,7 @@ import static dev.cohash.common.plan.Expressions.createBigint;
 import static dev.cohash.common.plan.Expressions.createComparison;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createOr;
+import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
@@ -55,7 +56,16 @@ final class JoinBounder {
   private final BoundedPlan right;
   private final boolean isRightUnique;
 
-  JoinBounder(PlanNode.Join join, BoundedPlan left, BoundedPlan right, BoundingContext context) {
+  /** Above 1 if {@code right} is a broadcast of one in this many groups. */
+  private final Expression matchWeight;
+
+  JoinBounder(
+      PlanNode.Join join,
+      BoundedPlan left,
+      BoundedPlan right,
+      Expression matchWeight,
+      BoundingContext context) {
+    this.matchWeight = matchWeight;
     this.join = join;
     this.context = context;
     boolean measuresRanges =
@@ -153,8 +163,8 @@ final class JoinBounder {
             ? state.expansionRatio()
             : createGreatest(state.expansionRatio(), rightRatio);
     return new RowState(state.estimated(), state.certain(), ratio)
-        .multiplyWeight(state.weight())
-        .multiplyWeight(right.state().weight())
+        .multiplyWeight(state.weight(), state.enablesWeights())
+        .multiplyWeight(right.state().weight(), isTrue(right.state().enablesWeights()))
         .limitDeviations(limit);
   }
 
@@ -233,9 +243,18 @@ final class JoinBounder {
         };
     RowState state =
         columns.bindState(
-            limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows));
+            limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows)
+                // A total without an unjoined row, such as that of one join key, lacks no match.
+                .multiplyWeight(getRowWeight(isJoined), negatePredicate(isTrue(isJoined))));
     return new BoundedPlan(
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
+  }
+
+  /** The matches of the sampled right groups represent those of the other groups. */
+  private Expression getRowWeight(Variable isJoined) {
+    return matchWeight.equals(ONE) || !isRightUnique || join.type() == JoinType.ANTI
+        ? ONE
+        : selectCase(isTrue(isJoined), matchWeight, ONE);
   }
 
   /** Returns each left row once, without the pairs, which may be quadratically many. */

@@ -147,11 +147,13 @@ public final class PlanBounder {
 
   private BoundedPlan boundJoin(PlanNode.Join join, BoundedPlan left, BoundedPlan right) {
     IncompleteBroadcastJoin broadcastJoin = new IncompleteBroadcastJoin(join, left, right, context);
-    return Optional.ofNullable(sources.apply(join.right()))
+    Optional<Source> rightSource = Optional.ofNullable(sources.apply(join.right()));
+    Expression matchWeight = rightSource.map(Source::getSampleWeight).orElse(DoubleExpressions.ONE);
+    return rightSource
         .filter(_ -> broadcastJoin.isApplicable())
         .flatMap(source -> source.describeMatches(join))
         .map(broadcastJoin::boundJoin)
-        .orElseGet(() -> new JoinBounder(join, left, right, context).boundJoin());
+        .orElseGet(() -> new JoinBounder(join, left, right, matchWeight, context).boundJoin());
   }
 
   private BoundedPlan boundWindowFilter(

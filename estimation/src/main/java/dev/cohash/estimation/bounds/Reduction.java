@@ -85,7 +85,8 @@ public final class Reduction {
             state.certain(),
             state.expansionRatio(),
             state.deviationLimit(),
-            ONE);
+            ONE,
+            Literal.TRUE);
     return new Reduction(reducer, unweighted, unseenRows, exclusions);
   }
 
@@ -279,9 +280,15 @@ public final class Reduction {
     WeightedSum weighted = new WeightedSum(reducer, terms);
     if (state.isWeighted()) {
       terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
+      Expression scaled = weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows);
       sum =
           sum.replaceEstimate(
-              weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows));
+              state.enablesWeights().equals(Literal.TRUE)
+                  ? scaled
+                  : selectCase(
+                      holdsForAnyRow(state.enablesWeights(), Side.ESTIMATE),
+                      scaled,
+                      sum.estimate()));
     }
     if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);

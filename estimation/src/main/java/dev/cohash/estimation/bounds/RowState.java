@@ -1,6 +1,8 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
@@ -22,17 +24,19 @@ import java.util.List;
  *     row, which at most this many rows do
  * @param weight the number of true rows that the row represents in the estimate of a total, after a
  *     join with an incomplete broadcast; it has no effect on bounds
+ * @param enablesWeights a total applies {@code weight} only if this holds for one of its rows
  */
 public record RowState(
     Expression estimated,
     Expression certain,
     Expression expansionRatio,
     Expression deviationLimit,
-    Expression weight) {
+    Expression weight,
+    Expression enablesWeights) {
   public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
 
   RowState(Expression estimated, Expression certain, Expression expansionRatio) {
-    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE);
+    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE, Literal.TRUE);
   }
 
   boolean isCertain() {
@@ -45,16 +49,33 @@ public record RowState(
         createAnd(certain, alsoCertain),
         expansionRatio,
         deviationLimit,
-        weight);
+        weight,
+        enablesWeights);
   }
 
   RowState multiplyWeight(Expression factor) {
+    return multiplyWeight(factor, Literal.TRUE);
+  }
+
+  RowState multiplyWeight(Expression factor, Expression enablesFactor) {
     return new RowState(
         estimated,
         certain,
         expansionRatio,
         deviationLimit,
-        factor.equals(ONE) ? weight : createProduct(factor, weight));
+        factor.equals(ONE) ? weight : computeWeight(factor),
+        factor.equals(ONE)
+            ? enablesWeights
+            : isWeighted() ? createOr(enablesWeights, enablesFactor) : enablesFactor);
+  }
+
+  /**
+   * Folds a product of literals, which {@link ProjectionBuilder} would otherwise bind to a column.
+   */
+  private Expression computeWeight(Expression factor) {
+    return weight instanceof Literal(_, Double left) && factor instanceof Literal(_, Double right)
+        ? createDouble(left * right)
+        : createProduct(factor, weight);
   }
 
   boolean isWeighted() {
@@ -62,15 +83,16 @@ public record RowState(
   }
 
   RowState limitDeviations(Expression limit) {
-    return new RowState(estimated, certain, expansionRatio, limit, weight);
+    return new RowState(estimated, certain, expansionRatio, limit, weight, enablesWeights);
   }
 
   List<Expression> getParts() {
-    return List.of(estimated, certain, expansionRatio, deviationLimit, weight);
+    return List.of(estimated, certain, expansionRatio, deviationLimit, weight, enablesWeights);
   }
 
   /** The inverse of {@link #getParts}. */
   static RowState fromParts(List<? extends Expression> parts) {
-    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4));
+    return new RowState(
+        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5));
   }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import java.util.BitSet;
 import java.util.Optional;
@@ -17,6 +18,13 @@ public interface Source {
   /** Returns empty unless such rows were broadcast as the right input of {@code join}. */
   default Optional<UnseenMatches> describeMatches(PlanNode.Join join) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the {@link BoundedPlan#getSampleWeight} of a broadcast, which {@link #boundRows} omits.
+   */
+  default Expression getSampleWeight() {
+    return DoubleExpressions.ONE;
   }
 
   /** Returns empty unless {@link #boundRows} would have to gather and bound too many groups. */

@@ -39,6 +39,11 @@ record BroadcastSource(
         .map(_ -> new UnseenMatchAnalysis(join, result, ranges, scope).describeMatches());
   }
 
+  @Override
+  public Expression getSampleWeight() {
+    return result.getRows().getSampleWeight();
+  }
+
   /** Returns the most rows, at least 1, that the nodes' {@code join} counts for one left row. */
   double getMaxMatches(PlanNode.Join join) {
     BoundedPlan rows = result.getRows();

@@ -137,6 +137,15 @@ final class GroupGather implements GatherTask {
       FragmentResult result,
       PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
+    return interpretRows(result, mergedRows, 1, replicatedQueries);
+  }
+
+  /** {@code valueDivisor} is the {@link SampledRows#valueDivisor} of {@code mergedRows}. */
+  private Source interpretRows(
+      FragmentResult result,
+      PlanNode mergedRows,
+      int valueDivisor,
+      Function<PlanNode, Optional<Batch>> replicatedQueries) {
     boolean isMissingPartitions =
         result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
@@ -163,6 +172,7 @@ final class GroupGather implements GatherTask {
                 sample,
                 GroupGather.this::getOrigin,
                 isSummedAgain,
+                valueDivisor,
                 GroupComparisons.adjustContext(
                     scope.query(),
                     aggregate,
@@ -234,11 +244,7 @@ final class GroupGather implements GatherTask {
 
   @Override
   public Source interpretSample(FragmentResult result, SampledRows sample) {
-    Source groups = interpretGroups(result, sample);
-    Source filtered =
-        filter.groupDivisor() == 1
-            ? groups
-            : context -> groups.boundRows(context).addUnsampledRows(filter.groupDivisor());
+    Source filtered = addUnsampledGroups(interpretGroups(result, sample), filter.groupDivisor());
     long valueDivisor = (long) filter.valueDivisor() * sample.valueDivisor();
     return valueDivisor == 1
         ? filtered
@@ -247,13 +253,17 @@ final class GroupGather implements GatherTask {
                 filtered.boundRows(context), decomposition, valueDivisor, source);
   }
 
+  private static Source addUnsampledGroups(Source groups, int divisor) {
+    return divisor == 1 ? groups : context -> groups.boundRows(context).addUnsampledRows(divisor);
+  }
+
   private Source interpretGroups(FragmentResult result, SampledRows sample) {
     PlanNode rows = new PlanNode.Values(fragment.plan().getOutputs(), sample.rows());
-    if (result.heldRows() == null && sample.groupDivisor() == 1) {
-      return interpretResult(result, rows, _ -> Optional.empty());
+    if (result.heldRows() == null) {
+      Source groups = interpretRows(result, rows, sample.valueDivisor(), _ -> Optional.empty());
+      return addUnsampledGroups(groups, sample.groupDivisor());
     }
-    if (result.heldRows() == null
-        || !decomposition.hasValueSets()
+    if (!decomposition.hasValueSets()
         || Collections.max(fragment.rangeKeyIndexes()) < aggregate.keys().size()) {
       return GatherTask.super.interpretSample(result, sample);
     }

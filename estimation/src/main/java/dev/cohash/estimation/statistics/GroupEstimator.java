@@ -85,6 +85,7 @@ public final class GroupEstimator {
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
       boolean isSummedAgain,
+      int valueDivisor,
       BoundingContext context) {
     this.decomposition = decomposition;
     this.sample = sample;
@@ -96,7 +97,8 @@ public final class GroupEstimator {
         interval != null && context.isOneSided() && rarelyLacksAFamily()
             ? interval.createIndividualInterval()
             : null;
-    valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
+    valueSets =
+        new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, valueDivisor, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
     supports = groups.readSums(decomposition.getSupport());

@@ -96,6 +96,10 @@ public final class PartitionSample {
     return namedKeyCounts == null && rowWeights.sum() > 0;
   }
 
+  int getUnitCount() {
+    return units.size();
+  }
+
   /** Returns whether the manifest has the true size of each counted unit. */
   boolean hasWholeUnits() {
     return units.stream().allMatch(unit -> unit.bucketCount() == Buckets.COUNT);

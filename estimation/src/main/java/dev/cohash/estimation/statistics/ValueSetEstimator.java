@@ -37,10 +37,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates the calls that read a value set: percentiles and DISTINCT across partitions. */
 final class ValueSetEstimator {
+  private static final int BISECTION_STEP_COUNT = 20;
+
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
   private final Function<AggregateCall, AggregateCall> origins;
   private final boolean isSummedAgain;
+
+  /** The merged rows have one in this many values, but the row counts of all values. */
+  private final int valueDivisor;
+
   private final BoundingContext context;
   private final @Nullable ScoreInterval interval;
 
@@ -55,10 +61,12 @@ final class ValueSetEstimator {
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
       boolean isSummedAgain,
+      int valueDivisor,
       BoundingContext context) {
     this.isSummedAgain = isSummedAgain;
     this.decomposition = decomposition;
     this.sample = sample;
+    this.valueDivisor = valueDivisor;
     this.origins = origins;
     this.context = context;
     ScoreInterval requested = ScoreInterval.createInterval(context);
@@ -251,12 +259,21 @@ final class ValueSetEstimator {
     double ratio = sample.getRowWeights().ratio();
     IntToDoubleFunction maxUnseen =
         group -> Math.clamp(domainSize - seen[group], 0, bounds.getHardRange().high());
+    // The rows of one root key may share a value that no other unit has, so they count as one draw.
+    double rowsPerDraw =
+        Math.max(
+            1, sample.getSource().getMaxRowCount(sample.getIncludedSummary(), Extent.ROOT_KEY));
     IntToDoubleFunction estimates =
         group ->
             seen[group]
                 + Math.min(
                     maxUnseen.applyAsDouble(group),
-                    estimateUnseenValues(singletons[group], doubletons[group], ratio));
+                    sample.getUnitCount() == 1
+                        ? estimateUnseenValuesFromDraws(
+                            seen[group],
+                            countSampledDraws(rows.getSeenTotal(group) / rowsPerDraw),
+                            ratio)
+                        : estimateUnseenValues(singletons[group], doubletons[group], ratio));
     IntFunction<Range> ranges =
         group -> {
           Range hard = new Range(0, maxUnseen.applyAsDouble(group));
@@ -299,6 +316,40 @@ final class ValueSetEstimator {
               .addOffset(seen[group]);
         };
     return new CallEstimate(estimates, ranges);
+  }
+
+  /**
+   * Returns the lower confidence limit of how many of {@code drawCount} draws have a sampled value,
+   * so that the sampling error of unique values is not mistaken for repetitions.
+   */
+  private double countSampledDraws(double drawCount) {
+    double mean = drawCount / valueDivisor;
+    return mean - BoundingContext.NORMAL_QUANTILE * Math.sqrt(mean * (1 - 1.0 / valueDivisor));
+  }
+
+  /**
+   * The method of moments for equally frequent values, for a single unit, in which every value is a
+   * singleton. Of D values with N draws in all units, D(1 - q^(N/D)) are seen if the share q is
+   * missing.
+   */
+  private static double estimateUnseenValuesFromDraws(
+      double seenCount, double drawCount, double ratio) {
+    double low = 0;
+    double high = seenCount * ratio;
+    if (drawCount <= seenCount) {
+      return high;
+    }
+    for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
+      double unseenCount = (low + high) / 2;
+      double valueCount = seenCount + unseenCount;
+      double unseenShare = Math.pow(ratio / (1 + ratio), drawCount * (1 + ratio) / valueCount);
+      if (valueCount * unseenShare > unseenCount) {
+        low = unseenCount;
+      } else {
+        high = unseenCount;
+      }
+    }
+    return low;
   }
 
   /** Chao and Lin's estimator for sampling without replacement. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.assertj.core.data.Percentage;
@@ -91,14 +93,74 @@ final class SmallestSampleTest {
 
   @Test
   void scalesATotalOverTheSampledGroups() {
+    assertEstimateIsClose(
+        "SELECT sum(sqrt(total)) AS n FROM (SELECT sum(amount) AS total FROM lines GROUP BY product_id) p",
+        90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) AS n FROM lines JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id) WHERE amount > mean",
+        "SELECT sum(amount) AS n FROM lines WHERE week < 9 AND product_id IN (SELECT product_id FROM lines GROUP BY 1 HAVING sum(amount) > 1000)",
+        "SELECT sum(mean) AS n FROM lines LEFT JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id)"
+      })
+  void scalesTheMatchesOfABroadcastGroupSample(String sql) {
+    assertEstimateIsClose(sql, 90);
+  }
+
+  @Test
+  void doesNotScaleTheMatchesOfOneSampledGroup() {
     InProcessWarehouse.RepeatedQuery query =
         warehouse.prepareQuery(
-            "SELECT sum(sqrt(total)) AS n FROM (SELECT sum(amount) AS total FROM lines GROUP BY product_id) p");
+            "SELECT product_id, count(*) AS n FROM lines JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id) WHERE amount > mean GROUP BY 1");
+    Map<String, String> expected = collectCounts(query.runSample(90, new SplittableRandom(1)));
+    query.sampleGroups(16 * SAMPLE_BYTES);
+    Map<String, String> actual = collectCounts(query.runSample(90, new SplittableRandom(1)));
+    assertThat(actual).isNotEmpty().hasSizeLessThan(expected.size() / 2);
+    assertThat(expected).containsAllEntriesOf(actual);
+  }
+
+  @Test
+  void hidesAnUnseenCountUnderHardBounds() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT count(*) AS n FROM lines WHERE product_id IN (SELECT product_id FROM lines GROUP BY 1 HAVING count(*) < 14)");
+    query.filterGroups(SAMPLE_BYTES, true);
+    LabeledAnswer answer = query.runSample(2, new SplittableRandom(1));
+    assertThat(answer.table().getValue(0, "n")).isNull();
+    assertThat(answer.table().getValue(0, "_groups_possibly_missing")).isEqualTo("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "line_id * line_id % 1000003 % 2000 * 1000003",
+        "md5((line_id * line_id % 1000003 % 5000)::text)",
+        "line_id * 1000003"
+      })
+  void estimatesADistinctCountFromOnePartition(String argument) {
+    assertEstimateIsClose("SELECT count(DISTINCT " + argument + ") AS n FROM lines", 1);
+  }
+
+  private static void assertEstimateIsClose(String sql, double percent) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
     double expected = Double.parseDouble(query.computeTruth().getValue(0, "n"));
     query.filterGroups(SAMPLE_BYTES, true);
-    LabeledAnswer answer = query.runSample(90, new SplittableRandom(1));
+    LabeledAnswer answer = query.runSample(percent, new SplittableRandom(1));
     assertThat(Double.parseDouble(answer.table().getValue(0, "n")))
         .isCloseTo(expected, Percentage.withPercentage(50));
+  }
+
+  private static Map<String, String> collectCounts(LabeledAnswer answer) {
+    Map<String, String> counts = new HashMap<>();
+    for (int rowIndex = 0; rowIndex < answer.table().rows().size(); rowIndex++) {
+      String count = answer.table().getValue(rowIndex, "n");
+      if (count != null) {
+        counts.put(answer.table().getValue(rowIndex, "product_id"), count);
+      }
+    }
+    return counts;
   }
 
   @Test
