@@ -1,0 +1,6 @@
+# A rebuild drops a concurrently added column (open)
+
+- **Found by** a model, testing independently.
+- **Symptom.** A transaction copies a table, another adds a column, and the first drops the table and renames the copy. Both commit, and the column is gone.
+- **Cause.** `ReadTables.checkTarget` allows further columns, as a write of rows must, also before `DROP TABLE`.
+- **Test.** `rebuild_drops_concurrent_column.py`, expected to fail.
