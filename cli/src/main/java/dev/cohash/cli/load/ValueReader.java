@@ -35,7 +35,8 @@ final class ValueReader {
   private static final Pattern ISO_LOCAL_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(?:\\.\\d*+)?");
 
-  private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(?:utc|gmt)[-+][0:]*+[1-9]");
+  private static final Pattern PREFIXED_OFFSET =
+      Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");
   private static final DateTimeFormatter ZONE_ABBREVIATION =
       DateTimeFormatter.ofPattern("z", Locale.US);
 

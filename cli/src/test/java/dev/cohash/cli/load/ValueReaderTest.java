@@ -27,6 +27,7 @@ class ValueReaderTest {
   @CsvSource({
     "2024-01-31 10:00:00 GMT, Asia/Shanghai",
     "2024-01-31 10:00:00 GMT+00:00, UTC",
+    "2024-01-31 10:00:00 Etc/GMT-1, UTC",
     "2024-01-31 10:00 CST, America/Chicago",
     "2024-07-31 10:00 CST, America/Chicago",
     "2024-01-31 10:00 CST, Europe/Paris",

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.session;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -15,16 +16,20 @@ import java.util.Map;
  * its replacement.
  *
  * @param firstReadVersions by table id, the latest load version at the first read
+ * @param extendedTableIds the tables whose entries include columns that other transactions added
  */
 record ReadTables(
     ImmutableMap<String, WrittenTable> tablesByName,
-    ImmutableMap<Integer, Long> firstReadVersions) {
-  static final ReadTables EMPTY = new ReadTables(ImmutableMap.of(), ImmutableMap.of());
+    ImmutableMap<Integer, Long> firstReadVersions,
+    ImmutableSet<Integer> extendedTableIds) {
+  static final ReadTables EMPTY =
+      new ReadTables(ImmutableMap.of(), ImmutableMap.of(), ImmutableSet.of());
 
   ReadTables addTable(Table table, long loadVersion) {
     return new ReadTables(
         addEntryIfAbsent(tablesByName, table.name(), WrittenTable.fromTable(table)),
-        addEntryIfAbsent(firstReadVersions, table.id(), loadVersion));
+        addEntryIfAbsent(firstReadVersions, table.id(), loadVersion),
+        extendedTableIds);
   }
 
   private static <K, V> ImmutableMap<K, V> addEntryIfAbsent(
@@ -50,12 +55,31 @@ record ReadTables(
   void checkTarget(Table target) {
     WrittenTable read = tablesByName.get(target.name());
     if (read != null && !read.matchesTable(target)) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: a concurrent transaction altered or replaced relation \"%s\" after this one had read it"
-              .formatted(target.name()),
-          "Nothing was stored. Repeat the transaction.");
+      throw createAlterationError(target);
     }
+  }
+
+  /** Fails with 40001 if another transaction added a column to {@code target} since its read. */
+  void checkNotExtended(Table target) {
+    if (isExtended(target)) {
+      throw createAlterationError(target);
+    }
+  }
+
+  private boolean isExtended(Table table) {
+    WrittenTable read = tablesByName.get(table.name());
+    return extendedTableIds.contains(table.id())
+        || (read != null
+            && read.matchesTable(table)
+            && read.columnNames().size() < table.columns().size());
+  }
+
+  private static SqlException createAlterationError(Table target) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: a concurrent transaction altered or replaced relation \"%s\" after this one had read it"
+            .formatted(target.name()),
+        "Nothing was stored. Repeat the transaction.");
   }
 
   /** Follows the transaction's own change of the catalog from {@code before} to {@code after}. */
@@ -71,6 +95,9 @@ record ReadTables(
                 .forEach(table -> followed.put(table.name(), WrittenTable.fromTable(table)));
           }
         });
-    return new ReadTables(ImmutableMap.copyOf(followed), firstReadVersions);
+    ImmutableSet.Builder<Integer> extendedIds =
+        ImmutableSet.<Integer>builder().addAll(extendedTableIds);
+    before.tables().stream().filter(this::isExtended).map(Table::id).forEach(extendedIds::add);
+    return new ReadTables(ImmutableMap.copyOf(followed), firstReadVersions, extendedIds.build());
   }
 }

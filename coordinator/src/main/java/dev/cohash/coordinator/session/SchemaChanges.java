@@ -240,6 +240,7 @@ final class SchemaChanges {
                 && ((batch != null && batch.hasRows(tableId))
                     || (!removalVersions.containsKey(tableId)
                         && state.manifest().hasRows(tableId))));
+    namedTables.forEach(readTables::checkNotExtended);
     recordRemovals(namedTables, state.getLoadVersion());
     if (batch != null) {
       CatalogOverlay.listDroppedTables(state.catalog(), after).forEach(batch::dropTable);

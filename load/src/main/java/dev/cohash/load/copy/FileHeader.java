@@ -241,11 +241,17 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
     }
   }
 
-  /** Spaces around the names show that the file pads its fields. */
+  /** Spaces around the names, and beside each delimiter, show that the file pads its fields. */
   private static Match detectPadding(Match match) {
     List<String> names = match.fields();
     boolean isPadded =
         names.size() > 1 && names.stream().skip(1).allMatch(name -> !name.equals(name.strip()));
+    for (int index = 1; index < names.size(); index++) {
+      String previousName = names.get(index - 1);
+      String name = names.get(index);
+      isPadded &=
+          !previousName.equals(previousName.stripTrailing()) || !name.equals(name.stripLeading());
+    }
     FileHeader header = match.header();
     return new Match(
         new FileHeader(header.lineCount(), header.delimiter(), isPadded),

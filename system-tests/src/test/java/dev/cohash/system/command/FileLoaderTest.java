@@ -285,6 +285,14 @@ class FileLoaderTest {
   }
 
   @Test
+  void keepsSpacesIfOnlyTheHeaderLineEndsWithOne() throws Exception {
+    assertLoaded(loadText("id,name \n1,  a\n2,b \n", "--null=N/A"));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly("  a", "b ");
+  }
+
+  @Test
   void keepsAByteOrderMarkThatStartsTheFirstValue() throws Exception {
     execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text)");
 

@@ -433,6 +433,17 @@ class AtomicCommitTest {
     assertThat(readRows(other, "notes")).containsExactly("2 7");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DROP TABLE stage", "ALTER TABLE stage RENAME TO old_stage; DROP TABLE old_stage"})
+  void keepsAColumnThatWasAddedDuringARebuild(String removal) throws SQLException {
+    execute(connection, "BEGIN; CREATE TABLE new_stage AS SELECT * FROM stage");
+    execute(other, "ALTER TABLE stage ADD region text");
+
+    assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
+    execute(other, "SELECT region FROM stage");
+  }
+
   @Test
   void keepsAReplacementTableFromACascadingDeletion() throws SQLException {
     String createNotes = "CREATE TABLE notes (id integer REFERENCES stage ON DELETE CASCADE)";
