@@ -12,6 +12,7 @@ from fault_injector import FaultInjector
 from history import HistoryWriter, parse_history
 from judge import judge_promises
 from local_cluster import LocalCluster
+from partitionable_cluster import PartitionableCluster, enter_network_namespace
 from probes import run_probes
 from recorder import Recorder, Workload
 from timeline import Tolerances, parse_faults
@@ -40,10 +41,12 @@ def probe_cluster(arguments):
 
 
 def check_local_cluster(arguments):
+    if arguments.cut_links:
+        enter_network_namespace()
     arguments.directory.mkdir(parents=True)
     arguments.history, arguments.timeline = arguments.directory / "history.jsonl", arguments.directory / "timeline.txt"
     arguments.backup_directory = str(arguments.directory.resolve() / "backups")
-    cluster = create_cluster(arguments, "cluster")
+    cluster = create_cluster(arguments, "cluster", PartitionableCluster if arguments.cut_links else LocalCluster)
     old_cluster = arguments.upgrade_from and LocalCluster(arguments.upgrade_from, arguments.directory / "cluster")
     start_options = ("--nodes", arguments.nodes, "--partitions", arguments.partitions)
     with open(arguments.history, "x", encoding="utf-8") as history_file, open(arguments.timeline, "x") as timeline_file:
@@ -74,10 +77,10 @@ def record_restores(recorder, arguments):
             recorder.record_restore(cluster.get_endpoints()[0], index_file)
 
 
-def create_cluster(arguments, directory_name):
+def create_cluster(arguments, directory_name, cluster_class=LocalCluster):
     properties = {"minBucketedRowCount": arguments.bucket_rows, "minSplitBytes": arguments.split_bytes}
     java_options = [f"-Dcohash.{name}={value}" for name, value in properties.items() if value]
-    return LocalCluster(arguments.cohash, arguments.directory / directory_name, java_options)
+    return cluster_class(arguments.cohash, arguments.directory / directory_name, java_options)
 
 
 def print_verdicts(verdicts):
@@ -178,7 +181,9 @@ def parse_arguments():
     local.add_argument("--bucket-rows", type=int, help="put partitions of this many rows in bucket order")
     local.add_argument("--split-bytes", type=int, help="merge groupings of this many bytes by hash ranges")
     local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
-    local.add_argument(
+    variants = local.add_mutually_exclusive_group()
+    variants.add_argument("--cut-links", action="store_true", help="also partition the network; needs root and nft")
+    variants.add_argument(
         "--upgrade-from", type=Path, help="the executable of storage format 1, which loads the initial data"
     )
     add_workload_options(local)

@@ -8,11 +8,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from client import Connection
+from partitionable_cluster import PartitionableCluster, get_zone
 
 # A new file of this name in a node's directory shows that a batch has reached the step (docs/storage-format.md).
 COMMIT_STEP_FILES = {"staging": "staged/*", "staged": "staged/*.deltas", "applying": "data/*.data"}
 COMMIT_STEP_TIMEOUT_SECONDS = 10
 CONVERSION_TIMEOUT_SECONDS = 120
+# Each coordinator with a minority or a majority of the nodes, and nodes alone.
+CUT_OFF_ZONES = ({0}, {1, 3}, {2, 3, 4}, {4})
 
 
 @dataclass(frozen=True)
@@ -55,7 +58,7 @@ class FaultInjector:
         """Starts a stopped cluster, and kills each node once it begins to rewrite its partitions."""
         started_at = time.time()
         old_files = {node_id: self._list_files(node_id, "data/*.data") for node_id in self._nodes}
-        self._cluster.run_command("start-process", *self._coordinators, *self._nodes)
+        self._cluster.start_processes(self._coordinators + self._nodes)
         while old_files:
             if time.time() > started_at + CONVERSION_TIMEOUT_SECONDS:
                 raise TimeoutError(f"{sorted(old_files)} converted nothing; lower --bucket-rows")
@@ -119,6 +122,9 @@ class FaultInjector:
             (self._restore_process, choose_nodes(1)),
             (self._restore_process, choose_coordinators(1)),
         ]
+        if isinstance(self._cluster, PartitionableCluster):
+            sides = [[name for name in self._data_directories if get_zone(name) in zones] for zones in CUT_OFF_ZONES]
+            scenarios += [(self._cut_off_processes, side) for side in sides if side]
         self._random.shuffle(scenarios)
         return [Scenario(*scenario) for scenario in scenarios]
 
@@ -126,6 +132,12 @@ class FaultInjector:
         started_at = self._stop_processes(process_ids, signal.SIGSTOP)
         self._write_fault(started_at, "pause", process_ids)
         self._cluster.send_signal(process_ids, signal.SIGCONT)
+
+    def _cut_off_processes(self, process_ids):
+        with self._cluster.cut_links(set(map(get_zone, process_ids))):
+            started_at = time.time()
+            time.sleep(self._random.uniform(3, 10))
+            self._write_fault(started_at, "partition", process_ids)
 
     def _kill_processes(self, process_ids):
         self._write_fault(self._stop_processes(process_ids, signal.SIGKILL), "kill", process_ids)
@@ -151,7 +163,7 @@ class FaultInjector:
         shutil.rmtree(self._data_directories[wiped_id])
         self._write_fault(killed_at, "wipe", [wiped_id])
         started_at = time.time()
-        self._cluster.run_command("start-process", wiped_id)
+        self._cluster.start_processes([wiped_id])
         time.sleep(self._random.uniform(3, 10))
         self._write_fault(paused_at, "pause", paused_ids)
         self._cluster.send_signal(paused_ids, signal.SIGCONT)
@@ -182,7 +194,7 @@ class FaultInjector:
 
     def _start_processes(self, process_ids):
         started_at = time.time()
-        self._cluster.run_command("start-process", *process_ids)  # Returns before the processes are ready.
+        self._cluster.start_processes(process_ids)
         self._cluster.wait_until_ready()
         self._write_fault(started_at, "starting", process_ids)
 

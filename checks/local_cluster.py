@@ -27,11 +27,20 @@ class LocalCluster:
         finally:
             self.run_command("stop")
 
-    def run_command(self, command, *arguments):
+    def run_command(self, command, *arguments, group_id=None):
         command_line = [self._executable, "cluster", command, "--directory", self._directory, *map(str, arguments)]
         subprocess.run(
-            command_line, check=True, stdout=subprocess.DEVNULL, timeout=COMMAND_TIMEOUT_SECONDS, env=self._environment
+            command_line,
+            check=True,
+            stdout=subprocess.DEVNULL,
+            timeout=COMMAND_TIMEOUT_SECONDS,
+            env=self._environment,
+            group=group_id,
         )
+
+    def start_processes(self, process_ids):
+        """Returns before the processes are ready."""
+        self.run_command("start-process", *process_ids)
 
     def wait_until_ready(self):
         """Waits until all replicas are current and, as `cluster wait` does not, until every coordinator is ready."""
