@@ -7,6 +7,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.CursorMotion;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class Portal {
 
   /** Without a result, a portal that has started has run a command or has failed. */
   boolean hasStarted;
+
+  /** For the first fetch, if the portal ran before it and failed or returned no result set. */
+  @Nullable Supplier<StatementResult> deferredOutcome;
 
   Portal(
       @Nullable ClientStatement statement,

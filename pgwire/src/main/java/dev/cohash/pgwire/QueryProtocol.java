@@ -150,11 +150,15 @@ final class QueryProtocol {
         writer.writeSignal(Signal.CLOSE_COMPLETE);
       }
       case 'H' -> {
+        runPendingQueries();
         receiptNanos = null; // The client may now take any time.
         session.endRequest();
         writer.flush();
       }
-      case 'S' -> commitImplicitTransaction();
+      case 'S' -> {
+        commitImplicitTransaction();
+        runPendingQueries();
+      }
       case 'c', 'f' -> {} // The remainder of a COPY that failed.
       default ->
           throw new FatalProtocolException(
@@ -340,6 +344,11 @@ final class QueryProtocol {
     if (portal.result != null) {
       return portal.result;
     }
+    Supplier<StatementResult> deferredOutcome = portal.deferredOutcome;
+    if (deferredOutcome != null) {
+      portal.deferredOutcome = null;
+      return deferredOutcome.get();
+    }
     if (portal.hasStarted) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already run");
@@ -376,12 +385,30 @@ final class QueryProtocol {
     return result instanceof StatementResult.FetchRows fetch ? fetchRows(fetch) : result;
   }
 
-  /** A portal must not see the writes that follow its Bind, although it is fetched after them. */
+  /**
+   * A portal must not see the writes that follow its Bind, although it is fetched after them. So it
+   * runs before its session writes, and before the client learns that it is open. Its error is
+   * reported at the first fetch.
+   */
   private void runPendingQueries() {
+    if (session.getTransactionStatus() == ClientSession.TransactionStatus.FAILED) {
+      return;
+    }
     for (String name : portals.listNames()) {
       Portal portal = portals.getObject(name);
       if (!portal.hasStarted && portal.statement != null && portal.statement.isRowQuery()) {
-        StatementResult _ = runPortal(name);
+        try {
+          StatementResult outcome = runPortal(name);
+          portal.deferredOutcome = portal.result == null ? () -> outcome : null;
+        } catch (SqlException e) {
+          if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+            throw e;
+          }
+          portal.deferredOutcome =
+              () -> {
+                throw e;
+              };
+        }
       }
     }
   }

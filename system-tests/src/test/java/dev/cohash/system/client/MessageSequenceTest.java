@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the lifetimes of statements, portals and transactions with PostgreSQL's: the replies to
@@ -97,6 +98,34 @@ class MessageSequenceTest {
   @MethodSource("readRecords")
   void repliesAsPostgresDid(String record) throws IOException, GeneralSecurityException {
     assertThat(runRecord(cluster.getSqlUrl(), record, nextSequenceId++)).isEqualTo(record);
+  }
+
+  /**
+   * {@code endMessageType} is Sync or Flush, after which a client knows that the portal is open.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"S", "H"})
+  void openPortalIgnoresCommitOfAnotherSession(String endMessageType)
+      throws IOException, GeneralSecurityException {
+    int sequenceId = nextSequenceId++;
+    try (WireClient reader = new WireClient(cluster.getSqlUrl());
+        WireClient writer = new WireClient(cluster.getSqlUrl())) {
+      writer.runQuery("INSERT INTO written VALUES (%d, 1)".formatted(sequenceId));
+      reader.runQuery("SET cohash.answer_mode = exact; SET cohash.deadline = '2min'; BEGIN");
+      sendMessage(reader, "Parse s SELECT n FROM written WHERE sequence_id = " + sequenceId);
+      sendMessage(reader, "Bind p s");
+      reader.sendMessage(endMessageType);
+      assertThat(List.of(reader.readDescription(), reader.readDescription()))
+          .containsExactly("parsed", "bound");
+      assertThat(writer.runQuery("INSERT INTO written VALUES (%d, 2)".formatted(sequenceId)))
+          .contains("INSERT 0 1");
+      sendMessage(reader, "Execute p 0");
+      reader.sendMessage("S");
+      if (endMessageType.equals("S")) {
+        reader.readUntilReady();
+      }
+      assertThat(reader.readUntilReady()).contains("row 1", "SELECT 1");
+    }
   }
 
   @Test
