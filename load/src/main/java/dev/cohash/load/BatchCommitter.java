@@ -279,7 +279,9 @@ final class BatchCommitter {
         ? null
         : new BatchIdentity(
             request.batchId(),
-            new BatchDigest(rowDigest, request.requestDigest(), request.startTime()).formatDigest(),
+            new BatchDigest(
+                    rowDigest, request.requestDigest(), request.startTime(), request.schemaDigest())
+                .formatDigest(),
             request.exclusion(),
             request.statements());
   }
@@ -321,14 +323,14 @@ final class BatchCommitter {
             .map(BatchDigest::requestDigest)
             .filter(other -> !other.isEmpty() && other.equals(request.requestDigest()))
             .isPresent();
-    if (!hasSameRequest && !digest.matchesBatch(committed)) {
+    if (!hasSameRequest && !digest.matchesBatch(committed, request::matchesSchema)) {
       String hint =
           BatchDigest.parseDigest(committed).isPresent()
               ? "If this is another batch, give it its own cohash.batch_id. If it is the same one, it is already stored."
               : "An earlier release committed that id, and stored too little to recognize every resend. If this is the same batch, it is already stored; only another batch needs its own cohash.batch_id.";
       throw new SqlException(
           SqlState.UNIQUE_VIOLATION,
-          "batch id \"%s\" was committed at load version %d with different rows"
+          "batch id \"%s\" was committed at load version %d with different rows or statements"
               .formatted(batchId, committed.loadVersion()),
           "Nothing changed. " + hint);
     }

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a transaction commits with the rows of its batch.
  *
- * @param requestDigest as in {@link dev.cohash.load.digest.BatchDigest}, like {@code startTime}
+ * @param requestDigest as in {@link dev.cohash.load.digest.BatchDigest}, like {@code schemaDigest}
+ *     and {@code startTime}
+ * @param requiresSameSchema false if the batch's schema statements, if any, only ensure what is
+ *     already so; it may then be the resend of a batch that had others
  * @param isResend whether {@code batchId} is known to have committed; the batch may then lack
  *     statements, so it is only compared, and never stored
  * @param exclusion as in {@link dev.cohash.metadata.commit.BatchIdentity}, like {@code statements}
@@ -18,8 +21,14 @@ import org.jspecify.annotations.Nullable;
 public record CommitRequest(
     @Nullable String batchId,
     String requestDigest,
+    String schemaDigest,
+    boolean requiresSameSchema,
     Instant startTime,
     boolean isResend,
     TransactionChanges changes,
     @Nullable BatchExclusion exclusion,
-    List<StatementRecord> statements) {}
+    List<StatementRecord> statements) {
+  boolean matchesSchema(String committedSchemaDigest) {
+    return !requiresSameSchema || schemaDigest.equals(committedSchemaDigest);
+  }
+}

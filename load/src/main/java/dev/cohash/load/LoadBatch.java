@@ -24,6 +24,7 @@ import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.digest.FirstAttempt;
+import dev.cohash.load.digest.StatementOrder;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.load.routing.StatementKeyCheck;
 import dev.cohash.load.spool.PageSizes;
@@ -66,13 +67,14 @@ public final class LoadBatch implements AutoCloseable {
   private final Map<Integer, WrittenTable> writtenTablesById = new TreeMap<>();
   private CatalogOverlay overlay = CatalogOverlay.EMPTY;
   private volatile @Nullable FirstAttempt firstAttempt;
-  private long digestedStatementCount;
 
   LoadBatch(LoadContext context) {
     this.context = context;
     spool = new SpoolFile(context.spoolDirectory());
     rows = new BatchRows(spool);
-    keyCheck = new StatementKeyCheck(context, rows, this::getLastKnownState);
+    keyCheck =
+        new StatementKeyCheck(
+            context, rows, this::getLastKnownState, digest.getOrder()::recordRepeatedKey);
   }
 
   /** Declares the batch a resend. Precedes its statements. */
@@ -89,7 +91,9 @@ public final class LoadBatch implements AutoCloseable {
   /** Discards the writes to a table that the transaction drops. */
   public void dropTable(Table table) {
     rows.dropTable(table);
-    writtenTablesById.remove(table.id());
+    if (writtenTablesById.remove(table.id()) != null) {
+      getStatementOrder().endSegment();
+    }
     readVersions.remove(table.id());
     keyCheck.resetIndexes();
   }
@@ -141,7 +145,7 @@ public final class LoadBatch implements AutoCloseable {
           });
       tasks.finishTasks();
     }
-    digestedStatementCount++;
+    getStatementOrder().endStatement();
     if (skipsConflicts(table, onConflict)) {
       return appendNewRows(table, pages);
     }
@@ -172,13 +176,21 @@ public final class LoadBatch implements AutoCloseable {
    */
   public void digestStatement(
       @Nullable Table table, StatementText text, @Nullable QueryPlan query) {
+    getStatementOrder().endSegment();
     if (table == null) {
       digest.addUnboundStatement(text);
     } else {
       digest.addTerm(
           table, ContentDigest.describeStatement(text, query == null ? null : query.root()));
     }
-    digestedStatementCount++;
+    getStatementOrder().endStatement();
+    getStatementOrder().endSegment();
+  }
+
+  /** Like {@link #digestStatement}, for an upsert that reads only the rows that it replaces. */
+  public void digestUpsert(Table table, StatementText text, QueryPlan query) {
+    digest.addTerm(table, ContentDigest.describeStatement(text, query.root()));
+    getStatementOrder().endStatement();
   }
 
   /**
@@ -199,12 +211,12 @@ public final class LoadBatch implements AutoCloseable {
             ContentDigest.describeStatement(text, query.root()),
             ContentDigest.describeRows(
                 RowPage.numberRows(table, ConflictAction.REPLACE, proposedRows), defaults)));
-    digestedStatementCount++;
+    getStatementOrder().endStatement();
   }
 
-  /** Returns how many statements the digest covers in full. */
-  public long getDigestedStatementCount() {
-    return digestedStatementCount;
+  /** Returns the order of the statements that the digest covers in full. */
+  public StatementOrder getStatementOrder() {
+    return digest.getOrder();
   }
 
   /**
@@ -241,8 +253,9 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Deletes all rows of {@code table}. The caller truncates the tables that reference it too. */
   public void truncateTable(Table table) {
+    getStatementOrder().recordTruncation(table.id());
     digest.addTerm(table, ContentDigest.describeTruncation());
-    digestedStatementCount++;
+    getStatementOrder().endStatement();
     recordTable(table);
     rows.truncateTable(table);
     keyCheck.resetIndexes();
@@ -263,6 +276,8 @@ public final class LoadBatch implements AutoCloseable {
         new CommitRequest(
             request.batchId(),
             request.requestDigest(),
+            request.schemaDigest(),
+            request.requiresSameSchema(),
             request.startTime(),
             request.isResend(),
             request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())),
@@ -276,7 +291,15 @@ public final class LoadBatch implements AutoCloseable {
   public LoadResult commitBatch(@Nullable String batchId) {
     return commitTransaction(
         new CommitRequest(
-            batchId, "", Instant.EPOCH, false, TransactionChanges.NONE, null, List.of()));
+            batchId,
+            "",
+            "",
+            false,
+            Instant.EPOCH,
+            false,
+            TransactionChanges.NONE,
+            null,
+            List.of()));
   }
 
   /** Fails as {@link #commitTransaction} would on a key violation, and stores nothing. */
@@ -334,7 +357,7 @@ public final class LoadBatch implements AutoCloseable {
         .map(earlierRows -> RowPage.numberRows(table, page.onConflict(), earlierRows))
         .ifPresent(earlierPage -> terms.add(ContentDigest.describeRows(earlierPage, defaults)));
     digest.addAlternatives(table, terms.size() == 1 ? "" : "start time", terms);
-    digestedStatementCount++;
+    getStatementOrder().endStatement();
   }
 
   BatchContents getContents() {

@@ -35,6 +35,7 @@ final class BatchAttempt {
   private final Consumer<Notice> noticeListener;
   private final StatementRecorder recorder;
   private long requestHash;
+  private SchemaDigest schemaDigest = SchemaDigest.EMPTY;
 
   /** The temporary tables from before the transaction that its writes may read. */
   private Set<String> temporaryNames = Set.of();
@@ -54,12 +55,17 @@ final class BatchAttempt {
     recorder = new StatementRecorder(metadata);
   }
 
-  void addStatement(ParsedStatement statement, List<@Nullable Object> parameters) {
+  void addStatement(
+      ParsedStatement statement, List<@Nullable Object> parameters, long segmentIndex) {
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
-    addText(
+    String text =
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
             ? change.statement().toString()
-            : statement.sql());
+            : statement.sql();
+    addText(text);
+    if (SchemaDigest.changesSchema(statement.command())) {
+      schemaDigest = schemaDigest.addStatement(statement.command(), text, segmentIndex);
+    }
     parameters.forEach(
         parameter -> addText(parameter == null ? "" : "=" + StatementText.formatValue(parameter)));
     addText(settings.getValue(Setting.TIME_ZONE) + " " + settings.getValue(Setting.DATE_STYLE));
@@ -68,6 +74,23 @@ final class BatchAttempt {
             .addAll(temporaryNames)
             .addAll(temporaryTables.findCommittedNames(statement.sql()))
             .build();
+  }
+
+  /** A skipped schema statement changes no catalog, although it may be new. */
+  void recordSkippedStatement(ParsedStatement statement) {
+    if (SchemaDigest.changesSchema(statement.command())) {
+      schemaDigest = schemaDigest.markRequired();
+    }
+  }
+
+  SchemaDigest getSchemaDigest() {
+    return schemaDigest;
+  }
+
+  /** Returns {@code text} with the definitions of the temporary views that it reads. */
+  StatementText addTemporaryViews(StatementText text) {
+    return new StatementText(
+        text.sql(), text.parameters(), temporaryTables.listViewDefinitions(text.sql()));
   }
 
   void addText(String text) {
@@ -166,7 +189,9 @@ final class BatchAttempt {
   Runnable saveState() {
     long savedHash = requestHash;
     Set<String> savedNames = temporaryNames;
+    SchemaDigest savedSchemaDigest = schemaDigest;
     return () -> {
+      schemaDigest = savedSchemaDigest;
       requestHash = savedHash;
       temporaryNames = savedNames;
     };
@@ -174,6 +199,7 @@ final class BatchAttempt {
 
   void endTransaction() {
     requestHash = 0;
+    schemaDigest = SchemaDigest.EMPTY;
     temporaryNames = Set.of();
     resentBatchId = null;
     recorder.endTransaction();

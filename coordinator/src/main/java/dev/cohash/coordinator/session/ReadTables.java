@@ -2,13 +2,19 @@ package dev.cohash.coordinator.session;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.commit.WrittenTable;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What each table name meant when a transaction first read it. PostgreSQL's locks keep that meaning
@@ -17,19 +23,34 @@ import java.util.Map;
  *
  * @param firstReadVersions by table id, the latest load version at the first read
  * @param extendedTableIds the tables whose entries include columns that other transactions added
+ * @param viewNames the names that were those of views at any read
  */
 record ReadTables(
     ImmutableMap<String, WrittenTable> tablesByName,
     ImmutableMap<Integer, Long> firstReadVersions,
-    ImmutableSet<Integer> extendedTableIds) {
+    ImmutableSet<Integer> extendedTableIds,
+    ImmutableSet<String> viewNames) {
   static final ReadTables EMPTY =
-      new ReadTables(ImmutableMap.of(), ImmutableMap.of(), ImmutableSet.of());
+      new ReadTables(ImmutableMap.of(), ImmutableMap.of(), ImmutableSet.of(), ImmutableSet.of());
 
   ReadTables addTable(Table table, long loadVersion) {
     return new ReadTables(
         addEntryIfAbsent(tablesByName, table.name(), WrittenTable.fromTable(table)),
         addEntryIfAbsent(firstReadVersions, table.id(), loadVersion),
-        extendedTableIds);
+        extendedTableIds,
+        viewNames);
+  }
+
+  /** A bound plan does not name its views, so a read counts as one of all views of its catalog. */
+  ReadTables addViews(Catalog catalog) {
+    List<String> names = Lists.transform(catalog.views(), View::name);
+    return viewNames.containsAll(names)
+        ? this
+        : new ReadTables(
+            tablesByName,
+            firstReadVersions,
+            extendedTableIds,
+            ImmutableSet.<String>builder().addAll(viewNames).addAll(names).build());
   }
 
   private static <K, V> ImmutableMap<K, V> addEntryIfAbsent(
@@ -54,7 +75,7 @@ record ReadTables(
   /** Fails with 40001 if the name or a column name of {@code target} has another meaning now. */
   void checkTarget(Table target) {
     WrittenTable read = tablesByName.get(target.name());
-    if (read != null && !read.matchesTable(target)) {
+    if (viewNames.contains(target.name()) || (read != null && !read.matchesTable(target))) {
       throw createAlterationError(target);
     }
   }
@@ -98,6 +119,18 @@ record ReadTables(
     ImmutableSet.Builder<Integer> extendedIds =
         ImmutableSet.<Integer>builder().addAll(extendedTableIds);
     before.tables().stream().filter(this::isExtended).map(Table::id).forEach(extendedIds::add);
-    return new ReadTables(ImmutableMap.copyOf(followed), firstReadVersions, extendedIds.build());
+    return new ReadTables(
+        ImmutableMap.copyOf(followed),
+        firstReadVersions,
+        extendedIds.build(),
+        viewNames.isEmpty()
+            ? viewNames
+            : Sets.difference(
+                    viewNames, Sets.difference(listTableNames(after), listTableNames(before)))
+                .immutableCopy());
+  }
+
+  private static Set<String> listTableNames(Catalog catalog) {
+    return catalog.tables().stream().map(Table::name).collect(Collectors.toSet());
   }
 }

@@ -72,7 +72,7 @@ record ResendGuard(
   }
 
   StatementResult executeWrite(long loadVersion, Supplier<StatementResult> execution) {
-    transaction.getAttempt().addStatement(parsed, parameters);
+    transaction.recordStatement(parsed, parameters);
     long digestedCount = transaction.getDigestedStatementCount();
     StatementResult result;
     try {
@@ -109,14 +109,15 @@ record ResendGuard(
     if (!skipsFailure(transaction, failure) || repeatsFirstFailure(failure)) {
       throw failure;
     }
+    transaction.getAttempt().recordSkippedStatement(parsed);
     transaction.recordWrite();
     transaction.requireAccess(AccessLevel.LOADER);
     LoadBatch batch = transaction.getBatch();
     QualifiedName tableName = findWrittenTable();
-    if (tableName != null && batch.getDigestedStatementCount() == digestedCount) {
+    if (tableName != null && transaction.getDigestedStatementCount() == digestedCount) {
       batch.digestStatement(
           catalogSupplier.get().findTable(tableName.name()).orElse(null),
-          formatStatement(parsed, parameters),
+          transaction.getAttempt().addTemporaryViews(formatStatement(parsed, parameters)),
           null);
     }
   }

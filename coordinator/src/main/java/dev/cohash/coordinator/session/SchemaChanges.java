@@ -88,9 +88,25 @@ final class SchemaChanges {
     return preview.notices();
   }
 
-  /** Records that any statement reads {@code table} while {@code loadVersion} is the latest. */
-  void recordRead(Table table, long loadVersion) {
-    readTables = readTables.addTable(table, loadVersion);
+  /** Records that any statement reads {@code tableIds} while {@code loadVersion} is the latest. */
+  void recordRead(Set<Integer> tableIds, Catalog catalog, long loadVersion) {
+    if (tableIds.isEmpty()) {
+      return;
+    }
+    readTables = readTables.addViews(catalog);
+    for (Table table : catalog.tables()) {
+      if (tableIds.contains(table.id())) {
+        readTables = readTables.addTable(table, loadVersion);
+      }
+    }
+  }
+
+  /**
+   * Like {@link #checkNotReloaded}, before whole rows are removed, with any columns added since.
+   */
+  void checkRemoval(Table table) {
+    checkNotReloaded(table);
+    readTables.checkNotExtended(table);
   }
 
   /**
@@ -122,7 +138,7 @@ final class SchemaChanges {
 
   /** Records that a statement removes the rows that {@code tables} have at {@code loadVersion}. */
   void recordRemovals(List<Table> tables, long loadVersion) {
-    tables.forEach(this::checkNotReloaded);
+    tables.forEach(this::checkRemoval);
     Map<Integer, Long> versions = new TreeMap<>(removalVersions);
     tables.forEach(
         table ->
@@ -240,7 +256,6 @@ final class SchemaChanges {
                 && ((batch != null && batch.hasRows(tableId))
                     || (!removalVersions.containsKey(tableId)
                         && state.manifest().hasRows(tableId))));
-    namedTables.forEach(readTables::checkNotExtended);
     recordRemovals(namedTables, state.getLoadVersion());
     if (batch != null) {
       CatalogOverlay.listDroppedTables(state.catalog(), after).forEach(batch::dropTable);

@@ -381,11 +381,11 @@ final class StatementExecutor {
 
   private void digestQuery(Statement.Insert insert, Execution execution) {
     Statement.WholeRowUpsert earlier = insert.earlierBinding();
-    StatementText text = execution.text().get();
-    if (earlier == null
-        || earlier.source().readsUserTable()
-        || transaction.getAttempt().findFirstAttempt().isEmpty()) {
+    StatementText text = transaction.getAttempt().addTemporaryViews(execution.text().get());
+    if (!insert.readsOnlyReplacedRows()) {
       transaction.getBatch().digestStatement(insert.table(), text, insert.source());
+    } else if (earlier == null || transaction.getAttempt().findFirstAttempt().isEmpty()) {
+      transaction.getBatch().digestUpsert(insert.table(), text, insert.source());
     } else {
       transaction
           .getBatch()
@@ -404,7 +404,10 @@ final class StatementExecutor {
     checkPinnedTarget(delete.table(), execution);
     transaction.checkDeletion(delete.table(), execution.read().state().catalog());
     LoadBatch batch = transaction.getBatch();
-    batch.digestStatement(delete.table(), execution.text().get(), delete.keys());
+    batch.digestStatement(
+        delete.table(),
+        transaction.getAttempt().addTemporaryViews(execution.text().get()),
+        delete.keys());
     Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());
     batch.deleteRows(delete.table(), keys.rows(), getReadVersion(keys, execution));
     return new Command("DELETE " + keys.rows().rowCount());

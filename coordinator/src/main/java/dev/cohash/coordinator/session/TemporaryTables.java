@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.vector.Batch;
@@ -25,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +102,34 @@ final class TemporaryTables {
                         : contents.view().definition().querySql()))
         .sorted()
         .collect(Collectors.joining(" "));
+  }
+
+  /** Returns the definitions of the views that {@code sql} names, also through other views. */
+  List<String> listViewDefinitions(String sql) {
+    Map<String, String> definitionsByName = new TreeMap<>();
+    collectViewDefinitions(sql, definitionsByName);
+    return List.copyOf(definitionsByName.values());
+  }
+
+  private void collectViewDefinitions(String sql, Map<String, String> definitionsByName) {
+    for (Contents contents : tables.values()) {
+      String name = contents.table().name();
+      if (contents.view() != null
+          && !definitionsByName.containsKey(name)
+          && containsName(sql, name)) {
+        View view = contents.view().definition();
+        definitionsByName.put(name, name + view.columnNames() + view.querySql());
+        collectViewDefinitions(view.querySql(), definitionsByName);
+      }
+    }
+  }
+
+  private static boolean containsName(String sql, String name) {
+    return Pattern.compile(
+            "(?<!\\w)" + Pattern.quote(name.replace("\"", "\"\"")) + "(?!\\w)",
+            Pattern.CASE_INSENSITIVE)
+        .matcher(sql)
+        .find();
   }
 
   /** Returns whether the current transaction has changed a table. */

@@ -21,6 +21,7 @@ import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.sql.syntax.ParsedStatement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -233,16 +234,23 @@ final class Transaction {
   }
 
   long getDigestedStatementCount() {
-    return batch == null ? 0 : batch.getDigestedStatementCount();
+    return batch == null ? 0 : batch.getStatementOrder().getStatementCount();
+  }
+
+  /** Adds a write statement to the digests that need no catalog. Precedes its execution. */
+  void recordStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
+    if (batch != null && SchemaDigest.affectsLaterWrites(parsed.command())) {
+      batch.getStatementOrder().endSegment();
+    }
+    attempt.addStatement(
+        parsed, parameters, batch == null ? 0 : batch.getStatementOrder().getSegmentIndex());
   }
 
   /** Returns {@code query} as it reads the tables after the transaction's writes. */
   QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
     hasObservedState |= query.readsUserTable();
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
-    catalog.tables().stream()
-        .filter(table -> tableIds.contains(table.id()))
-        .forEach(table -> schemaChanges.recordRead(table, latestVersion));
+    schemaChanges.recordRead(tableIds, catalog, latestVersion);
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : tableIds) {
@@ -264,9 +272,9 @@ final class Transaction {
     return getBatch();
   }
 
-  /** Applies {@link SchemaChanges#checkNotReloaded} to each table that a DELETE reaches. */
+  /** Applies {@link SchemaChanges#checkRemoval} to each table that a DELETE reaches. */
   void checkDeletion(Table target, Catalog catalog) {
-    schemaChanges.checkNotReloaded(target);
+    schemaChanges.checkRemoval(target);
     for (Table child : catalog.tables()) {
       if (child.foreignKeys().stream()
           .anyMatch(key -> key.referencedTableId() == target.id() && child.cascadesDeletes(key))) {
@@ -452,6 +460,8 @@ final class Transaction {
         new CommitRequest(
             batchId,
             batchId == null ? "" : attempt.formatRequestDigest(),
+            attempt.getSchemaDigest().formatDigest(),
+            attempt.getSchemaDigest().isRequired() || !changes.catalogChanges().isEmpty(),
             getStartTime(),
             attempt.checkResend(),
             changes,

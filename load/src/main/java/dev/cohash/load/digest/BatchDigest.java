@@ -8,14 +8,17 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What is stored with a batch id. A batch is a resend if either digest is equal.
+ * What is stored with a batch id. A batch is a resend if its request digest matches, or both
+ * others.
  *
  * @param rowDigest see {@link ContentDigest}
  * @param requestDigest covers the statements as the client sent them, whatever the catalog; empty
  *     if there are none
  * @param startTime the transaction's {@code now()}, which the writes of a resend use too
+ * @param schemaDigest covers the schema and role statements; empty if there are none
  */
-public record BatchDigest(String rowDigest, String requestDigest, Instant startTime) {
+public record BatchDigest(
+    String rowDigest, String requestDigest, Instant startTime, String schemaDigest) {
   /** Empty if {@code batch} was committed in format 1 or 2, which stored only the row digest. */
   public static Optional<BatchDigest> parseDigest(CommittedBatch batch) {
     List<String> fields = Splitter.on('-').splitToList(batch.contentDigest());
@@ -25,11 +28,14 @@ public record BatchDigest(String rowDigest, String requestDigest, Instant startT
             new BatchDigest(
                 fields.get(0),
                 fields.get(1),
-                Instant.EPOCH.plus(Long.parseLong(fields.get(2), 16), ChronoUnit.MICROS)));
+                Instant.EPOCH.plus(Long.parseLong(fields.get(2), 16), ChronoUnit.MICROS),
+                fields.size() > 3 ? fields.get(3) : ""));
   }
 
   public String formatDigest() {
     return "%s-%s-%x"
-        .formatted(rowDigest, requestDigest, ChronoUnit.MICROS.between(Instant.EPOCH, startTime));
+            .formatted(
+                rowDigest, requestDigest, ChronoUnit.MICROS.between(Instant.EPOCH, startTime))
+        + (schemaDigest.isEmpty() ? "" : "-" + schemaDigest);
   }
 }

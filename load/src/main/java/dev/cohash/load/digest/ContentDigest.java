@@ -20,20 +20,27 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The digest of the multiset of a batch's rows and statements. For a resend it also has the values
- * that the first attempt may have computed from another catalog. Thread-safe.
+ * The digest of a batch's rows and statements, each with its {@link StatementOrder position}. For a
+ * resend it also has the values that the first attempt may have computed from another catalog.
+ * Thread-safe.
  */
 public final class ContentDigest {
-  /** The storage formats, which differ in the hash of a row. */
+  /** The ways in which a stored digest may have been computed. */
   public enum Format {
     /** Includes trailing NULLs. */
     VERSION_1,
     /** Does not tell a NULL from an omitted column that has a default, nor all parameters apart. */
     VERSION_2,
-    CURRENT
+    /** Like the earlier formats, has no positions. */
+    UNORDERED,
+    /** The statements of a segment share a position. */
+    SEGMENTED,
+    /** Each statement has its own position. Stored if the batch repeats a key. */
+    SEQUENTIAL
   }
 
   /** Rows or a statement. */
@@ -43,6 +50,7 @@ public final class ContentDigest {
   }
 
   private final Function<Table, List<String>> tableKeyLister;
+  private final StatementOrder order = new StatementOrder();
   private final Map<Integer, List<String>> tableKeysById = new ConcurrentHashMap<>();
   private final Map<Format, DigestTree> trees = new EnumMap<>(Format.class);
 
@@ -61,7 +69,7 @@ public final class ContentDigest {
       Map<Format, HashSum> sums = hashRows(page.rows(), hashText(prefix));
       if (!defaults.values().isEmpty()) {
         long seed = hashText(prefix + " " + new TreeSet<>(defaults.values().keySet()));
-        sums.put(Format.CURRENT, HashSum.hashTrimmedRows(page.rows(), seed));
+        replaceSums(sums, Format.UNORDERED, HashSum.hashTrimmedRows(page.rows(), seed));
       }
       return sums;
     };
@@ -80,10 +88,12 @@ public final class ContentDigest {
     }
     return tableKey -> {
       Map<Format, HashSum> sums = hashStatement(tableKey, text.formatAmbiguousText(), embeddedRows);
-      sums.put(
-          Format.CURRENT,
-          requireNonNull(
-              hashStatement(tableKey, text.formatText(), embeddedRows).get(Format.CURRENT)));
+      Function<String, HashSum> hasher =
+          formatted ->
+              requireNonNull(
+                  hashStatement(tableKey, formatted, embeddedRows).get(Format.UNORDERED));
+      sums.put(Format.UNORDERED, hasher.apply(text.formatText()));
+      replaceSums(sums, Format.SEGMENTED, hasher.apply(text.formatTextWithViews()));
       return sums;
     };
   }
@@ -91,6 +101,10 @@ public final class ContentDigest {
   public static Term describeTruncation() {
     return tableKey ->
         createSums(new HashSum(hashText(tableKey + " TRUNCATE"), hashText("TRUNCATE " + tableKey)));
+  }
+
+  public StatementOrder getOrder() {
+    return order;
   }
 
   public void addTerm(Table table, Term term) {
@@ -108,7 +122,7 @@ public final class ContentDigest {
           getTree(sum.getKey())
               .getOption(table.id(), key)
               .getOption(choice, index)
-              .addSum(sum.getValue());
+              .addSum(applyPosition(sum.getKey(), table, sum.getValue()));
         }
       }
     }
@@ -125,17 +139,42 @@ public final class ContentDigest {
   }
 
   public String formatDigest() {
-    return getTree(Format.CURRENT).listTotals().getFirst().formatSum();
+    return getTree(order.hasRepeatedKey() ? Format.SEQUENTIAL : Format.SEGMENTED)
+        .listTotals()
+        .getFirst()
+        .formatSum();
   }
 
-  /** Returns whether {@code batch} had the same rows and statements. */
-  public boolean matchesBatch(CommittedBatch batch) {
+  /**
+   * Returns whether {@code batch} had the same rows and statements.
+   *
+   * @param schemaMatcher tests its {@link BatchDigest#schemaDigest}, if its format has one
+   */
+  public boolean matchesBatch(CommittedBatch batch, Predicate<String> schemaMatcher) {
     return BatchDigest.parseDigest(batch)
-        .map(digest -> hasTotal(Format.CURRENT, digest.rowDigest()))
+        .map(
+            digest ->
+                hasTotal(Format.UNORDERED, digest.rowDigest())
+                    || (schemaMatcher.test(digest.schemaDigest())
+                        && (hasTotal(Format.SEGMENTED, digest.rowDigest())
+                            || hasTotal(Format.SEQUENTIAL, digest.rowDigest()))))
         .orElseGet(
             () ->
                 hasTotal(Format.VERSION_2, batch.contentDigest())
                     || hasTotal(Format.VERSION_1, batch.contentDigest()));
+  }
+
+  private HashSum applyPosition(Format format, Table table, HashSum sum) {
+    return switch (format) {
+      case VERSION_1, VERSION_2, UNORDERED -> sum;
+      case SEGMENTED -> sum.multiplyByHash(order.formatPosition(table.id()));
+      case SEQUENTIAL -> sum.multiplyByHash(String.valueOf(order.getStatementCount()));
+    };
+  }
+
+  /** Sets the sums of {@code firstFormat} and of all later formats. */
+  private static void replaceSums(Map<Format, HashSum> sums, Format firstFormat, HashSum sum) {
+    sums.replaceAll((format, previous) -> format.compareTo(firstFormat) < 0 ? previous : sum);
   }
 
   private boolean hasTotal(Format format, String digest) {

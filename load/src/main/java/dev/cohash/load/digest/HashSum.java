@@ -38,12 +38,18 @@ public record HashSum(long low, long high) {
     return sum;
   }
 
-  static long hashText(String text) {
+  public static long hashText(String text) {
     return Hashing.farmHashFingerprint64().hashString(text, StandardCharsets.UTF_8).asLong();
   }
 
   HashSum addSum(HashSum other) {
     return new HashSum(low + other.low, high + other.high);
+  }
+
+  /** Distributes over {@link #addSum}, so the division of rows into statements has no effect. */
+  HashSum multiplyByHash(String text) {
+    long factor = hashText(text) | 1;
+    return new HashSum(low * factor, high * factor);
   }
 
   public String formatSum() {

@@ -4,8 +4,21 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** A statement as the client sent it. */
-public record StatementText(String sql, List<@Nullable Object> parameters) {
+/**
+ * A statement as the client sent it.
+ *
+ * @param temporaryViews the definitions of those that it reads
+ */
+public record StatementText(
+    String sql, List<@Nullable Object> parameters, List<String> temporaryViews) {
+  public StatementText(String sql, List<@Nullable Object> parameters) {
+    this(sql, parameters, List.of());
+  }
+
+  String formatTextWithViews() {
+    return formatValue(temporaryViews) + formatText();
+  }
+
   /** Returns a text that differs for any two lists of parameters. */
   public String formatText() {
     return sql.length() + ":" + sql + " " + formatValues(parameters);

@@ -55,6 +55,7 @@ public final class StatementKeyCheck implements AutoCloseable {
   private final LoadContext context;
   private final BatchRows batchRows;
   private final Supplier<ClusterState> stateSupplier;
+  private final Runnable repeatedKeyListener;
 
   /** Holds the indexes below, and is replaced with them. */
   private ScratchMemory memory;
@@ -67,9 +68,16 @@ public final class StatementKeyCheck implements AutoCloseable {
   private int indexedDeletionCount;
   private boolean isResend;
 
-  /** {@code stateSupplier} returns the last known state, with the transaction's own catalog. */
+  /**
+   * {@code stateSupplier} returns the last known state, with the transaction's own catalog. {@code
+   * repeatedKeyListener} runs if a key of an earlier row of the batch is skipped or superseded.
+   */
   public StatementKeyCheck(
-      LoadContext context, BatchRows batchRows, Supplier<ClusterState> stateSupplier) {
+      LoadContext context,
+      BatchRows batchRows,
+      Supplier<ClusterState> stateSupplier,
+      Runnable repeatedKeyListener) {
+    this.repeatedKeyListener = repeatedKeyListener;
     this.stateSupplier = stateSupplier;
     this.context = context;
     this.batchRows = batchRows;
@@ -121,6 +129,9 @@ public final class StatementKeyCheck implements AutoCloseable {
             batchRows.addSkippedKeys(table, split.storedKeys());
             RowPage unstored = split.unstoredRows();
             int[] rowIndexes = writtenKeys.addKeys(unstored.getKeys());
+            if (rowIndexes.length < unstored.rows().rowCount()) {
+              repeatedKeyListener.run();
+            }
             batchRows.appendRows(unstored.selectRows(rowIndexes));
             appendedCount.add(rowIndexes.length);
           });
@@ -141,6 +152,7 @@ public final class StatementKeyCheck implements AutoCloseable {
         || !Booleans.contains(getWrittenKeys(table).markKeys(keys), true)) {
       return OptionalLong.empty();
     }
+    repeatedKeyListener.run();
     ClusterState state = stateSupplier.get();
     boolean supersedesInsertion = false;
     List<RowPage> keptPages = new ArrayList<>();

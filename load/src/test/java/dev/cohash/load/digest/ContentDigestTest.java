@@ -41,7 +41,24 @@ class ContentDigestTest {
         ContentDigest.describeRows(
             RowPage.numberRows(table, ConflictAction.ERROR, rows), ColumnDefaults.NONE));
 
-    assertThat(digest.matchesBatch(committed)).isEqualTo(expected);
+    assertThat(digest.matchesBatch(committed, _ -> false)).isEqualTo(expected);
+  }
+
+  @Test
+  void acceptsAnySchemaStatementsForADigestWithoutPositions() {
+    ContentDigest digest = new ContentDigest(_ -> List.of("3"));
+    Table table = createTable(3);
+    Batch rows = Batch.fromRows(table.getColumnTypes(), List.of(List.of(1L, 77L)));
+    digest.addTerm(
+        table,
+        ContentDigest.describeRows(
+            RowPage.numberRows(table, ConflictAction.ERROR, rows), ColumnDefaults.NONE));
+    CommittedBatch unordered = new CommittedBatch(1, "db9a3c98c3b3ff21591bc1317c76fd37-1-0");
+    CommittedBatch segmented = new CommittedBatch(1, digest.formatDigest() + "-1-0");
+
+    assertThat(digest.matchesBatch(unordered, _ -> false)).isTrue();
+    assertThat(digest.matchesBatch(segmented, _ -> false)).isFalse();
+    assertThat(digest.matchesBatch(segmented, String::isEmpty)).isTrue();
   }
 
   @Test

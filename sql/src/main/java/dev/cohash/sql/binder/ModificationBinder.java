@@ -71,6 +71,8 @@ final class ModificationBinder {
       action = onConflict.assignments().isEmpty() ? ConflictAction.IGNORE : ConflictAction.REPLACE;
       if (action == ConflictAction.REPLACE
           && !replacesWholeRow(table, table.columns().size(), onConflict)) {
+        boolean readsOnlyReplacedRows =
+            !planGivenColumns(table, source, givenIndexes).readsUserTable();
         Statement.WholeRowUpsert earlierBinding =
             bindEarlierUpsert(table, source, givenIndexes, onConflict);
         BoundQuery rows =
@@ -84,7 +86,8 @@ final class ModificationBinder {
             context.createQueryPlan(rows.plan(), rows.fields()),
             ColumnDefaults.NONE,
             action,
-            earlierBinding);
+            earlierBinding,
+            readsOnlyReplacedRows);
       }
     }
     return new Statement.Insert(

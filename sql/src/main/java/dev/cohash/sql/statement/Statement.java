@@ -42,17 +42,21 @@ public sealed interface Statement {
   /**
    * Adds the rows of {@code source}, which outputs every column of {@code table} in its declared
    * type. The source must be answered exactly.
+   *
+   * @param readsOnlyReplacedRows whether it merges stored rows with proposed rows that come from no
+   *     table
    */
   record Insert(
       Table table,
       QueryPlan source,
       ColumnDefaults defaults,
       ConflictAction onConflict,
-      @Nullable WholeRowUpsert earlierBinding)
+      @Nullable WholeRowUpsert earlierBinding,
+      boolean readsOnlyReplacedRows)
       implements Statement {
     public Insert(
         Table table, QueryPlan source, ColumnDefaults defaults, ConflictAction onConflict) {
-      this(table, source, defaults, onConflict, null);
+      this(table, source, defaults, onConflict, null, false);
     }
   }
 

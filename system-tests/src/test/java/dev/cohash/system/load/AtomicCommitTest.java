@@ -435,13 +435,53 @@ class AtomicCommitTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"DROP TABLE stage", "ALTER TABLE stage RENAME TO old_stage; DROP TABLE old_stage"})
+      strings = {
+        "DELETE FROM stage",
+        "TRUNCATE stage",
+        "DROP TABLE stage",
+        "ALTER TABLE stage RENAME TO old_stage; DROP TABLE old_stage"
+      })
   void keepsAColumnThatWasAddedDuringARebuild(String removal) throws SQLException {
     execute(connection, "BEGIN; CREATE TABLE new_stage AS SELECT * FROM stage");
     execute(other, "ALTER TABLE stage ADD region text");
 
     assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
     execute(other, "SELECT region FROM stage");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM stage", "TRUNCATE stage"})
+  void keepsTheValuesOfAColumnThatWasAddedAfterAnExport(String removal) throws SQLException {
+    execute(connection, "BEGIN; TABLE stage");
+    execute(other, "ALTER TABLE stage ADD region text; UPDATE stage SET region = 'north'");
+
+    assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
+    assertThat(readRows(other, "stage")).containsExactly("1 old north");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE staged", "DELETE FROM staged", "DROP TABLE staged"})
+  void keepsATableThatReplacedAViewAfterItsRead(String removal) throws SQLException {
+    execute(other, "CREATE VIEW staged AS TABLE stage");
+    execute(connection, "BEGIN; CREATE TABLE archive AS TABLE staged");
+    execute(
+        other,
+        "DROP VIEW staged; CREATE TABLE staged (id integer PRIMARY KEY); INSERT INTO staged VALUES (7)");
+
+    assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
+    assertThat(readRows(other, "staged")).containsExactly("7");
+  }
+
+  @Test
+  void replacesAViewThatItHasReadWithATable() throws SQLException {
+    execute(other, "CREATE VIEW staged AS TABLE stage");
+    execute(
+        connection,
+        """
+        BEGIN; CREATE TABLE next AS TABLE staged; DROP VIEW staged;
+        ALTER TABLE next RENAME TO staged; INSERT INTO staged VALUES (2, 'new'); COMMIT""");
+
+    assertThat(readRows(other, "staged")).containsExactly("1 old", "2 new");
   }
 
   @Test

@@ -25,11 +25,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 
 /** A batch that is resent under its id gets a NOTICE and changes nothing, whatever it contains. */
 class ResendTest {
+  private static final String UPSERT_CLAUSE =
+      "ON CONFLICT (id) DO UPDATE SET price = excluded.price";
+
+  /** Changes only the request digest. */
+  private static final String UNDIGESTED_SQL = "; CREATE TEMP VIEW unused AS SELECT 1";
+
   private static TestCluster cluster;
   private static int batchCount;
   private Connection connection;
@@ -107,6 +114,95 @@ class ResendTest {
     assertThat(sendBatch(sql.formatted(6, 5))).isTrue();
     assertSqlState("23505", () -> sendBatch(sql.formatted(5, 7)));
     assertThat(readTables()).isEqualTo(expectedTables);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO stage VALUES (3, 30) | TRUNCATE stage",
+        "DELETE FROM stage WHERE id = 3 | INSERT INTO stage VALUES (3, 30)",
+        "UPDATE stage SET price = price + 1 | UPDATE stage SET price = price * 2",
+        "TRUNCATE stage | INSERT INTO prices TABLE stage",
+        "DROP TABLE stage; CREATE TABLE stage (id integer) | INSERT INTO prices TABLE stage",
+        "DROP TABLE stage; CREATE TABLE stage (id integer) | INSERT INTO stage VALUES (3)",
+        "INSERT INTO prices VALUES (3, 30) | ALTER TABLE prices ALTER loaded SET DEFAULT now() - interval '1 day'",
+        "INSERT INTO stage VALUES (3, 1) ON CONFLICT DO NOTHING | INSERT INTO stage VALUES (3, 2) ON CONFLICT DO NOTHING",
+        "INSERT INTO stage VALUES (2, 1) %1$s | INSERT INTO stage VALUES (2, 2) %1$s",
+        "INSERT INTO prices VALUES (1, 1) %1$s | INSERT INTO prices VALUES (1, 2) %1$s"
+      })
+  void refusesDependentStatementsInAnotherOrder(String first, String second) throws SQLException {
+    assertThat(sendBatch((first + ";" + second).formatted(UPSERT_CLAUSE))).isFalse();
+
+    assertThat(sendBatch((first + ";" + second + UNDIGESTED_SQL).formatted(UPSERT_CLAUSE)))
+        .isTrue();
+    assertSqlState("23505", () -> sendBatch((second + ";" + first).formatted(UPSERT_CLAUSE)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO stage VALUES (3, 30) | INSERT INTO stage VALUES (4, 40)",
+        "TRUNCATE stage; INSERT INTO stage VALUES (3) | TRUNCATE prices; INSERT INTO prices VALUES (3)",
+        "DROP TABLE prices; CREATE TABLE prices (id integer) | CREATE TABLE other (id integer); INSERT INTO other VALUES (1)",
+        "INSERT INTO stage VALUES (2, 1) ON CONFLICT DO NOTHING | INSERT INTO stage VALUES (3, 2) ON CONFLICT DO NOTHING",
+        "INSERT INTO stage VALUES (2, 1) %1$s | INSERT INTO stage VALUES (3, 2) %1$s",
+        "INSERT INTO prices VALUES (1, 1) %1$s | INSERT INTO prices VALUES (2, 2) %1$s",
+        "INSERT INTO prices VALUES (1, 1) %1$s + prices.price | INSERT INTO prices VALUES (2, 2) %1$s + prices.price"
+      })
+  void recognizesIndependentStatementsInAnotherOrder(String first, String second)
+      throws SQLException {
+    String sql = "DELETE FROM stage WHERE id = 9; %s; %s; UPDATE stage SET price = 0";
+    assertThat(sendBatch(sql.formatted(first, second).formatted(UPSERT_CLAUSE))).isFalse();
+
+    assertThat(sendBatch(sql.formatted(second, first).formatted(UPSERT_CLAUSE))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE prices",
+        "DROP TABLE absent",
+        "DROP TABLE stage; CREATE TABLE stage (id integer PRIMARY KEY, price integer)",
+        "ALTER TABLE stage ADD note text",
+        "ALTER TABLE prices RENAME TO published",
+        "CREATE VIEW listed AS TABLE stage",
+        "CREATE ROLE visitor"
+      })
+  void refusesTheSameRowsWithAFurtherSchemaChange(String change) throws SQLException {
+    assertThat(sendBatch("INSERT INTO stage VALUES (3, 30)")).isFalse();
+
+    assertSqlState("23505", () -> sendBatch(change + "; INSERT INTO stage VALUES (3, 30)"));
+  }
+
+  /** Clients such as pandas choose their schema changes by what the catalog has. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE TABLE created (id integer) | SELECT 1",
+        "CREATE TABLE created (id integer) | DROP TABLE created; CREATE TABLE created (id integer)",
+        "CREATE TABLE IF NOT EXISTS created (id integer); ALTER TABLE created ADD note text | CREATE TABLE IF NOT EXISTS created (id integer)"
+      })
+  void recognizesTheSameRowsAfterConditionalSchemaChanges(String firstChange, String resentChange)
+      throws SQLException {
+    assertThat(sendBatch(firstChange + "; INSERT INTO created VALUES (1)")).isFalse();
+
+    assertThat(sendBatch(resentChange + "; INSERT INTO created VALUES (1)")).isTrue();
+  }
+
+  @Test
+  void comparesTheTemporaryViewsThatAStatementReads() throws SQLException {
+    String definition = "CREATE OR REPLACE TEMP VIEW filtered AS SELECT * FROM stage WHERE id = ";
+    String sql = "INSERT INTO prices TABLE selected";
+    execute(connection, definition + "9; CREATE TEMP VIEW selected AS TABLE filtered");
+    assertThat(sendBatch(sql)).isFalse();
+
+    execute(connection, "CREATE TEMP VIEW s AS TABLE stage");
+    assertThat(sendBatch(sql)).isTrue();
+    execute(connection, definition + "2");
+    assertSqlState("23505", () -> sendBatch(sql));
   }
 
   @Test
