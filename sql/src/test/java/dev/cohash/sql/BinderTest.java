@@ -99,6 +99,62 @@ final class BinderTest {
         .containsExactly(DataType.TIMESTAMP, charType);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN product_id > 0 THEN # END FROM products",
+        "SELECT greatest(#, NULL) FROM products",
+        "SELECT # FROM products UNION ALL SELECT NULL",
+        "SELECT NULL EXCEPT SELECT # FROM products",
+        "SELECT item FROM products, LATERAL (VALUES (#), (NULL)) AS items (item)",
+        "SELECT unnest(ARRAY[#]) FROM products",
+        "SELECT (ARRAY[#, NULL])[1] FROM products",
+        "SELECT (ARRAY[#] || #)[1] FROM products",
+        "SELECT (array_remove(ARRAY[#], NULL))[1] FROM products",
+        "SELECT (array_agg(#))[1] FROM products",
+        "SELECT lag(#) OVER () FROM products",
+        "SELECT first_value(#) OVER () FROM products",
+        "SELECT mode() WITHIN GROUP (ORDER BY #) FROM products",
+        "SELECT (percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY #))[1] FROM products"
+      })
+  void createsComputedColumnWithoutModifier(String query) {
+    assertThat(bindCreatedType(query.replace("#", "price"))).isEqualTo(DataType.NUMERIC);
+    assertThat(bindCreatedType(query.replace("#", "name"))).hasToString("character varying");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          coalesce(price, price) => numeric(8,2)
+          nullif(price, 1) => numeric(8,2)
+          coalesce(price, NULL)::numeric(8,2) => numeric(8,2)
+          (ARRAY[name])[1] => character varying(20)
+          nullif(name, name) => character varying
+          """)
+  void keepsModifierWherePostgresDoes(String value, String expectedType) {
+    assertThat(bindCreatedType("SELECT %s FROM products".formatted(value)))
+        .hasToString(expectedType);
+  }
+
+  private DataType bindCreatedType(String query) {
+    Statement statement = schema.bindStatement("CREATE TABLE created AS " + query);
+    return ((Statement.CreateTableAs) statement).source().root().getOutputs().getFirst().type();
+  }
+
+  @Test
+  void replacesViewWhoseModifierAnEarlierReleaseDerived() {
+    List<Column> columns = List.of(new Column("price", DataType.createNumeric(8, 2), true));
+    String query = "SELECT price FROM products UNION SELECT NULL";
+    schema.addView(new View("computed", columns, query, Map.of(), null));
+    schema.addView(new View("declared", columns, "SELECT price FROM products", Map.of(), null));
+    assertThat(schema.bindStatement("CREATE OR REPLACE VIEW computed AS " + query))
+        .isInstanceOf(Statement.ChangeCatalog.class);
+    assertThatThrownBy(() -> schema.bindStatement("CREATE OR REPLACE VIEW declared AS " + query))
+        .hasMessageContaining("change the type of view column");
+  }
+
   @Test
   void describesResultWithInferredTypes() {
     StatementDescription description =

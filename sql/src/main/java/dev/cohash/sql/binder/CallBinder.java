@@ -14,6 +14,7 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.function.AggregateFunctions;
 import dev.cohash.sql.function.AggregateSink;
 import dev.cohash.sql.function.ScalarFunctions;
@@ -227,7 +228,7 @@ final class CallBinder {
         .aggregates()
         .computeIfAbsent(
             new SelectCalls.Mode(new SortExpression(filtered, order.descending(), false)),
-            _ -> context.createAggregateVariable("mode", filtered.type()));
+            _ -> context.createAggregateVariable("mode", Types.removePrecision(filtered.type())));
   }
 
   /** Returns a text that is never NULL, and is equal for two rows only if they are not distinct. */
@@ -300,6 +301,10 @@ final class CallBinder {
           context
               .getCoercer()
               .convertValue(value, ((Call) condition).arguments().getFirst().type());
+    }
+    if (value.type().kind() == TypeKind.VARCHAR) {
+      // PostgreSQL compares it as text, which has no length limit.
+      value = Expressions.createCast(value, Types.removePrecision(value.type()));
     }
     return createCall(
         value.type(), ScalarFunction.CASE, condition, Expressions.createNull(value.type()), value);

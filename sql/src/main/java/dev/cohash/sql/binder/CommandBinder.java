@@ -22,6 +22,7 @@ import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.type.Parameters;
+import dev.cohash.sql.type.Types;
 import java.util.List;
 
 /** Binds one statement of any kind. */
@@ -208,12 +209,26 @@ public final class CommandBinder {
       Column column = existing.columns().get(index);
       if (index >= replacement.columns().size()
           || !replacement.columns().get(index).name().equals(column.name())
-          || !replacement.columns().get(index).type().toString().equals(column.type().toString())) {
+          || !hasColumnType(existing, index, replacement.columns().get(index).type())) {
         throw new SqlException(
             SqlState.INVALID_TABLE_DEFINITION,
             "cannot drop, rename or change the type of view column \"%s\"".formatted(column.name()),
             "Drop the view, and create it again.");
       }
     }
+  }
+
+  /** An earlier release may have stored a modifier that the query of {@code view} no longer has. */
+  private boolean hasColumnType(View view, int columnIndex, DataType type) {
+    DataType storedType = view.columns().get(columnIndex).type();
+    if (storedType.toString().equals(type.toString())) {
+      return true;
+    }
+    if (!Types.removePrecision(storedType).toString().equals(type.toString())) {
+      return false;
+    }
+    BoundQuery query = FromBinder.bindViewQuery(context, view);
+    return columnIndex < query.fields().size()
+        && query.fields().get(columnIndex).value().type().toString().equals(type.toString());
   }
 }

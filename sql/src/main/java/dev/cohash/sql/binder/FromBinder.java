@@ -202,16 +202,19 @@ final class FromBinder {
             table.primaryKey().stream().<Expression>map(outputs::get).toList()));
   }
 
-  private Source bindView(View view, int columnCount, boolean isTemporary) {
+  static BoundQuery bindViewQuery(StatementContext context, View view) {
     Command command = ScriptParser.parseScript(view.querySql()).getFirst().command();
-    BoundQuery query =
-        context
-            .getCoercer()
-            .applyInputSettings(
-                view.inputSettings(),
-                () ->
-                    new QueryBinder(context)
-                        .bindQuery(((Command.Query) command).query(), Scope.createRoot(view)));
+    return context
+        .getCoercer()
+        .applyInputSettings(
+            view.inputSettings(),
+            () ->
+                new QueryBinder(context)
+                    .bindQuery(((Command.Query) command).query(), Scope.createRoot(view)));
+  }
+
+  private Source bindView(View view, int columnCount, boolean isTemporary) {
+    BoundQuery query = bindViewQuery(context, view);
     // The catalog does not know a temporary view, so it lets the view's tables change.
     if (isTemporary
         && !Lists.transform(

@@ -97,12 +97,13 @@ public final class AggregateFunctions {
     if (!several) {
       return addPercentile(function, sorted, fractions, descending);
     }
+    DataType resultType = Types.removePrecision(sorted.type());
     if (fractions == null) {
-      return Expressions.createNull(ArrayFunctions.createArrayType(sorted.type()));
+      return Expressions.createNull(ArrayFunctions.createArrayType(resultType));
     }
     Expression percentiles =
         ArrayFunctions.createArray(
-            sorted.type(),
+            resultType,
             ((List<?>) fractions)
                 .stream().map(item -> addPercentile(function, sorted, item, descending)).toList());
     return Expressions.createCase(
@@ -189,7 +190,9 @@ public final class AggregateFunctions {
 
   private Expression addArray(Expression value) {
     return sink.addAggregate(
-        AggregateFunction.ARRAY_AGG, ArrayFunctions.createArrayType(value.type()), List.of(value));
+        AggregateFunction.ARRAY_AGG,
+        ArrayFunctions.createArrayType(Types.removePrecision(value.type())),
+        List.of(value));
   }
 
   private Expression addExtremum(boolean minimum, Expression value) {

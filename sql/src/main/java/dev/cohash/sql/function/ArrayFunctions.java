@@ -38,7 +38,9 @@ public final class ArrayFunctions {
 
   /** Returns {@code array[subscript]}. */
   public static Expression createSubscript(Expression array, Expression subscript) {
-    return getElement(array, convertToPosition(array, subscript));
+    Expression position = convertToPosition(array, subscript);
+    return createCall(
+        Types.getElementType(array.type()), ScalarFunction.ARRAY_SUBSCRIPT, array, position);
   }
 
   /** Returns {@code array[lower:upper]}. */
@@ -62,12 +64,6 @@ public final class ArrayFunctions {
           Types.describeType(array.type()));
     }
     return shiftIndex(array, ScalarFunction.ADD, subscript);
-  }
-
-  /** Returns the element at {@code position}, counted from 1 whatever the lower bound. */
-  static Expression getElement(Expression array, Expression position) {
-    return createCall(
-        Types.getElementType(array.type()), ScalarFunction.ARRAY_SUBSCRIPT, array, position);
   }
 
   /** Returns the subscript of the element at {@code position}. */
@@ -103,7 +99,7 @@ public final class ArrayFunctions {
                       convertElement(array, last, coercer)));
           case "array_remove/2" ->
               createCall(
-                  array.type(),
+                  Types.removePrecision(array.type()),
                   ScalarFunction.ARRAY_REMOVE,
                   array,
                   convertElement(array, last, coercer));

@@ -189,7 +189,11 @@ public final class Operators {
     if (operands.stream().anyMatch(operand -> operand.type().kind() == TypeKind.ARRAY)) {
       List<Expression> arrays =
           coercer.unifyTypes("||", operands.stream().map(Operators::wrapElement).toList());
-      return Optional.of(new Call(arrays.getFirst().type(), ScalarFunction.ARRAY_CONCAT, arrays));
+      return Optional.of(
+          new Call(
+              Types.removePrecision(arrays.getFirst().type()),
+              ScalarFunction.ARRAY_CONCAT,
+              arrays));
     }
     if (operands.stream().noneMatch(operand -> operand.type().kind().isString())) {
       return Optional.empty();

@@ -90,7 +90,12 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
   private static SetFunction unnestArray(Expression array) {
     return new SetFunction(
         createCall(DataType.INTEGER, ScalarFunction.CARDINALITY, array),
-        position -> ArrayFunctions.getElement(array, position));
+        position ->
+            createCall(
+                Types.removePrecision(Types.getElementType(array.type())),
+                ScalarFunction.ARRAY_SUBSCRIPT,
+                array,
+                position));
   }
 
   private static SetFunction createSeries(List<Expression> arguments, FunctionContext context) {

@@ -131,18 +131,22 @@ public final class Coercer {
     return Expressions.createCast(convertValue(expression, type), type);
   }
 
-  /** Converts {@code expressions} to their common type, as UNION, CASE and VALUES do. */
+  /**
+   * Converts {@code expressions} to their common type, as UNION, CASE and VALUES do. It has a
+   * modifier only if all of them have that one, which an untyped NULL does not.
+   */
   public List<Expression> unifyTypes(String construct, List<Expression> expressions) {
     DataType knownType = getCommonType(construct, expressions);
     DataType literalType =
         PseudoTypes.isObjectReference(knownType) ? knownType : Types.removeModifiers(knownType);
+    DataType nullType = Types.removePrecision(knownType);
     List<Expression> typed =
         expressions.stream()
             .map(
                 expression ->
                     !isUnknown(expression)
                         ? expression
-                        : convertValue(expression, isNull(expression) ? knownType : literalType))
+                        : convertValue(expression, isNull(expression) ? nullType : literalType))
             .toList();
     DataType type = getCommonType(construct, typed);
     return typed.stream()

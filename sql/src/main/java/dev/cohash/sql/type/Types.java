@@ -80,9 +80,19 @@ public final class Types {
     };
   }
 
-  /** Returns {@code type} without a declared precision if it is numeric; the scale stays. */
+  /**
+   * Returns the type of a value computed from {@code type}, to which PostgreSQL gives no modifier.
+   * The scale of a numeric and the length of a char stay, since they determine the value's text.
+   */
   public static DataType removePrecision(DataType type) {
-    return type.kind() == TypeKind.NUMERIC ? createNumeric(type.scale()) : type;
+    return switch (type.kind()) {
+      case NUMERIC -> createNumeric(type.scale());
+      case VARCHAR -> removeModifiers(type);
+      case ARRAY ->
+          new DataType(
+              type.kind(), type.precision(), type.scale(), removePrecision(getElementType(type)));
+      default -> type;
+    };
   }
 
   public static DataType createNumeric(int scale) {
