@@ -39,8 +39,9 @@ public enum ScalarFunction {
   /** (text sqlState, text message): fails for any row that evaluates it. */
   RAISE_ERROR,
   /**
-   * (value[, zone]) to the type of the call; the zone defaults to UTC. As an explicit cast does, it
-   * truncates a string to the length of the type.
+   * (value[, zone[, dateOrder]]) to the type of the call; the zone defaults to UTC, and the name of
+   * the {@code DateOrder} to UNSPECIFIED. As an explicit cast does, it truncates a string to the
+   * length of the type.
    */
   CAST,
   /**

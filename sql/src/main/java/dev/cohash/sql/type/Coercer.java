@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the expressions of one statement between types, by PostgreSQL's rules. */
 public final class Coercer {
   private final ZoneId timeZone;
+  private final DateOrder dateOrder;
 
   private final Parameters parameters;
   private final ObjectNames objectNames;
@@ -43,6 +44,7 @@ public final class Coercer {
 
   public Coercer(InputSettings sessionSettings, Parameters parameters, ObjectNames objectNames) {
     this.timeZone = sessionSettings.timeZone();
+    this.dateOrder = sessionSettings.dateOrder();
     this.inputSettings = sessionSettings;
     this.parameters = parameters;
     this.objectNames = objectNames;
@@ -194,13 +196,16 @@ public final class Coercer {
     if (isUnknown(expression)) {
       return convertUnknown(expression, type);
     }
-    // The engine has no DateStyle, so a constant, such as a parameter of type varchar, is read
-    // here.
-    if (expression instanceof Literal(_, String text)
-        && source.kind().isString()
-        && inputSettings.dateOrder() != DateOrder.UNSPECIFIED
-        && Objects.requireNonNullElse(type.elementType(), type).kind().isTemporal()) {
-      return convertUnknown(createText(text), type);
+    if (getScalarKind(source).isString() && getScalarKind(type).isTemporal()) {
+      // A view's literals keep the DateStyle of its creation; other values follow the session's.
+      if (expression instanceof Literal(_, String text)
+          && inputSettings.dateOrder() != DateOrder.UNSPECIFIED) {
+        return convertUnknown(createText(text), type);
+      }
+      if (!isNull(expression) && dateOrder != DateOrder.UNSPECIFIED) {
+        return createCall(
+            type, ScalarFunction.CAST, expression, getZoneArgument(), createText(dateOrder.name()));
+      }
     }
     if (type.equals(DataType.NUMERIC)
         && source.kind().isNumber()
@@ -334,6 +339,10 @@ public final class Coercer {
     return left.kind().isString() && right.kind().isString()
         ? Optional.of(Types.removeModifiers(left))
         : CommonTypes.findCommonType(left, right);
+  }
+
+  private static TypeKind getScalarKind(DataType type) {
+    return Objects.requireNonNullElse(type.elementType(), type).kind();
   }
 
   private static boolean isNull(Expression expression) {

@@ -101,11 +101,30 @@ final class PreparedStatementTest {
   @ValueSource(ints = {Types.OTHER, Types.VARCHAR})
   void readsParameterByDateStyle(int sqlType) throws SQLException {
     execute(connection, "SET DateStyle = 'ISO, DMY'");
-    try (PreparedStatement statement = connection.prepareStatement("SELECT ?::date::text")) {
-      statement.setObject(1, "01/02/2024", sqlType);
+    assertThat(queryFirstValue("SELECT ?::date::text", "01/02/2024", sqlType))
+        .isEqualTo("2024-02-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ?::date FROM generate_series(1, 2) n GROUP BY ROLLUP (n)",
+        "SELECT cell::timestamptz::date FROM (VALUES (?)) AS cells (cell)",
+        "SELECT (string_to_array(?, ',')::date[])[1]"
+      })
+  void castsComputedTextByDateStyle(String query) throws SQLException {
+    execute(connection, "SET DateStyle = 'ISO, MDY'");
+    assertThat(queryFirstValue(query, "01/02/2024", Types.VARCHAR)).isEqualTo("2024-01-02");
+    execute(connection, "SET DateStyle = 'ISO, DMY'");
+    assertThat(queryFirstValue(query, "01/02/2024", Types.VARCHAR)).isEqualTo("2024-02-01");
+  }
+
+  private String queryFirstValue(String query, String parameter, int sqlType) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      statement.setObject(1, parameter, sqlType);
       try (ResultSet result = statement.executeQuery()) {
         assertThat(result.next()).isTrue();
-        assertThat(result.getString(1)).isEqualTo("2024-02-01");
+        return result.getString(1);
       }
     }
   }

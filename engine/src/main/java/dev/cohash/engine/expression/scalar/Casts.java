@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.common.format.TypeLimits;
@@ -39,6 +40,11 @@ final class Casts {
 
   /** Returns {@code value} in the boxed class of {@code target}; the caller checks its range. */
   static Object castValue(Object value, DataType source, DataType target, ZoneId zone) {
+    return castValue(value, source, target, zone, DateOrder.UNSPECIFIED);
+  }
+
+  static Object castValue(
+      Object value, DataType source, DataType target, ZoneId zone, DateOrder dateOrder) {
     Checkpoints.passCheckpoint();
     TypeKind kind = target.kind();
     if (kind.isString()) {
@@ -51,8 +57,9 @@ final class Casts {
           : TextFunctions.sliceText(text, 0, target.precision());
     }
     return switch (value) {
-      case String text -> TextFormat.parseValue(target, text, zone);
-      case List<?> array when kind == TypeKind.ARRAY -> castArray(array, source, target, zone);
+      case String text -> TextFormat.parseValue(target, text, zone, dateOrder);
+      case List<?> array when kind == TypeKind.ARRAY ->
+          castArray(array, source, target, zone, dateOrder);
       case Object _ when kind == source.kind() -> value;
       case Boolean flag when kind.isInteger() -> flag ? 1L : 0L;
       case Long integer when kind == TypeKind.BOOLEAN -> integer != 0;
@@ -108,13 +115,15 @@ final class Casts {
   }
 
   private static List<@Nullable Object> castArray(
-      List<?> array, DataType source, DataType target, ZoneId zone) {
+      List<?> array, DataType source, DataType target, ZoneId zone, DateOrder dateOrder) {
     DataType from = requireNonNull(source.elementType());
     DataType to = requireNonNull(target.elementType());
     List<@Nullable Object> elements = new ArrayList<>(array.size());
     for (Object element : array) {
       elements.add(
-          element == null ? null : TextFormat.fitValue(to, castValue(element, from, to, zone)));
+          element == null
+              ? null
+              : TextFormat.fitValue(to, castValue(element, from, to, zone, dateOrder)));
     }
     return elements;
   }

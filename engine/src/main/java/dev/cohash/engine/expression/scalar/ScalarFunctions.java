@@ -6,6 +6,7 @@ import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
@@ -130,7 +131,8 @@ public final class ScalarFunctions {
               arguments.getValue(0),
               arguments.getType(0),
               arguments.getResultType(),
-              arguments.getZone(1));
+              arguments.getZone(1),
+              DateOrder.fromDateStyle(arguments.getTextOrDefault(2, "")));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, NEGATE ->
           arguments.getType(0).kind().isNumber()
               ? NumberFunctions.applyFunction(arguments)
