@@ -1,7 +1,9 @@
-# A column created from CASE, unnest or a UNION with NULL rounds later rows (open)
+# A column created from CASE, unnest or a UNION with NULL rounded later rows
 
 - **Found by** a model, testing independently.
-- **Symptom.** `CREATE TABLE AS` gives it the `numeric(8,2)` of its source, so a later 1.23456 is stored as 1.23. PostgreSQL gives it `numeric`.
-- **Cause.** `Coercer.unifyTypes` gives a NULL the declared type of the other values, and `unnest` keeps that of the elements.
-- **Not attempted.** Removing the precision there changes the type of these expressions in every query and view, and there was no time to test that. A cast to `numeric(p,s)` chooses the scale.
-- **Test.** `created_case_column_rounds.py`, which fails.
+- **Symptom.** `CREATE TABLE AS` gave it the `numeric(8,2)` of its source, so a later 1.23456 was stored as 1.23. PostgreSQL gives it `numeric`.
+  A comparison with PostgreSQL showed the same for `mode`, `array_agg`, `||`, `array_remove` and arrays of percentiles, and for the length of a `varchar(n)` in those, `nullif` and window functions.
+- **Cause.** `Coercer.unifyTypes` gave a NULL the declared type of the other values, and the functions kept that of their argument.
+- **Fix.** They drop the modifier, as `exprTypmod` does. `CREATE OR REPLACE VIEW` accepts the new type where an earlier release stored the old one.
+- **Remaining difference.** A computed `char(n)` keeps its length, which is all that records its padding. Such a column refuses a longer value with 22001; PostgreSQL's `bpchar` column stores it.
+- **Tests.** `BinderTest`, and the script `created_case_column_rounds.py`.

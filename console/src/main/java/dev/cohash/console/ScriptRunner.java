@@ -8,6 +8,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.PgType;
 import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.ClientSession;
@@ -168,7 +169,10 @@ final class ScriptRunner implements AutoCloseable {
           text == null
               ? null
               : TextFormat.parseValue(
-                  types.get(index), text, settings.timeZone(), settings.dateOrder()));
+                  PgType.getDecodingType(types.get(index)),
+                  text,
+                  settings.timeZone(),
+                  settings.dateOrder()));
     }
     return values;
   }

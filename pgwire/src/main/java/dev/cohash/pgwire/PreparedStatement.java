@@ -112,7 +112,8 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
   private static List<@Nullable Object> decodeValues(
       FrontendMessage message, ValueFormats formats, List<DataType> types, InputSettings settings) {
     List<@Nullable Object> values = new ArrayList<>();
-    for (DataType type : types) {
+    for (DataType parameterType : types) {
+      DataType type = PgType.getDecodingType(parameterType);
       ByteBuffer bytes = message.readValue();
       if (bytes == null) {
         values.add(null);

@@ -84,6 +84,11 @@ public enum PgType {
     return type.kind() == TypeKind.ARRAY ? fromDataType(type).arrayOid : fromDataType(type).oid;
   }
 
+  /** Returns the type in which to decode a parameter: a char keeps its spaces until it is bound. */
+  public static DataType getDecodingType(DataType parameterType) {
+    return parameterType.kind() == TypeKind.CHAR ? DataType.TEXT : parameterType;
+  }
+
   /** Returns {@code pg_attribute.atttypmod}: -1 for a type without modifiers. */
   public static int getTypeModifier(DataType type) {
     if (type.precision() == DataType.UNSPECIFIED

@@ -9,12 +9,14 @@ import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.InputSettings;
+import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.StatementRecord;
@@ -461,7 +463,7 @@ public final class Session implements ClientSession {
       return new ResendGuard(
               transaction,
               parsed,
-              parameters,
+              trimCharParameters(parameters, receiptNanos),
               () -> transaction.applySchemaChanges(committedRead.state()).catalog())
           .executeWrite(
               committedRead.state().getLoadVersion(),
@@ -564,11 +566,26 @@ public final class Session implements ClientSession {
       return executor.executeStatement(
           statement,
           new StatementExecutor.Execution(
-              () -> ResendGuard.formatStatement(parsed, parameters),
+              () ->
+                  ResendGuard.formatStatement(parsed, trimCharParameters(parameters, receiptNanos)),
               read,
               () -> resolveRole(committedRead).role(),
               receiptNanos,
               inStatementList));
+    }
+
+    /** Returns {@code parameters} as stored digests cover them: a char has no trailing spaces. */
+    private List<@Nullable Object> trimCharParameters(
+        List<@Nullable Object> parameters, long receiptNanos) {
+      List<@Nullable Object> trimmed = new ArrayList<>();
+      for (Object value : parameters) {
+        DataType type = getParameterTypes(receiptNanos).get(trimmed.size());
+        trimmed.add(
+            value != null && type.kind() == TypeKind.CHAR
+                ? TextFormat.fitValue(type, value)
+                : value);
+      }
+      return trimmed;
     }
 
     private Statement bindStatement(

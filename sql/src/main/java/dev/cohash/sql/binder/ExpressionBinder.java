@@ -113,8 +113,7 @@ final class ExpressionBinder {
     if (calls == null
         || !calls.hasGroupingSets()
         || scope.clause() == Clause.WHERE
-        || context.getParameters().isInferringTypes()
-        || !(value instanceof Literal)) {
+        || context.getParameters().isInferringTypes()) {
       return value;
     }
     return Expressions.createCase(

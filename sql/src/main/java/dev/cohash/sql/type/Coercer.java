@@ -282,7 +282,9 @@ public final class Coercer {
     if (PseudoTypes.isObjectReference(type)) {
       return objectNames.createReference(createText(text), type);
     }
-
+    if (type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
+      return Constants.createChar(text);
+    }
     if (type.equals(PseudoTypes.VECTOR)) {
       throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
     }

@@ -37,6 +37,17 @@ public final class Constants {
     return new Literal(Types.createNumeric(scale), decimal.setScale(scale));
   }
 
+  /**
+   * Returns {@code text} as a char without a length. A char literal has no trailing spaces, so they
+   * stay in the operand of a cast, where {@link Coercer#formatValue} reads them.
+   */
+  static Expression createChar(String text) {
+    DataType type = DataType.createChar(DataType.UNSPECIFIED);
+    return text.endsWith(" ")
+        ? Expressions.createCast(createText(text), type)
+        : new Literal(type, text);
+  }
+
   /** Returns the value of {@code expression}, unless it reads a column or a subquery. */
   public static Optional<Literal> findConstant(Expression expression) {
     if (expression instanceof Literal literal) {

@@ -58,6 +58,9 @@ public final class Parameters {
       throw createError(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
     }
     Literal value = values.get(number - 1);
+    if (value instanceof Literal(DataType type, String text) && type.kind() == TypeKind.CHAR) {
+      return Constants.createChar(text);
+    }
     return value == null
         ? new Variable(-number, "$" + number, PseudoTypes.UNKNOWN)
         : Constants.createLiteral(value.type(), value.value());

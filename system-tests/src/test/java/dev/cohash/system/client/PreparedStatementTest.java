@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 
@@ -117,6 +118,23 @@ final class PreparedStatementTest {
     assertThat(queryFirstValue(query, "01/02/2024", Types.VARCHAR)).isEqualTo("2024-01-02");
     execute(connection, "SET DateStyle = 'ISO, DMY'");
     assertThat(queryFirstValue(query, "01/02/2024", Types.VARCHAR)).isEqualTo("2024-02-01");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT concat(?::bpchar, '|') => a  |
+          SELECT ?::bpchar LIKE 'a' => f
+          SELECT octet_length(?::bpchar) FROM generate_series(1, 2) n GROUP BY ROLLUP (n) => 3
+          SELECT concat(CASE WHEN ?::bpchar = 'a' THEN 'b ' ELSE 'c'::char(4) END, '|') => b |
+          SELECT ?::bpchar || '|' => a|
+          SELECT 'a'::char(4) IN (?, 'b ') => t
+          """)
+  void keepsTrailingSpacesOfCharConstant(String query, String expected) throws SQLException {
+    assertThat(queryFirstValue(query, "a  ", Types.OTHER)).isEqualTo(expected);
   }
 
   private String queryFirstValue(String query, String parameter, int sqlType) throws SQLException {
