@@ -12,6 +12,7 @@ import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.request.RemovalMeasurement;
 import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.routing.BatchRouter;
+import dev.cohash.load.routing.SkippedRowCheck;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.load.staging.DeltaBuilder;
@@ -88,6 +89,9 @@ final class BatchCommitter {
 
   /** Starts over while replicas refuse, since they may have a later version or take new deltas. */
   LoadResult commitBatch() {
+    if (!request.isResend()) {
+      new SkippedRowCheck(context, contents).confirmCopies();
+    }
     Stopwatch sinceRefusal = Stopwatch.createUnstarted();
     while (true) {
       try {
@@ -165,7 +169,7 @@ final class BatchCommitter {
           }
           case CommitResult.Conflict _ -> {
             if (attemptIndex + 1 >= UNCLAIMED_ATTEMPT_COUNT) {
-              priority.claimPriority(routing.tableWrites(), attemptStopwatch.elapsed());
+              priority.claimAfterConflict(routing.tableWrites(), state, attemptStopwatch.elapsed());
               priority.awaitEarlierClaims(routing.tableWrites(), state.catalog());
             }
           }

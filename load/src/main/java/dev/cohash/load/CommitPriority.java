@@ -3,12 +3,15 @@ package dev.cohash.load;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Lets a batch commit whose key checks take longer than the interval between conflicting batches.
@@ -28,6 +31,7 @@ final class CommitPriority {
 
   private final LoadContext context;
   private long claimId = NO_CLAIM;
+  private boolean claimsWholeTables;
 
   CommitPriority(LoadContext context) {
     this.context = context;
@@ -44,6 +48,22 @@ final class CommitPriority {
           .claimPriority(
               new PriorityClaim(claimId, shortenWrites(tableWrites), timeout.toMillis()));
     }
+  }
+
+  /**
+   * Like {@link #claimPriority}. If the keys written since {@code checkedState} are no longer
+   * known, any write of a related table conflicts, so the claim is for whole tables.
+   */
+  void claimAfterConflict(
+      List<TableWrite> tableWrites, ClusterState checkedState, Duration attemptDuration) {
+    if (!claimsWholeTables
+        && context.metadata().hasEvictedWritesAfter(checkedState.getLoadVersion())) {
+      claimsWholeTables = true;
+      releaseClaim();
+    }
+    claimPriority(
+        claimsWholeTables ? coverTables(tableWrites, checkedState.catalog()) : tableWrites,
+        attemptDuration);
   }
 
   /**
@@ -79,6 +99,18 @@ final class CommitPriority {
                     write.tableId(),
                     fitsEntry || write.keys().bounds().length <= 2 ? write.keys() : KeyRanges.ALL,
                     write.removesRows()))
+        .toList();
+  }
+
+  /** A removal conflicts with all writes of its table, and of those that reference it. */
+  private static List<TableWrite> coverTables(List<TableWrite> tableWrites, Catalog catalog) {
+    return Stream.concat(
+            tableWrites.stream().map(write -> new TableWrite(write.tableId(), KeyRanges.ALL, true)),
+            tableWrites.stream()
+                .flatMap(write -> catalog.getTable(write.tableId()).foreignKeys().stream())
+                .map(ForeignKey::referencedTableId)
+                .distinct()
+                .map(tableId -> new TableWrite(tableId, KeyRanges.ALL, false)))
         .toList();
   }
 

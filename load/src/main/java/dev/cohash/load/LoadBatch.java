@@ -65,6 +65,7 @@ public final class LoadBatch implements AutoCloseable {
   private final ContentDigest digest = new ContentDigest(this::listTableKeys);
   private final Map<Integer, Long> readVersions = new HashMap<>();
   private final Map<Integer, WrittenTable> writtenTablesById = new TreeMap<>();
+  private final Map<Integer, Runnable> writeReleasesByTableId = new HashMap<>();
   private CatalogOverlay overlay = CatalogOverlay.EMPTY;
   private volatile @Nullable FirstAttempt firstAttempt;
 
@@ -86,6 +87,15 @@ public final class LoadBatch implements AutoCloseable {
   /** Sets the uncommitted catalog changes of the batch's transaction. */
   public void setCatalogOverlay(CatalogOverlay catalogOverlay) {
     overlay = catalogOverlay;
+  }
+
+  /**
+   * Precedes a statement that may replace or delete rows that it reads at {@code readVersion}, so
+   * that the commit can compare their keys with those of any number of later batches.
+   */
+  public void retainConcurrentWrites(Table table, long readVersion) {
+    writeReleasesByTableId.computeIfAbsent(
+        table.id(), tableId -> context.metadata().retainWrites(tableId, readVersion));
   }
 
   /** Discards the writes to a table that the transaction drops. */
@@ -326,6 +336,7 @@ public final class LoadBatch implements AutoCloseable {
 
   @Override
   public void close() {
+    writeReleasesByTableId.values().forEach(Runnable::run);
     keyCheck.close();
     rows.close();
     spool.close();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.catalog.Distribution;
@@ -21,18 +23,25 @@ import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.commit.BatchCommit;
+import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.storage.ReplicaStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -282,6 +291,95 @@ class LoadBatchTest {
   }
 
   @Test
+  void createsADeletedSpoolDirectoryAgain() throws IOException {
+    Files.move(directory.resolve("spool"), directory.resolve("deleted-spool"));
+
+    commitBatch(batch -> insertRows(batch, customers, createRows(0, 10, id -> id)));
+
+    assertThat(cluster.readRows(customers)).hasSize(10);
+  }
+
+  @Test
+  void skippedRowHasTwoCopiesBeforeTheCommit() {
+    int partitionIndex = computePartition(7);
+    List<Integer> replicaIds =
+        cluster.getMetadata().getLastKnownState().placement().getReplicaNodeIds(partitionIndex);
+    int substituteId =
+        Iterables.getOnlyElement(Sets.difference(Set.of(0, 1, 2), Set.copyOf(replicaIds)));
+    ReplicaStore substitute = cluster.getStore(substituteId);
+    Consumer<LoadBatch> insertion =
+        batch -> writeRows(batch, customers, createRows(7, 8, id -> id), ConflictAction.IGNORE);
+    cluster.stopNode(replicaIds.getFirst());
+    try {
+      commitBatch(insertion);
+      long stagingId = Collections.max(substitute.listStagingIds());
+      substitute.dropStagedBatch(stagingId);
+
+      List<Integer> deltaCounts = new ArrayList<>();
+      Runnable counter = () -> deltaCounts.add(substitute.getDeltaCount(stagingId, partitionIndex));
+      try (LoadBatch retry = cluster.openBatch(() -> runBeforeCommitAttempt(counter))) {
+        insertion.accept(retry);
+        retry.commitBatch(null);
+      }
+
+      assertThat(deltaCounts).containsOnly(1);
+    } finally {
+      cluster.startNodes();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void deletionThatOutlastsTheCommitHistoryConflictsOnlyByKey(
+      long replacedId, boolean isCommitted) {
+    commitBatch(batch -> insertRows(batch, customers, createRows(0, 2, _ -> 0L)));
+    try (LoadBatch deletion = cluster.openBatch(() -> false)) {
+      deletion.retainConcurrentWrites(
+          customers, cluster.getMetadata().getLastKnownState().getLoadVersion());
+      deleteRow(deletion, customers, 0);
+      for (long id : new long[] {replacedId, 2}) {
+        commitBatch(
+            batch ->
+                writeRows(
+                    batch, customers, createRows(id, id + 1, _ -> 1L), ConflictAction.REPLACE));
+      }
+      evictCommitHistory(customers);
+
+      if (isCommitted) {
+        deletion.commitBatch(null);
+      } else {
+        assertSqlState(SqlState.SERIALIZATION_FAILURE, () -> deletion.commitBatch(null));
+      }
+    }
+    assertThat(cluster.readRows(customers)).hasSize(isCommitted ? 2 : 3);
+  }
+
+  @Test
+  void batchWhoseAttemptsOutlastTheCommitHistoryClaimsWholeTables() {
+    commitBatch(batch -> insertRows(batch, customers, createRows(0, 1, id -> id)));
+    MetadataService metadata = cluster.getMetadata();
+    List<TableWrite> otherWrites =
+        List.of(new TableWrite(customers.id(), KeyRanges.coverValues(new long[] {9}), false));
+    Runnable concurrentWriter =
+        () -> {
+          if (metadata.listPriorityClaims().stream()
+              .noneMatch(
+                  claim ->
+                      claim.conflictsWith(otherWrites, metadata.getLastKnownState().catalog()))) {
+            commitWrites(otherWrites);
+            evictCommitHistory(customers);
+          }
+        };
+    try (LoadBatch batch = cluster.openBatch(() -> runBeforeCommitAttempt(concurrentWriter))) {
+      insertRows(batch, orders, createRows(0, 1, id -> id));
+      batch.commitBatch(null);
+    }
+
+    assertThat(cluster.readRows(orders)).hasSize(1);
+    await().atMost(Duration.ofMinutes(2)).until(() -> metadata.listPriorityClaims().isEmpty());
+  }
+
+  @Test
   void batchIdCommitsOnceWhateverTheRowOrder() {
     List<List<Object>> rows = createRows(0, 10, id -> id);
     List<LoadResult> results = new ArrayList<>();
@@ -350,6 +448,54 @@ class LoadBatchTest {
           insertRows(batch, orders, createRows(0, 2, id -> id));
           insertRows(batch, lines, createRows(0, 2, id -> id));
         });
+  }
+
+  /** A cancellation check that runs {@code action} if the committer itself makes it. */
+  private static boolean runBeforeCommitAttempt(Runnable action) {
+    boolean isCommitter =
+        StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .dropWhile(frame -> !frame.getMethodName().equals("checkCancellation"))
+                        .limit(2)
+                        .anyMatch(
+                            frame -> frame.getClassName().equals(BatchCommitter.class.getName())));
+    if (isCommitter) {
+      action.run();
+    }
+    return false;
+  }
+
+  /** Commits a write with more key ranges than the history keeps. */
+  private static void evictCommitHistory(Table table) {
+    KeyRanges hashes = new KeyRanges(LongStream.range(0, (2 << 20) + 2).toArray());
+    commitWrites(
+        List.of(
+            new TableWrite(
+                table.id(),
+                KeyRanges.EMPTY,
+                false,
+                TableWrite.NO_READ_VERSION,
+                KeyRanges.EMPTY,
+                hashes,
+                false)));
+  }
+
+  private static void commitWrites(List<TableWrite> writes) {
+    MetadataService metadata = cluster.getMetadata();
+    assertThat(
+            metadata.commitBatch(
+                new BatchCommit(
+                    metadata.beginBatch(),
+                    null,
+                    metadata.getLastKnownState().getLoadVersion(),
+                    writes,
+                    List.of(),
+                    metadata.getRevision(),
+                    Map.of(),
+                    TransactionChanges.NONE)))
+        .isInstanceOf(CommitResult.Committed.class);
   }
 
   private static Table createChildTable(Table parent, DeleteAction onParentDelete) {

@@ -115,6 +115,10 @@ final class LoadCluster implements AutoCloseable {
                                 && node.store().listStagingIds().isEmpty()));
   }
 
+  ReplicaStore getStore(int nodeId) {
+    return nodes.get(nodeId).store();
+  }
+
   LoadService getLoader() {
     return loader;
   }

@@ -30,6 +30,7 @@ import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
 import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.repair.VersionPublisher;
+import dev.cohash.metadata.repair.WriteConfirmer;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataState;
@@ -76,6 +77,7 @@ public final class MetadataService implements AutoCloseable {
   private final NodeSynchronizer synchronizer;
   private final OpenBatches openBatches;
   private final VersionPublisher publisher;
+  private final WriteConfirmer writeConfirmer;
   private final VersionLeaseSender leaseSender;
   private volatile boolean isClosed;
 
@@ -90,6 +92,7 @@ public final class MetadataService implements AutoCloseable {
         () -> synchronizer.isLogTrusted() || store.getState().rollback() != null);
     confirmLogWithCoordinators();
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
+    writeConfirmer = new WriteConfirmer(store, this::publishVersion);
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
@@ -159,6 +162,11 @@ public final class MetadataService implements AutoCloseable {
   /** Returns once queries see {@code loadVersion}, which has committed. Else fails with 08007. */
   public void publishVersion(long loadVersion) {
     Futures.awaitResult(publisher.publishVersion(loadVersion));
+  }
+
+  /** See {@link WriteConfirmer#confirmWrites}. */
+  public void confirmWrites(TableWrite write) {
+    writeConfirmer.confirmWrites(write);
   }
 
   /** Completes once queries see the last known load version. Fails if no quorum confirms that. */
@@ -278,6 +286,19 @@ public final class MetadataService implements AutoCloseable {
    */
   public List<TableWrite> listWrites(int tableId, long afterVersion, long lastVersion) {
     return store.listWrites(tableId, afterVersion, lastVersion);
+  }
+
+  /** See {@link MetadataStore#retainWrites}. */
+  public Runnable retainWrites(int tableId, long afterVersion) {
+    return store.retainWrites(tableId, afterVersion);
+  }
+
+  /**
+   * Returns whether a commit that was checked at {@code loadVersion} conflicts by table, not by
+   * key.
+   */
+  public boolean hasEvictedWritesAfter(long loadVersion) {
+    return store.hasEvictedWritesAfter(loadVersion);
   }
 
   /** Returns the load version of the last batch that truncated a table, or 0. */

@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
+import dev.cohash.load.digest.BatchDigest;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.CommittedBatch;
@@ -76,11 +77,28 @@ final class BatchAttempt {
             .build();
   }
 
-  /** A skipped schema statement changes no catalog, although it may be new. */
-  void recordSkippedStatement(ParsedStatement statement) {
-    if (SchemaDigest.changesSchema(statement.command())) {
-      schemaDigest = schemaDigest.markRequired();
+  /** Called if a schema statement was skipped or discarded. It may be new all the same. */
+  void requireSameSchema() {
+    schemaDigest = schemaDigest.markRequired();
+  }
+
+  void recordFailedWrite(ParsedStatement statement) {
+    if (hasBatchId()) {
+      recorder.addExecution(new StatementRecord(hashWrite(statement), List.of(), true));
     }
+  }
+
+  /** Returns whether the first attempt had schema statements, and no failure of {@code write}. */
+  boolean hasSucceededInMigration(ParsedStatement write) {
+    return findCommittedBatch()
+            .flatMap(BatchDigest::parseDigest)
+            .filter(digest -> !digest.schemaDigest().isEmpty())
+            .isPresent()
+        && findFirstExecution(hashWrite(write)).filter(StatementRecord::hasFailed).isEmpty();
+  }
+
+  private static long hashWrite(ParsedStatement write) {
+    return StatementRecorder.hashStatement(write.sql(), List.of());
   }
 
   SchemaDigest getSchemaDigest() {

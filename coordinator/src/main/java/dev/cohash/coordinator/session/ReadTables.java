@@ -76,14 +76,24 @@ record ReadTables(
   void checkTarget(Table target) {
     WrittenTable read = tablesByName.get(target.name());
     if (viewNames.contains(target.name()) || (read != null && !read.matchesTable(target))) {
-      throw createAlterationError(target);
+      throw createAlterationError(target.name());
+    }
+  }
+
+  /**
+   * Fails with 40001 if {@code name} was that of a table at its read, and is not in {@code
+   * catalog}.
+   */
+  void checkNotDropped(String name, Catalog catalog) {
+    if (tablesByName.containsKey(name) && catalog.findTable(name).isEmpty()) {
+      throw createAlterationError(name);
     }
   }
 
   /** Fails with 40001 if another transaction added a column to {@code target} since its read. */
   void checkNotExtended(Table target) {
     if (isExtended(target)) {
-      throw createAlterationError(target);
+      throw createAlterationError(target.name());
     }
   }
 
@@ -95,11 +105,11 @@ record ReadTables(
             && read.columnNames().size() < table.columns().size());
   }
 
-  private static SqlException createAlterationError(Table target) {
+  private static SqlException createAlterationError(String name) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access: a concurrent transaction altered or replaced relation \"%s\" after this one had read it"
-            .formatted(target.name()),
+            .formatted(name),
         "Nothing was stored. Repeat the transaction.");
   }
 

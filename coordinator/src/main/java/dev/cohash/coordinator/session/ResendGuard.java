@@ -62,6 +62,7 @@ record ResendGuard(
   private boolean repeatsFirstFailure(SqlException failure) {
     return transaction.getSavepointCount() > 0
         && !transaction.hasWriteReadTables()
+        && !transaction.getAttempt().hasSucceededInMigration(parsed)
         && (failure.getSqlState() == SqlState.NOT_NULL_VIOLATION
             || failure.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS));
   }
@@ -107,9 +108,15 @@ record ResendGuard(
 
   private void skipOrFail(SqlException failure, long digestedCount) {
     if (!skipsFailure(transaction, failure) || repeatsFirstFailure(failure)) {
+      // The hash of a statement is stored, so it must not cover a password.
+      if (!parsed.mayContainPassword()) {
+        transaction.getAttempt().recordFailedWrite(parsed);
+      }
       throw failure;
     }
-    transaction.getAttempt().recordSkippedStatement(parsed);
+    if (SchemaDigest.changesSchema(parsed.command())) {
+      transaction.getAttempt().requireSameSchema();
+    }
     transaction.recordWrite();
     transaction.requireAccess(AccessLevel.LOADER);
     LoadBatch batch = transaction.getBatch();

@@ -10,6 +10,7 @@ import dev.cohash.load.LoadBatch;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.commit.WrittenTable;
 import dev.cohash.metadata.state.CatalogEditor;
 import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -67,12 +68,18 @@ final class SchemaChanges {
   List<String> addChange(CatalogChange change, ClusterState state, @Nullable LoadBatch batch) {
     Catalog before = state.catalog();
     CatalogEditor.Preview preview = CatalogEditor.previewChange(before, change);
+    if (change instanceof CatalogChange.DropTables drop) {
+      drop.names().forEach(name -> readTables.checkNotDropped(name, before));
+    }
     if (preview.catalog().equals(before)) {
       return preview.notices();
     }
     findAlteredTableId(change).ifPresent(id -> checkTarget(before.getTable(id)));
     if (change instanceof CatalogChange.DropColumn drop) {
       checkNotReloaded(before.getTable(drop.tableId()));
+    }
+    if (change instanceof CatalogChange.RenameTable rename) {
+      checkRemoval(before.getTable(rename.tableId())); // A copy may take the name.
     }
     if (change instanceof CatalogChange.DropTables drop) {
       dropTables(drop.names(), state, preview.catalog(), batch);
@@ -156,8 +163,14 @@ final class SchemaChanges {
   TransactionChanges createCommit(
       long roleId, AccessLevel requiredLevel, boolean hasObservedState, boolean hasBatch) {
     List<CatalogChange> changes = new ArrayList<>(overlay.getChanges());
+    List<WrittenTable> extendedTables = List.of();
     if (!hasBatch && !changes.isEmpty() && changes.getLast() instanceof CatalogChange.AddColumn) {
-      changes.remove(changes.size() - 2); // Nothing depends on the index of the new column.
+      // Nothing depends on the index of the new column, so only the table's name is checked.
+      extendedTables =
+          ((CatalogChange.CheckRelations) changes.remove(changes.size() - 2))
+              .tables().stream()
+                  .map(table -> new WrittenTable(table.id(), table.name(), List.of()))
+                  .toList();
     }
     return new TransactionChanges(
         roleId,
@@ -169,7 +182,10 @@ final class SchemaChanges {
                 .putAll(columnRemovalVersions)
                 .putAll(removalVersions)
                 .buildKeepingLast()
-            : Maps.toMap(removalVersions.keySet(), _ -> TableWrite.NO_READ_VERSION));
+            : Maps.toMap(removalVersions.keySet(), _ -> TableWrite.NO_READ_VERSION),
+        extendedTables,
+        ImmutableMap.copyOf(
+            Maps.filterKeys(readTables.firstReadVersions(), id -> !reservedTableIds.contains(id))));
   }
 
   /**
@@ -185,6 +201,11 @@ final class SchemaChanges {
             .collect(Collectors.toSet());
     return Maps.filterKeys(
         firstAccessVersions, id -> alteredIds.contains(id) && readTableIds.contains(id));
+  }
+
+  /** Only for a resend, which is never stored. */
+  void discardOverlay() {
+    overlay = CatalogOverlay.EMPTY;
   }
 
   /** Returns an action that undoes all later changes. */

@@ -266,6 +266,7 @@ final class Transaction {
   LoadBatch getBatchFor(Table target, ConflictAction onConflict) {
     if (onConflict == ConflictAction.REPLACE) {
       schemaChanges.checkNotReloaded(target);
+      retainConcurrentWrites(target);
     } else {
       schemaChanges.checkTarget(target);
     }
@@ -275,6 +276,7 @@ final class Transaction {
   /** Applies {@link SchemaChanges#checkRemoval} to each table that a DELETE reaches. */
   void checkDeletion(Table target, Catalog catalog) {
     schemaChanges.checkRemoval(target);
+    retainConcurrentWrites(target);
     for (Table child : catalog.tables()) {
       if (child.foreignKeys().stream()
           .anyMatch(key -> key.referencedTableId() == target.id() && child.cascadesDeletes(key))) {
@@ -283,9 +285,26 @@ final class Transaction {
     }
   }
 
+  private void retainConcurrentWrites(Table target) {
+    getBatch().retainConcurrentWrites(target, Objects.requireNonNull(activeWriteVersion));
+  }
+
   /** Returns {@code committed} with the transaction's schema changes. */
   ClusterState applySchemaChanges(ClusterState committed) {
-    return schemaChanges.getOverlay().applyChanges(committed);
+    try {
+      return schemaChanges.getOverlay().applyChanges(committed);
+    } catch (SqlException e) {
+      if (attempt.findFirstAttempt().isEmpty()) {
+        throw e;
+      }
+      // Another attempt has committed since, so the rest runs as a resend.
+      schemaChanges.discardOverlay();
+      attempt.requireSameSchema();
+      if (batch != null) {
+        batch.setCatalogOverlay(schemaChanges.getOverlay());
+      }
+      return committed;
+    }
   }
 
   /** Returns the notices of {@code change}, which was bound against {@code state}. */

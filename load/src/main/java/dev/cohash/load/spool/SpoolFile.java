@@ -12,6 +12,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,11 +30,21 @@ public final class SpoolFile implements AutoCloseable {
 
   public SpoolFile(Path directory) {
     try {
+      restoreDirectory(directory);
       channel =
           FileChannel.open(
               Files.createTempFile(directory, "batch", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
     } catch (IOException e) {
       throw createIoException(e);
+    }
+  }
+
+  /** The directory always looks empty, so a cleanup may have deleted it. */
+  private static void restoreDirectory(Path directory) throws IOException {
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException _) {
+      // The usual case.
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param statementHash covers the text and the declared parameter types
  * @param parameterTypes empty unless the server inferred one, and the same ones in every execution
- * @param hasFailed whether the statement is a query that failed, and was rolled back to a savepoint
+ * @param hasFailed whether the statement failed, and was rolled back to a savepoint
  */
 public record StatementRecord(
     long statementHash, List<DataType> parameterTypes, boolean hasFailed) {

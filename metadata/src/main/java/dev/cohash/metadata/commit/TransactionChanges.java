@@ -9,6 +9,9 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -21,30 +24,36 @@ import java.util.stream.Stream;
  *     it, or {@link TableWrite#NO_READ_VERSION}. Any other table that {@code catalogChanges} drop
  *     must be empty.
  * @param writtenTables what the catalog must have after {@code catalogChanges}
+ * @param readVersions by the id of each committed table that was read, the load version of its
+ *     first read; null if not recorded
  */
 public record TransactionChanges(
     long roleId,
     AccessLevel requiredLevel,
     List<CatalogChange> catalogChanges,
     Map<Integer, Long> removalVersions,
-    List<WrittenTable> writtenTables) {
+    List<WrittenTable> writtenTables,
+    Map<Integer, Long> readVersions) {
   /** Those of a transaction of {@link Role#BOOTSTRAP} that only writes rows. */
   public static final TransactionChanges NONE =
       new TransactionChanges(Role.BOOTSTRAP.id(), AccessLevel.LOADER, List.of(), Map.of());
 
   @JsonCreator
-  public TransactionChanges {}
+  public TransactionChanges {
+    readVersions = Objects.requireNonNullElse(readVersions, Map.of());
+  }
 
   public TransactionChanges(
       long roleId,
       AccessLevel requiredLevel,
       List<CatalogChange> catalogChanges,
       Map<Integer, Long> removalVersions) {
-    this(roleId, requiredLevel, catalogChanges, removalVersions, List.of());
+    this(roleId, requiredLevel, catalogChanges, removalVersions, List.of(), Map.of());
   }
 
   public TransactionChanges withWrittenTables(List<WrittenTable> tables) {
-    return new TransactionChanges(roleId, requiredLevel, catalogChanges, removalVersions, tables);
+    return new TransactionChanges(
+        roleId, requiredLevel, catalogChanges, removalVersions, tables, readVersions);
   }
 
   /** Fails with 42501 if the role has lost the access that the transaction's statements used. */
@@ -57,6 +66,20 @@ public record TransactionChanges(
           "permission denied: COMMIT of this transaction requires %s access, and the session's role was demoted or dropped"
               .formatted(requiredLevel.getSqlName()));
     }
+  }
+
+  /** Returns the ids of the tables that are written, dropped or renamed, or lose a column. */
+  public SortedSet<Integer> listChangedTableIds() {
+    SortedSet<Integer> tableIds = new TreeSet<>(removalVersions.keySet());
+    writtenTables.forEach(written -> tableIds.add(written.tableId()));
+    for (CatalogChange change : catalogChanges) {
+      switch (change) {
+        case CatalogChange.DropColumn drop -> tableIds.add(drop.tableId());
+        case CatalogChange.RenameTable rename -> tableIds.add(rename.tableId());
+        default -> {}
+      }
+    }
+    return tableIds;
   }
 
   /** Returns the reserved ids of the tables that {@code catalogChanges} create. */

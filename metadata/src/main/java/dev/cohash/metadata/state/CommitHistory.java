@@ -18,13 +18,16 @@ import dev.cohash.metadata.state.Command.UploadChunk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The bounded records of earlier commands that make commands idempotent and detect conflicts. */
@@ -65,6 +68,7 @@ final class CommitHistory {
 
   private final Map<Integer, KeyRanges> writtenKeys;
   private final StatementHistory statements;
+  private final Set<EvictedWrites> retainedWrites = new LinkedHashSet<>();
   private long batchByteCount;
 
   CommitHistory(Contents contents, Catalog catalog) {
@@ -97,15 +101,35 @@ final class CommitHistory {
     return writtenKeys.getOrDefault(tableId, KeyRanges.EMPTY);
   }
 
-  /** Empty if the writes after {@code afterVersion} are no longer all recorded. */
+  /**
+   * Empty if the writes after {@code afterVersion} are no longer all recorded. After an eviction,
+   * the result may also cover writes of other versions.
+   */
   Optional<List<TableWrite>> findWrites(int tableId, long afterVersion, long lastVersion) {
-    return !footprints.isEmpty() && afterVersion + 1 < footprints.firstKey()
-        ? Optional.empty()
-        : Optional.of(
-            footprints.subMap(afterVersion, false, lastVersion, true).values().stream()
-                .flatMap(List::stream)
-                .filter(write -> write.tableId() == tableId)
-                .toList());
+    List<TableWrite> writes =
+        footprints.subMap(afterVersion, false, lastVersion, true).values().stream()
+            .flatMap(List::stream)
+            .filter(write -> write.tableId() == tableId)
+            .toList();
+    return !hasEvictedWritesAfter(afterVersion)
+        ? Optional.of(writes)
+        : retainedWrites.stream()
+            .filter(evicted -> evicted.coversWrites(tableId, afterVersion))
+            .max(Comparator.comparingLong(EvictedWrites::getAfterVersion))
+            .map(evicted -> Stream.concat(evicted.streamWrites(), writes.stream()).toList());
+  }
+
+  boolean hasEvictedWritesAfter(long loadVersion) {
+    return !footprints.isEmpty() && loadVersion + 1 < footprints.firstKey();
+  }
+
+  /** Returns the action that ends the retention. */
+  Runnable retainWrites(int tableId, long afterVersion) {
+    EvictedWrites evicted = new EvictedWrites(tableId, afterVersion);
+    if (!hasEvictedWritesAfter(afterVersion)) {
+      retainedWrites.add(evicted);
+    }
+    return () -> retainedWrites.remove(evicted);
   }
 
   Optional<CommittedBatch> findBatch(String batchId) {
@@ -193,9 +217,10 @@ final class CommitHistory {
                   writtenKeys.computeIfPresent(write.tableId(), (_, keys) -> keys.closeGaps()));
     }
     footprints.put(loadVersion, commit.tableWrites());
-    evictOldest(footprints, MAX_FOOTPRINT_COUNT);
-    while (footprints.size() > 1 && countFootprintBounds() > MAX_FOOTPRINT_BOUND_COUNT) {
-      footprints.pollFirstEntry();
+    while (footprints.size() > MAX_FOOTPRINT_COUNT
+        || (footprints.size() > 1 && countFootprintBounds() > MAX_FOOTPRINT_BOUND_COUNT)) {
+      Map.Entry<Long, List<TableWrite>> oldest = footprints.pollFirstEntry();
+      retainedWrites.forEach(evicted -> evicted.addWrites(oldest.getKey(), oldest.getValue()));
     }
   }
 
@@ -217,7 +242,7 @@ final class CommitHistory {
       TableWrite proposed, BatchCommit commit, Catalog catalog, MetadataState state) {
     long checkedVersion = commit.checkedVersion();
     long firstVersion = Math.min(checkedVersion, proposed.readVersion()) + 1;
-    if (!footprints.isEmpty() && firstVersion < footprints.firstKey()) {
+    if (hasEvictedWritesAfter(firstVersion - 1)) {
       // The replay of an entry of format 1 or 2 must decide as that release did.
       return commit.transaction() == null
           || hasWrittenRelatedTable(proposed, firstVersion, catalog, state);

@@ -113,13 +113,13 @@ public final class MetadataStore {
   /** Covers all keys if the writes after {@code afterVersion} are no longer recorded. */
   public synchronized List<TableWrite> listWrites(
       int tableId, long afterVersion, long lastVersion) {
+    if (history.hasEvictedWritesAfter(afterVersion)
+        && state.transactions().lastWriteVersions().getOrDefault(tableId, 0L) <= afterVersion) {
+      return List.of();
+    }
     return history
         .findWrites(tableId, afterVersion, lastVersion)
-        .orElseGet(
-            () ->
-                state.transactions().lastWriteVersions().getOrDefault(tableId, 0L) > afterVersion
-                    ? List.of(new TableWrite(tableId, KeyRanges.ALL, true))
-                    : List.of());
+        .orElseGet(() -> List.of(new TableWrite(tableId, KeyRanges.ALL, true)));
   }
 
   /**
@@ -127,6 +127,23 @@ public final class MetadataStore {
    */
   public synchronized Set<String> listReplacedNames(long loadVersion) {
     return replacedNames.listTableNames(loadVersion, state.catalog());
+  }
+
+  /**
+   * Lets {@link #listWrites} tell the keys written to a table after {@code afterVersion} from other
+   * keys, however many batches follow, until the result is run or a snapshot is loaded.
+   */
+  public synchronized Runnable retainWrites(int tableId, long afterVersion) {
+    Runnable release = history.retainWrites(tableId, afterVersion);
+    return () -> {
+      synchronized (this) {
+        release.run();
+      }
+    };
+  }
+
+  public synchronized boolean hasEvictedWritesAfter(long loadVersion) {
+    return history.hasEvictedWritesAfter(loadVersion);
   }
 
   /** Returns ranges that cover each primary key that a batch has written to a table. */

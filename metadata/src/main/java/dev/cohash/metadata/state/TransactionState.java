@@ -138,9 +138,32 @@ public record TransactionState(
       }
     }
     changes.writtenTables().forEach(written -> checkWrittenTable(written, result));
+    changes.listChangedTableIds().forEach(tableId -> checkReadRowsExist(tableId, changes, catalog));
     CatalogOverlay.checkCascadedTablesEmpty(
         catalog, result, id -> !changes.removalVersions().containsKey(id) && tableHasRows.test(id));
     return result;
+  }
+
+  /**
+   * A transaction that reads and changes a table has no serial order with another that removes all
+   * its rows in between.
+   */
+  private void checkReadRowsExist(int tableId, TransactionChanges changes, Catalog catalog) {
+    Long readVersion = changes.readVersions().get(tableId);
+    if (readVersion == null) {
+      return;
+    }
+    boolean isDropped = catalog.tables().stream().noneMatch(table -> table.id() == tableId);
+    if (isDropped || lastTruncationVersions.getOrDefault(tableId, 0L) > readVersion) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a concurrent transaction %s after this one had read it"
+              .formatted(
+                  isDropped
+                      ? "dropped the table with id " + tableId
+                      : "truncated table \"%s\"".formatted(catalog.getTable(tableId).name())),
+          "Nothing was stored. Repeat the transaction.");
+    }
   }
 
   private static void checkWrittenTable(WrittenTable written, Catalog catalog) {

@@ -93,6 +93,11 @@ class AtomicCommitTest {
         "40001 | ALTER TABLE stage RENAME TO kept; TABLE kept | INSERT INTO stage VALUES (2, 'new')",
         "40001 | ALTER TABLE stage RENAME note TO kept; ALTER TABLE stage ADD note text; UPDATE stage SET note = kept | INSERT INTO stage VALUES (2, 'new')",
         "40001 | ALTER TABLE stage ALTER note SET DEFAULT 'none'; UPDATE stage SET note = 'none' WHERE note IS NULL | INSERT INTO stage VALUES (2)",
+        "40001 | CREATE TABLE t AS TABLE stage; DROP TABLE IF EXISTS stage | DROP TABLE stage",
+        "40001 | TABLE stage; DROP TABLE IF EXISTS stage | DROP TABLE stage",
+        "40001 | INSERT INTO stage SELECT id + 10, note FROM stage | TRUNCATE stage",
+        "40001 | TABLE stage; INSERT INTO stage VALUES (1, 'older') ON CONFLICT (id) DO UPDATE SET note = excluded.note | TRUNCATE stage; INSERT INTO stage VALUES (1, 'new')",
+        "40001 | TABLE stage; ALTER TABLE stage DROP note | TRUNCATE stage; INSERT INTO stage VALUES (1, 'new')",
         "42P07 | CREATE TABLE t (a integer) | CREATE TABLE t (b text)"
       })
   void storesNothingIfAConcurrentTransactionInvalidatesAChange(
@@ -439,6 +444,8 @@ class AtomicCommitTest {
         "DELETE FROM stage",
         "TRUNCATE stage",
         "DROP TABLE stage",
+        "ALTER TABLE stage RENAME TO old_stage; ALTER TABLE new_stage RENAME TO stage",
+        "ALTER TABLE stage ADD code text; DROP TABLE stage",
         "ALTER TABLE stage RENAME TO old_stage; DROP TABLE old_stage"
       })
   void keepsAColumnThatWasAddedDuringARebuild(String removal) throws SQLException {
@@ -470,6 +477,24 @@ class AtomicCommitTest {
 
     assertSqlState("40001", () -> execute(connection, removal + "; COMMIT"));
     assertThat(readRows(other, "staged")).containsExactly("7");
+  }
+
+  @Test
+  void refusesToSkipTheDropOfATableThatItHasCopied() throws SQLException {
+    execute(connection, "BEGIN; CREATE TABLE archive AS TABLE stage");
+    execute(other, "DROP TABLE stage");
+
+    assertSqlState("40001", () -> execute(connection, "DROP TABLE IF EXISTS stage; COMMIT"));
+  }
+
+  @Test
+  void addsAColumnBesideAnotherButNotToARenamedTable() throws SQLException {
+    execute(connection, "BEGIN; ALTER TABLE stage ADD region text");
+    execute(other, "ALTER TABLE stage ADD code text");
+    execute(connection, "COMMIT; BEGIN; ALTER TABLE stage ADD country text");
+    execute(other, "ALTER TABLE stage RENAME TO old_stage");
+
+    assertSqlState("40001", () -> execute(connection, "COMMIT"));
   }
 
   @Test

@@ -233,6 +233,37 @@ class ResendTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE TABLE created (id integer) | INSERT INTO created VALUES (1)",
+        "CREATE TABLE created (id integer PRIMARY KEY); INSERT INTO created VALUES (1), (2); DELETE FROM created WHERE id = 1 | TABLE created; INSERT INTO stage VALUES (5) ON CONFLICT DO NOTHING; DELETE FROM created",
+        "DROP TABLE stage | CREATE TABLE stage (id integer); INSERT INTO stage VALUES (1)"
+      })
+  void recognizesAnAttemptWhoseSchemaChangePrecededTheFirstCommit(String head, String tail)
+      throws SQLException {
+    try (Connection other = cluster.openConnection()) {
+      beginBatch(other);
+      execute(other, "SET cohash.deadline = '1min';" + head);
+      assertThat(sendBatch(head + ";" + tail)).isFalse();
+      Map<String, String> expectedTables = readTables();
+
+      execute(other, tail);
+      assertThat(commitBatch(other)).isTrue();
+      assertThat(readTables()).isEqualTo(expectedTables);
+    }
+  }
+
+  @Test
+  void skipsAWriteInASavepointWhoseColumnTheFirstAttemptReplaced() throws SQLException {
+    String sql =
+        "SAVEPOINT s; UPDATE stage SET price = '7'; ALTER TABLE stage DROP price; ALTER TABLE stage ADD price uuid";
+    assertThat(sendBatch(sql)).isFalse();
+
+    assertThat(sendBatch(sql)).isTrue();
+  }
+
   @Test
   void neverStoresAResendUnderAnotherId() throws SQLException {
     assertThat(sendBatch("DROP TABLE stage")).isFalse();
