@@ -64,8 +64,8 @@ class DivergedLogTest {
 
     assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
 
-    // The operator gives up one of the absent nodes, and the log reaches the same counters again.
-    cluster.getCoordinator(0).decommissionNode(currentIds.getFirst());
+    // The operator gives up the absent nodes, and the log reaches the same counters again.
+    currentIds.forEach(cluster.getCoordinator(0)::decommissionNode);
     cluster.awaitReady();
     cluster.loadBatch(0, "diverged");
     int returnedId = currentIds.getLast();

@@ -22,7 +22,10 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class CopyDetector {
-  /** Has the change time of the caught-up marker, as of the log's last verification. */
+  /**
+   * Has the change time of the caught-up marker, as of the log's last verification. It is empty
+   * until a new or copied directory is verified, and absent in formats 1 and 2.
+   */
   private static final String VERIFICATION_FILE = "verified";
 
   /** A write sets a file's change time and modification time together. */
@@ -31,16 +34,39 @@ final class CopyDetector {
   private final Path verificationFile;
   private final Path caughtUpMarker;
   private final boolean isOriginal;
+  private final boolean isNewOrCopied;
   private final AtomicBoolean isVerificationRecorded = new AtomicBoolean();
 
   /** {@code root} is the directory of the Raft group, which this process has not written yet. */
   CopyDetector(Path root) throws IOException {
     verificationFile = root.resolve(VERIFICATION_FILE);
     caughtUpMarker = root.resolve(RecoveryGuard.CAUGHT_UP_MARKER);
-    isOriginal = hasMatchingChangeTime() && !isOpenSegmentReplaced(root.resolve("current"));
-    if (!isOriginal) {
-      // The next write to the open segment would remove the evidence.
-      Files.deleteIfExists(verificationFile);
+    boolean hasEarlierFormat = Files.exists(caughtUpMarker) && !Files.exists(verificationFile);
+    isNewOrCopied =
+        isOpenSegmentReplaced(root.resolve("current"))
+            || !(hasEarlierFormat || hasMatchingChangeTime());
+    isOriginal = !isNewOrCopied && !hasEarlierFormat;
+    // The next write to the open segment would remove the evidence.
+    recordDetection();
+  }
+
+  /** Returns false for a directory of an earlier format whose open segment is not replaced. */
+  boolean isNewOrCopied() {
+    return isNewOrCopied;
+  }
+
+  /**
+   * Makes {@link #isNewOrCopied} persist until {@link #recordVerification}. Call it again once
+   * Ratis has created a new directory, before the log receives entries.
+   */
+  void recordDetection() {
+    if (!isNewOrCopied || !Files.isDirectory(verificationFile.resolveSibling(""))) {
+      return;
+    }
+    try {
+      Files.write(verificationFile, new byte[0], CREATE, TRUNCATE_EXISTING, SYNC);
+    } catch (IOException exception) {
+      logWriteFailure(exception);
     }
   }
 
@@ -61,9 +87,13 @@ final class CopyDetector {
         Files.write(verificationFile, encodeChangeTime(), CREATE, TRUNCATE_EXISTING, SYNC);
       }
     } catch (IOException exception) {
-      LoggerFactory.getLogger(CopyDetector.class)
-          .warn("Cannot write {}: {}", verificationFile, exception.toString());
+      logWriteFailure(exception);
     }
+  }
+
+  private void logWriteFailure(IOException exception) {
+    LoggerFactory.getLogger(CopyDetector.class)
+        .warn("Cannot write {}: {}", verificationFile, exception.toString());
   }
 
   private boolean hasMatchingChangeTime() throws IOException {

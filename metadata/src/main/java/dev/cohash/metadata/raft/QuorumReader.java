@@ -180,7 +180,7 @@ final class QuorumReader {
               "no majority of the %d coordinators confirmed the metadata within %d ms"
                   .formatted(addresses.size(), timeout.toMillis()),
               requiresVerification
-                  ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes with their disks; see \"Coordinators\" in docs/operations.md."
+                  ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes with their disks, and on new or copied directories a report from every node; see \"Coordinators\" in docs/operations.md."
                   : null));
     }
   }

@@ -57,6 +57,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       copyDetector = new CopyDetector(RatisLog.getGroupDirectory(config));
       directory.recoverFiles();
       log = new RatisLog(config, transport, stateMachine, new HistoryGuard(store));
+      copyDetector.recordDetection();
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof SqlException refusal
           && refusal.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
@@ -114,12 +115,19 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public CompletableFuture<Boolean> checkLogContinuity(Duration timeout) {
-    // A first start may be interrupted before the verification, and then has no table to misreport.
     return Futures.composeOn(eventLoop, () -> reader.awaitAllLogs(timeout))
         .handle(
-            (_, failure) ->
-                failure == null
-                    && (copyDetector.isOriginal() || store.getState().lastTableId() == 0));
+            (_, failure) -> failure == null && (copyDetector.isOriginal() || !hasCreatedTable()));
+  }
+
+  @Override
+  public boolean isDirectoryReplaced() {
+    return copyDetector.isNewOrCopied() && hasCreatedTable();
+  }
+
+  /** A first start may be interrupted before the verification, and has no table to misreport. */
+  private boolean hasCreatedTable() {
+    return store.getState().lastTableId() > 0;
   }
 
   /** Fails with 55000 if the last reply of another coordinator said that it has lost metadata. */

@@ -7,6 +7,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.placement.ClusterCondition;
 import dev.cohash.metadata.placement.Rebalancer;
 import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.Membership;
 import dev.cohash.metadata.state.MetadataState;
@@ -101,8 +102,7 @@ public final class RepairController {
               .thenCompose(
                   commands ->
                       Futures.collectSuccesses(
-                          commands,
-                          command -> consensus.submitCommand(command, CONSENSUS_TIMEOUT)));
+                          commands, command -> submitCommand(command, state.placement())));
     }
     round.whenComplete(
         (_, failure) -> {
@@ -111,6 +111,20 @@ public final class RepairController {
           }
           eventLoop.scheduleTask(TICK_INTERVAL, this::runTick);
         });
+  }
+
+  /**
+   * Changes the cells only with a majority of verified coordinators. The others count confirmations
+   * over the nodes of the cells, and an empty node that is added to one could never give any.
+   */
+  private CompletableFuture<CommandResult> submitCommand(Command command, Placement placement) {
+    if (command instanceof Command.ChangePlacement change
+        && !change.cells().equals(placement.cells())) {
+      return consensus
+          .readVerifiedState(CONSENSUS_TIMEOUT)
+          .thenCompose(_ -> consensus.submitCommand(command, CONSENSUS_TIMEOUT));
+    }
+    return consensus.submitCommand(command, CONSENSUS_TIMEOUT);
   }
 
   private boolean isPollDue(MetadataState state) {

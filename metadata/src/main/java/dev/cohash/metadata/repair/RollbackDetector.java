@@ -36,6 +36,7 @@ final class RollbackDetector {
 
   private CompletableFuture<Void> continuityCheck = CompletableFuture.completedFuture(null);
   private boolean hasReportedEmptyNodes;
+  private boolean hasLoggedReplacedDirectory;
 
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
@@ -130,6 +131,9 @@ final class RollbackDetector {
    * node that was added to an untrusted log is in no cell, and so does not count. An empty node
    * counts only at the cluster's first start. Otherwise it may have been the witness of a batch,
    * and the coordinators' own disks decide, once no node is left that could contradict them.
+   *
+   * <p>A replaced directory may also lack changes of the membership. Half of the later nodes may
+   * then include only one of this log's, so every node must report.
    */
   void countConfirmations(MetadataState state) {
     if (isConfirmed || !state.placement().isAssigned()) {
@@ -139,13 +143,25 @@ final class RollbackDetector {
     Set<Integer> reportingIds = Sets.union(confirmingNodeIds, emptyNodeIds);
     int confirmedCount =
         Sets.intersection(isFirstStart ? reportingIds : confirmingNodeIds, nodeIds).size();
-    if (nodeIds.isEmpty()
+    boolean mayLackNodes = !isFirstStart && consensus.isDirectoryReplaced();
+    if (mayLackNodes && !reportingIds.containsAll(nodeIds)) {
+      logReplacedDirectory();
+    } else if (nodeIds.isEmpty()
         || confirmedCount > nodeIds.size() / 2
-        || confirmedCount >= Math.max(1, nodeIds.size() - 1)) {
+        || (!mayLackNodes && confirmedCount >= Math.max(1, nodeIds.size() - 1))) {
       isConfirmed = true;
     } else if (reportingIds.containsAll(nodeIds) && continuityCheck.isDone()) {
       continuityCheck =
           consensus.checkLogContinuity(CONSENSUS_TIMEOUT).thenAccept(this::recordContinuity);
+    }
+  }
+
+  private void logReplacedDirectory() {
+    if (!hasLoggedReplacedDirectory) {
+      hasLoggedReplacedDirectory = true;
+      LoggerFactory.getLogger(RollbackDetector.class)
+          .info(
+              "This directory is new or a copy, so its log needs a majority of confirmed coordinators or a report from every node. See \"After a majority was restored from backups\" in docs/operations.md");
     }
   }
 

@@ -29,6 +29,9 @@ public interface Consensus {
    */
   CompletableFuture<Boolean> checkLogContinuity(Duration timeout);
 
+  /** Returns whether this process started on a new or copied directory of an existing cluster. */
+  boolean isDirectoryReplaced();
+
   /** Returns the state that this coordinator has applied. */
   MetadataState getLocalState();
 

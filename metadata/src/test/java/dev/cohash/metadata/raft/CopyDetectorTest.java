@@ -33,6 +33,31 @@ class CopyDetectorTest {
 
     assertThat(new CopyDetector(root).isOriginal()).isTrue();
     assertThat(new CopyDetector(root).isOriginal()).isTrue();
+    assertThat(new CopyDetector(root).isNewOrCopied()).isFalse();
+  }
+
+  @Test
+  void earlierFormatIsACopyOnlyIfItsOpenSegmentIsReplaced() throws IOException {
+    Files.delete(root.resolve("verified"));
+
+    assertThat(new CopyDetector(root).isOriginal()).isFalse();
+    assertThat(new CopyDetector(root).isNewOrCopied()).isFalse();
+
+    Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+    assertThat(new CopyDetector(root).isNewOrCopied()).isTrue();
+    appendEntry();
+    assertThat(new CopyDetector(root).isNewOrCopied()).isTrue();
+  }
+
+  @Test
+  void newDirectoryStaysDetectedAfterCatchingUp(@TempDir Path dataDirectory) throws IOException {
+    Path groupDirectory = dataDirectory.resolve("group");
+    CopyDetector detector = new CopyDetector(groupDirectory);
+    Files.createDirectories(groupDirectory.resolve("current"));
+    detector.recordDetection();
+    Files.createFile(groupDirectory.resolve(RecoveryGuard.CAUGHT_UP_MARKER));
+
+    assertThat(new CopyDetector(groupDirectory).isNewOrCopied()).isTrue();
   }
 
   @Test

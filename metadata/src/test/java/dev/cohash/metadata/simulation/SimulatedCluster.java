@@ -57,7 +57,7 @@ final class SimulatedCluster {
   final Map<Integer, MemoryReplicaStorage> disks = new TreeMap<>();
   final Map<Integer, ReplicationService> services = new TreeMap<>();
   final HistoryChecker checker;
-  private final SimulatedConsensus.Log log;
+  final SimulatedConsensus.Log log;
   private final List<Address> coordinatorAddresses =
       IntStream.range(0, COORDINATOR_COUNT)
           .mapToObj(index -> new Address("coordinator", index))

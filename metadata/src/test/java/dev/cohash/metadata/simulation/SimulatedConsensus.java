@@ -40,6 +40,9 @@ final class SimulatedConsensus implements Consensus {
 
     private final Consumer<MetadataState> stateListener;
 
+    boolean isDirectoryReplaced;
+    boolean hasVerifiedMajority = true;
+
     Log(SimulatedTransport transport, Consumer<MetadataState> stateListener) {
       this.stateListener = stateListener;
       transport.registerBlockingHandler(ReadLength.class, _ -> new Length(states.size()));
@@ -90,15 +93,22 @@ final class SimulatedConsensus implements Consensus {
             });
   }
 
-  /** The log is never restored from a backup, so every read is verified. */
   @Override
   public CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
-    return readLatestState(timeout);
+    return log.hasVerifiedMajority
+        ? readLatestState(timeout)
+        : CompletableFuture.failedFuture(
+            new SqlException(SqlState.CANNOT_CONNECT_NOW, "no verified majority"));
+  }
+
+  @Override
+  public boolean isDirectoryReplaced() {
+    return log.isDirectoryReplaced;
   }
 
   @Override
   public CompletableFuture<Boolean> checkLogContinuity(Duration timeout) {
-    return CompletableFuture.completedFuture(true);
+    return CompletableFuture.completedFuture(!log.isDirectoryReplaced);
   }
 
   @Override
