@@ -39,6 +39,8 @@ final class BinderTest {
           """
           SELECT * FROM orders WHERE order_date >= $1 AND total < $2 LIMIT $3 => [date, numeric, bigint]
           SELECT $2, $1 + 1 => [integer, text]
+          SELECT $1 UNION SELECT total FROM orders UNION SELECT 1 FROM orders WHERE order_id = $1 => [numeric]
+          SELECT 1.5 UNION SELECT 1 UNION SELECT $1 UNION SELECT 1 FROM orders WHERE order_id = $1 => [numeric]
           SELECT 1 FROM orders WHERE $1 IS NULL OR order_id = ANY ($2) OR total = $1 => [numeric, bigint[]]
           SELECT date_trunc($1, order_date), round(total, $2) FROM orders => [text, integer]
           SELECT percentile_cont($1) WITHIN GROUP (ORDER BY total) FROM orders => [double precision]

@@ -133,10 +133,10 @@ final class QueryBinder {
       case ParsedQuery.Nested nested ->
           sortOutputs(bindQuery(nested.query(), scope), query.orderBy());
       case ParsedQuery.SetOperation operation -> {
+        SetOperationBuilder builder = new SetOperationBuilder(context, operation);
         List<BoundQuery> operands =
-            operation.operands().stream().map(operand -> bindQuery(operand, scope)).toList();
-        yield sortOutputs(
-            new SetOperationBuilder(context, operation).buildQuery(operands), query.orderBy());
+            builder.bindOperands(operation.operands(), operand -> bindQuery(operand, scope));
+        yield sortOutputs(builder.buildQuery(operands), query.orderBy());
       }
     };
   }

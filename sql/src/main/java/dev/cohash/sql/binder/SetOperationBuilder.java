@@ -14,8 +14,12 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.ParsedQuery.SetOperator;
+import dev.cohash.sql.type.Coercer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Builds UNION from a concatenation, and INTERSECT and EXCEPT from a semi-join or anti-join. */
@@ -28,6 +32,37 @@ final class SetOperationBuilder {
     this.context = context;
     this.operator = operation.operator();
     this.all = operation.all();
+  }
+
+  /**
+   * Binds {@code operands} in order. A parameter that one selects gets its type before the next is
+   * bound.
+   */
+  List<BoundQuery> bindOperands(
+      List<ParsedQuery> operands, Function<ParsedQuery, BoundQuery> binder) {
+    List<BoundQuery> boundOperands = new ArrayList<>();
+    Map<Integer, Expression> valuesByColumn = new HashMap<>();
+    for (ParsedQuery operand : operands) {
+      BoundQuery query = binder.apply(operand);
+      boundOperands.add(query);
+      if (context.getParameters().isInferringTypes()) {
+        for (int index = 0; index < query.fields().size(); index++) {
+          valuesByColumn.merge(index, query.fields().get(index).value(), this::inferCommonType);
+        }
+      }
+    }
+    return boundOperands;
+  }
+
+  /**
+   * Gives an untyped parameter the other value's type, and returns a value of their common type.
+   */
+  private Expression inferCommonType(Expression left, Expression right) {
+    if (Coercer.isUnknown(left) && Coercer.isUnknown(right)) {
+      return left instanceof Variable ? left : right;
+    }
+    return Expressions.createNull(
+        context.getCoercer().unifyTypes(operator.name(), List.of(left, right)).getFirst().type());
   }
 
   BoundQuery buildQuery(List<BoundQuery> operands) {
