@@ -10,3 +10,6 @@
 - **Tests.** `CoreSchedulerTest.jobWhoseBuffersFillTheMemoryAsksForARestartWithOneWorker` and the three after it. The query was then exact in 80 of 80 runs, and `RandomQueryTest` includes it.
 - **What failed.** Halving the workers left 12 of 80 answers approximate: a prepared fragment keeps the buffers of idle executions, so only a new preparation frees them.
 - **Cost.** Such a job repeats up to a third of its round, on one core. A job with large results still leaves its unstarted partitions until the round ends.
+- **Review.** Another model checked the change to `jobThatFillsTheMemoryReturnsItsSample`. Its assertions are unchanged, but its job now has large results. Its former case, small results beside another job,
+  was tested only up to the request for a restart: the scheduler's and `LocalAttemptTest`'s tests passed when that restart kept all workers. `restartedJobThatFillsTheMemoryAgainReturnsItsSampleFromOneWorker` has the former limits,
+  and `LocalAttemptTest.estimateWhoseBuffersFillTheMemoryRestartsAndCountsEachBucketOnce` follows the restart to its result.

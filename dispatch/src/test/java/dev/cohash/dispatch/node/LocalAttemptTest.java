@@ -18,6 +18,7 @@ import dev.cohash.dispatch.scheduler.Worker;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.PartitionSet;
 import dev.cohash.simulation.Simulation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,7 @@ class LocalAttemptTest {
     long oversizedTaskId = -1;
     int resultBytes;
     int bucketCount;
+    final List<MemoryPool.Reservation> reservations = new ArrayList<>();
     IntPredicate hasPartition = _ -> true;
 
     @Override
@@ -64,6 +66,7 @@ class LocalAttemptTest {
 
     @Override
     public PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory) {
+      reservations.add(memory);
       AtomicInteger openCount = new AtomicInteger();
       long workerBytes = task.id() == oversizedTaskId ? 2 * POOL_BYTES : executionBytes;
       return (worker, _) -> {
@@ -162,7 +165,12 @@ class LocalAttemptTest {
 
   private LocalAttempt startAttempt(
       long taskId, long queryId, boolean isReplicatedOnly, long contentId) {
-    SchedulingPolicy policy = new SchedulingPolicy(queryId, "analyst", Goal.REQUIRE_EXACT, 1, 1);
+    return startAttempt(taskId, queryId, isReplicatedOnly, contentId, Goal.REQUIRE_EXACT);
+  }
+
+  private LocalAttempt startAttempt(
+      long taskId, long queryId, boolean isReplicatedOnly, long contentId, Goal goal) {
+    SchedulingPolicy policy = new SchedulingPolicy(queryId, "analyst", goal, 1, 1);
     Task task = new Task(taskId, new byte[0], 1, 1, isReplicatedOnly, policy);
     Assignment assignment =
         new Assignment(task, ofSeconds(3).toNanos(), new long[] {contentId, contentId}, null);
@@ -210,6 +218,24 @@ class LocalAttemptTest {
   void taskThatRunsOutOfMemoryRestartsWithOneWorker() {
     backend.executionBytes = POOL_BYTES / 10 * 6;
     assertComplete(runAttempt(1, 1));
+    assertThat(backend.pool.getAvailableBytes()).isEqualTo(POOL_BYTES);
+  }
+
+  @Test
+  void estimateWhoseBuffersFillTheMemoryRestartsAndCountsEachBucketOnce() {
+    LocalAttempt attempt = startAttempt(1, 1, false, 1, Goal.ESTIMATE);
+    simulation.runFor(ofMillis(10));
+    assertThat(backend.reservations.getFirst().tryReserveBytes(POOL_BYTES / 10 * 9)).isTrue();
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(backend.reservations).hasSize(2);
+    assertComplete(attempt);
+    assertThat(
+            attempt.getResults().stream()
+                .flatMap(result -> result.units().stream())
+                .mapToInt(unit -> unit.bucketCount())
+                .sum())
+        .isEqualTo(256);
     assertThat(backend.pool.getAvailableBytes()).isEqualTo(POOL_BYTES);
   }
 

@@ -256,6 +256,29 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void restartedJobThatFillsTheMemoryAgainReturnsItsSampleFromOneWorker() {
+    Scan large = startScan(Goal.ESTIMATE, 20);
+    Scan small = startScan(Goal.ESTIMATE, 5);
+    simulation.runFor(ofMillis(100));
+    large.fillMemory();
+    simulation.runFor(ofMillis(100));
+    assertThat(large.queue.getCompletion()).isCompletedExceptionally();
+
+    assertThat(scheduler.limitToOneWorker(large.job)).isTrue();
+    large.job.memory.close();
+    large.workerCount = 0;
+    StepQueue restarted = large.addPartition();
+    simulation.runFor(ofMillis(100));
+    large.fillMemory();
+    simulation.runFor(ofMillis(800));
+
+    assertThat(large.workerCount).isEqualTo(1);
+    assertThat(countBuckets(restarted)).isBetween(1, Buckets.COUNT / 4);
+    assertThat(small.getCountedBucketCount()).isEqualTo(Buckets.COUNT);
+    assertThat(scheduler.limitToOneWorker(large.job)).as("a second restart").isFalse();
+  }
+
+  @Test
   void jobWhoseBuffersFillTheMemoryLateInItsRoundKeepsItsSample() {
     Scan scan = startScan(Goal.ESTIMATE, 100);
     simulation.runFor(ofSeconds(1));
