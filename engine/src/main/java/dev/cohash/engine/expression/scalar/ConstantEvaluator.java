@@ -1,15 +1,25 @@
 package dev.cohash.engine.expression.scalar;
 
+import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.query.UninterruptibleCalls;
+import dev.cohash.common.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions that have no variables. It is also the reference for vector kernels. */
 public final class ConstantEvaluator {
+  /**
+   * The JDK's arithmetic is superlinear and passes no checkpoint, and constants are folded on the
+   * thread that must respond by the deadline.
+   */
+  private static final int MAX_INLINE_DIGITS = 5_000;
+
   private ConstantEvaluator() {}
 
   /** Returns the boxed value of {@code expression}. */
@@ -44,11 +54,31 @@ public final class ConstantEvaluator {
       }
       default -> {
         Arguments arguments = new Arguments(call);
+        boolean hasLargeNumeric = false;
         for (int index = 0; index < operands.size(); index++) {
-          arguments.setValue(index, evaluateConstant(operands.get(index)));
+          Object value = evaluateConstant(operands.get(index));
+          arguments.setValue(index, value);
+          hasLargeNumeric |= isLargeNumeric(value, call);
+        }
+        if (hasLargeNumeric) {
+          Checkpoints.passCheckpoint();
+          yield UninterruptibleCalls.runCall(() -> ScalarFunctions.applyFunction(arguments));
         }
         yield ScalarFunctions.applyFunction(arguments);
       }
+    };
+  }
+
+  /**
+   * Returns whether {@code value} is a large numeric, or a text that {@code call} parses as one.
+   */
+  private static boolean isLargeNumeric(@Nullable Object value, Call call) {
+    return switch (value) {
+      case BigDecimal number ->
+          number.unscaledValue().bitLength() * Math.log10(2) > MAX_INLINE_DIGITS;
+      case String text ->
+          call.type().kind() == TypeKind.NUMERIC && text.length() > MAX_INLINE_DIGITS;
+      case null, default -> false;
     };
   }
 
