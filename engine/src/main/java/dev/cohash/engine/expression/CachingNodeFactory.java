@@ -80,6 +80,9 @@ final class CachingNodeFactory implements NodeFactory {
   }
 
   private Node createCallNode(Call call) {
+    if (call.function() == ScalarFunction.COALESCE) {
+      return getNode(CallRewriter.expandCoalesce(call));
+    }
     // A lookup would raise the errors of its key.
     if (call.function() == ScalarFunction.HAS_ERROR) {
       return new HasErrorNode(getNode(call.arguments().getFirst()));

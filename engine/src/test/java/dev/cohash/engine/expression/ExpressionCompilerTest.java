@@ -114,6 +114,30 @@ class ExpressionCompilerTest {
   }
 
   @Test
+  void compilesNestedCoalesceWithoutExponentialGrowth() {
+    Expression expression = LEFT;
+    for (int depth = 0; depth < 16; depth++) {
+      expression =
+          createCall(
+              DataType.BIGINT,
+              ScalarFunction.ADD,
+              Expressions.createCoalesce(expression, Expressions.createBigint(0)),
+              RIGHT);
+    }
+    assertThat(countSubexpressions(CallRewriter.rewriteExpression(expression)))
+        .isLessThan(2 * countSubexpressions(expression));
+
+    Projection projection =
+        bindRows(
+            List.of(expression),
+            List.of(LEFT, RIGHT),
+            List.of(List.of(5L, 2L), Arrays.asList(null, 1L), Arrays.asList(5L, null)));
+    Vector sums = projection.evaluateColumn(0);
+    assertThat(((LongVector) sums).values()).startsWith(37, 16);
+    assertThat(sums.isNull(2)).isTrue();
+  }
+
+  @Test
   void continuesExactlyWhenNumericExceeds64Bits() {
     Variable amount = new Variable(1, "amount", DataType.createNumeric(18, 2));
     Expression square = Expressions.createArithmetic(ScalarFunction.MULTIPLY, amount, amount);
@@ -166,6 +190,13 @@ class ExpressionCompilerTest {
         .isSameAs(first.dictionary());
     assertThat(((LongVector) projection.evaluateColumn(1)).values()).startsWith(5, 7);
     assertThat(readColumns).containsExactly(0);
+  }
+
+  private static int countSubexpressions(Expression expression) {
+    return 1
+        + Expressions.getOperands(expression).stream()
+            .mapToInt(ExpressionCompilerTest::countSubexpressions)
+            .sum();
   }
 
   private static Projection bindRows(

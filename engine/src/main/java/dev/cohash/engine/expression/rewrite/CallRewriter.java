@@ -141,6 +141,14 @@ public final class CallRewriter {
   }
 
   private static Expression rewriteCoalesce(Call call) {
+    return areCheap(call.arguments()) ? expandCoalesce(call) : call;
+  }
+
+  /**
+   * Returns the CASE that equals {@code call}, a COALESCE of rewritten arguments. It repeats them,
+   * so a nested COALESCE is expanded only when its node is created.
+   */
+  public static Expression expandCoalesce(Call call) {
     List<Expression> arguments = new ArrayList<>();
     for (Expression argument : call.arguments().subList(0, call.arguments().size() - 1)) {
       arguments.add(Expressions.createIsNotNull(argument));
