@@ -1,7 +1,14 @@
-# A query over a size limit is refused, although a sample would fit (open)
+# An oversized broadcast was refused, although a sample would fit
 
 - **Found by** comparing the manual with the deadline promise; a model wrote the script.
-- **Symptom.** A join that broadcasts 64 MB fails with `54000` in `best_effort` mode, although every partition responds. With `cohash.sample_percent = 25` it is answered.
-- **Cause.** Only `53000` makes a query return its [fallback answer](../../docs/dispatch.md#the-fallback-answer). So the same holds for revoked memory, and for too many rows of split keys.
-- **Why it is open.** The fallback would replace an error that says how to get the exact answer by an estimate from 1.25% of the partitions, at any deadline. It was not built.
-- **Test.** The script `oversized_broadcast_is_refused.py` shows the limit of the broadcast only.
+- **Symptom.** A join that broadcasts 64 MB failed with `54000` in `best_effort` mode, although every partition responded. With `cohash.sample_percent = 25` it was answered.
+- **Cause.** Only `53000` made a query return its [fallback answer](../../docs/dispatch.md#the-fallback-answer).
+- **Fix.** A `54000` in the rounds of a query that broadcasts partitioned rows releases those rounds and starts the smallest sample. If that fails too, the first error is returned.
+- **Tests.** `BroadcastLimitTest.estimatesAnOversizedBroadcastFromTheSmallestSample`, `PlanThreadsTest`, and the script `oversized_broadcast_is_refused.py`.
+  `OversizedQueryTest` required the refusal of one such query. It now does so in `exact` mode, and otherwise accepts a valid estimate too.
+- **Measured.** A count and a grouped sum over broadcasts of 64 and 192 MB, on 8 and 200 partitions: all 60 answers were labeled approximate, and all 120 intervals covered.
+  They span four or more orders of magnitude, and one estimate was a seventh of the true value.
+  A `NOT EXISTS` covered in 30 of 30, but its estimate was twice the true count, as for the unmatched rows of any incomplete broadcast.
+- **Cost.** The estimate is from 1.25% of the partitions at any deadline, and only `exact` mode shows the error with its hint.
+- **Still open.** A query without such a broadcast gets `54000` for a large partial result, revoked memory, or too many rows of split keys; `oversized_result_is_refused.py` shows the first.
+  The same fallback was not tried there: it would start a second execution of each query that a full heap has just ended.

@@ -40,6 +40,9 @@ final class PlanThreads<T> {
 
     /** Stops {@link #computeAnswer} and {@link #computeFromGroupSample}. */
     void shedQuery();
+
+    /** Stops the rounds of {@link #computeAnswer}, which has failed, and releases their memory. */
+    void releaseFailedPlan();
   }
 
   private static final Duration UNMEASURED_POLL_INTERVAL = Duration.ofMillis(20);
@@ -87,18 +90,27 @@ final class PlanThreads<T> {
     try {
       return awaitResult(result);
     } catch (SqlException error) {
-      // Held results were lost and too few partitions answered again, or a broadcast came too late.
-      if (error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES) {
-        if (alternatives.getPhase() == ExecutionPhase.LARGE_FINAL_PLAN) {
-          startGroupSample();
-        }
-        CompletableFuture<Optional<T>> fallback = selectFallback();
-        if (awaitCompletion(fallback, budget.deadlineNanos())) {
-          return fallback.join().orElseThrow(() -> error);
-        }
-      }
-      throw error;
+      return awaitFallback(error).orElseThrow(() -> error);
     }
+  }
+
+  /** Returns empty unless a sample avoids {@code planError} and is ready by the deadline. */
+  private Optional<T> awaitFallback(SqlException planError) {
+    ExecutionPhase phase = alternatives.getPhase();
+    if (planError.getSqlState() == SqlState.INSUFFICIENT_RESOURCES) {
+      // Held results were lost and too few partitions answered again, or a broadcast came too late.
+      if (phase == ExecutionPhase.LARGE_FINAL_PLAN) {
+        startGroupSample();
+      }
+    } else if (planError.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+        && phase == ExecutionPhase.BROADCASTING) {
+      alternatives.releaseFailedPlan();
+      var _ = startSmallestSample();
+    } else {
+      return Optional.empty();
+    }
+    CompletableFuture<Optional<T>> fallback = selectFallback();
+    return awaitCompletion(fallback, budget.deadlineNanos()) ? fallback.join() : Optional.empty();
   }
 
   /** Under a severe load, a slow smallest sample shows that the nodes are congested too. */

@@ -114,6 +114,11 @@ final class QueryAlternatives implements PlanThreads.Alternatives<Answer>, AutoC
     requested.cancelQuery();
   }
 
+  @Override
+  public void releaseFailedPlan() {
+    requested.close();
+  }
+
   /** Makes all alternatives fail with SQLSTATE 57014. */
   synchronized void cancelQuery() {
     isCanceled = true;

@@ -37,6 +37,7 @@ class PlanThreadsTest {
   private Load load = Load.NORMAL;
   private @Nullable Load loadAfterPlanStart;
   private volatile boolean hasStartedPlan;
+  private boolean hasReleasedPlan;
 
   @AfterEach
   void finishPlan() {
@@ -87,6 +88,25 @@ class PlanThreadsTest {
   void fallbackHidesNoOtherError() {
     setGroupSample(() -> failPlan(SqlState.DIVISION_BY_ZERO));
     assertThatThrownBy(() -> runQuery(10_000)).hasMessage("DIVISION_BY_ZERO");
+  }
+
+  @Test
+  void smallestSampleReplacesAnOversizedBroadcast() throws TimeoutException {
+    phase = ExecutionPhase.BROADCASTING;
+    failPlan(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    smallestSample = () -> "smallest";
+    assertThat(runQuery(TIMEOUT_MILLIS)).isEqualTo("smallest");
+    assertThat(hasReleasedPlan).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IRREDUCIBLE, PROGRAM_LIMIT_EXCEEDED", "BROADCASTING, DIVISION_BY_ZERO"})
+  void smallestSampleHidesNoDataErrorAndNoLimitOfAnExactQuery(
+      ExecutionPhase planPhase, SqlState state) {
+    phase = planPhase;
+    failPlan(state);
+    smallestSample = () -> "smallest";
+    assertThatThrownBy(() -> runQuery(TIMEOUT_MILLIS)).hasMessage(state.name());
   }
 
   @Test
@@ -202,6 +222,11 @@ class PlanThreadsTest {
     @Override
     public void shedQuery() {
       shedding.complete(null);
+    }
+
+    @Override
+    public void releaseFailedPlan() {
+      hasReleasedPlan = true;
     }
   }
 }

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +65,23 @@ final class BroadcastLimitTest {
         .isThrownBy(() -> queryRows(connection, formatJoin(key, value, clauses)))
         .withMessageContainingAll("more than 100000 rows", "DISTRIBUTED BY the join key")
         .satisfies(error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+  }
+
+  /** Each of the 200,000 offers matches one sale. */
+  @Test
+  void estimatesAnOversizedBroadcastFromTheSmallestSample() throws SQLException {
+    execute(connection, "SET cohash.answer_mode = best_effort");
+    String sql =
+        "SELECT count(greatest(sales.id + c1, %s)) FROM sales LEFT JOIN (SELECT sku, %s FROM offers) o USING (sku)"
+            .formatted(formatColumns("c%d"), formatColumns("id + %d AS c%1$d"));
+
+    Map<String, String> row = queryRows(connection, sql).getFirst();
+    assertThat(row)
+        .containsEntry("_answer", "approximate")
+        .containsEntry("_partitions_included", "1");
+    assertThat(Long.parseLong(row.get("count"))).isPositive();
+    assertThat(200_000L)
+        .isBetween(Long.parseLong(row.get("count_low")), Long.parseLong(row.get("count_high")));
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OversizedQueryTest {
   /** The product of two such tables has 10 billion rows. */
   private static final int ROW_COUNT = 100_000;
+
+  private static final String OVERSIZED_BROADCAST =
+      "SELECT count(*) FROM facts WHERE id IN (SELECT id * 1000003 + step FROM facts, steps)";
 
   private static ProcessCluster cluster;
   private static Connection connection;
@@ -60,7 +64,7 @@ final class OversizedQueryTest {
         "SELECT repeat(id::text, 100000) FROM facts",
         "SELECT replace(repeat('a', 1000000), 'a', repeat('b', 2000))",
         "SELECT regexp_replace(repeat('a', 1000000), 'a', repeat(id::text, 2000), 'g') FROM facts",
-        "SELECT count(*) FROM facts WHERE id IN (SELECT id * 1000003 + step FROM facts, steps)",
+        "SET LOCAL cohash.answer_mode = exact; " + OVERSIZED_BROADCAST,
         """
         SELECT * FROM (SELECT id % 50000 FROM facts GROUP BY 1) a, (SELECT id % 60000 FROM facts GROUP BY 1) b
         ORDER BY 1, 2"""
@@ -71,6 +75,24 @@ final class OversizedQueryTest {
         .satisfies(
             error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000"));
 
+    assertClusterAvailable();
+  }
+
+  /** The memory of a sample depends on the core count. The true count is 0. */
+  @Test
+  void sampleOfAnOversizedBroadcastExhaustsNoProcess() throws IOException, SQLException {
+    try {
+      assertThat(Sql.queryRows(connection, OVERSIZED_BROADCAST).getFirst())
+          .containsEntry("_answer", "approximate")
+          .containsEntry("count_low", "0");
+    } catch (SQLException error) {
+      assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000");
+    }
+
+    assertClusterAvailable();
+  }
+
+  private static void assertClusterAvailable() throws IOException, SQLException {
     assertThat(cluster.processes().getProcesses())
         .allMatch(process -> process.findProcess().isPresent());
     assertThat(Sql.queryRows(connection, "SELECT count(*) FROM facts").getFirst())
