@@ -24,6 +24,7 @@ final class FileRows {
 
   private final List<Integer> loadedFieldIndexes = new ArrayList<>();
   private final List<Integer> unnamedFieldIndexes = new ArrayList<>();
+  private final List<String> sortedHeaderNames;
   private final ValueReader valueReader;
 
   /** Reads the string columns of a typed file as those of a CSV file. */
@@ -43,6 +44,7 @@ final class FileRows {
             ? new ValueReader(options, RowSource.NumberStyle.DECIMAL_POINT)
             : valueReader;
     List<String> names = source.getFieldNames();
+    sortedHeaderNames = names.stream().map(FileHeader::normalizeName).sorted().toList();
     List<Column> columns = new ArrayList<>();
     for (String name : names) {
       if (name.isBlank() || options.isIgnored(name)) {
@@ -125,9 +127,12 @@ final class FileRows {
       @Nullable String[] fields,
       @Nullable String[] values,
       Consumer<SqlException> errorListener) {
-    if (isRepeatedHeader(fields)) {
+    if (isRepeatedHeader(fields)
+        || (source.getNumberStyle() != RowSource.NumberStyle.TYPED && isRespelledHeader(fields))) {
       errorListener.accept(
-          BadRows.createFormatError("line %d repeats the header".formatted(lineNumber), null));
+          BadRows.createFormatError(
+              "line %d repeats the header".formatted(lineNumber),
+              "Load each part as a file of its own. If the line is data, use COPY."));
       return false;
     }
     boolean valid = true;
@@ -198,6 +203,19 @@ final class FileRows {
     String quotedName = '"' + names.getFirst().replace("\"", "\"\"") + '"';
     return (fields.length > 1 || firstField.startsWith("\uFEFF"))
         && (firstField.endsWith(names.getFirst()) || firstField.endsWith(quotedName));
+  }
+
+  /** Detects the header's names in another case or order. Single letters may well be values. */
+  private boolean isRespelledHeader(@Nullable String[] fields) {
+    List<String> names = new ArrayList<>();
+    for (String field : fields) {
+      names.add(field == null ? "" : FileHeader.normalizeName(field));
+      if (!sortedHeaderNames.contains(names.getLast())) {
+        return false;
+      }
+    }
+    return names.stream().filter(name -> name.length() > 1).count() > 1
+        && names.stream().sorted().toList().equals(sortedHeaderNames);
   }
 
   private Column findColumn(String name, List<Column> earlierColumns) {

@@ -12,6 +12,7 @@ import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.type.DataType;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.text.Normalizer;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,7 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
   private static final int MAX_SEARCH_CHARS = 1 << 16;
   private static final Pattern DIGITS_WITHOUT_LETTERS =
       Pattern.compile("[^\\p{L}\\d]*+\\d\\P{L}*+");
-  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]");
 
   public FileHeader(int lineCount, char delimiter) {
     this(lineCount, delimiter, false);
@@ -244,11 +245,14 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
   /** Spaces around the names, and beside each delimiter, show that the file pads its fields. */
   private static Match detectPadding(Match match) {
     List<String> names = match.fields();
-    boolean isPadded =
-        names.size() > 1 && names.stream().skip(1).allMatch(name -> !name.equals(name.strip()));
-    for (int index = 1; index < names.size(); index++) {
+    // A delimiter at either end of the line separates no names.
+    int start = names.getFirst().isEmpty() ? 1 : 0;
+    int end = names.size() - (names.getLast().isEmpty() ? 1 : 0);
+    boolean isPadded = end - start > 1;
+    for (int index = start + 1; index < end; index++) {
       String previousName = names.get(index - 1);
       String name = names.get(index);
+      isPadded &= !name.equals(name.strip());
       isPadded &=
           !previousName.equals(previousName.stripTrailing()) || !name.equals(name.stripLeading());
     }
@@ -298,6 +302,9 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
 
   /** Returns {@code name} without case, spaces and punctuation. */
   public static String normalizeName(String name) {
-    return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    return PUNCTUATION
+        .matcher(Normalizer.normalize(name, Normalizer.Form.NFC))
+        .replaceAll("")
+        .toLowerCase(Locale.ROOT);
   }
 }

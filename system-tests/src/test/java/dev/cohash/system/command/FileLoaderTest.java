@@ -125,6 +125,8 @@ class FileLoaderTest {
         arguments("name,price\na,2\n", "lacks the required columns [id]"),
         arguments("id,name,\n1,a,b\n", "line 2 has a value in field 3"),
         arguments("id,name\n1,a\nid,name\n2,b\n", "line 3 repeats the header"),
+        arguments("id,name\n1,a\nName,ID\n3,2\n", "line 3 repeats the header"),
+        arguments("id,price,name\u093E\n1,2,a\n", "is not one of the columns"),
         arguments("id,name\n1,a\n\\.\n2,b\n", "line 3: missing data"),
         arguments("id,name\n1,\"a\n2,b\n", "malformed CSV in the record at line 2"),
         arguments(
@@ -290,6 +292,14 @@ class FileLoaderTest {
 
     assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
         .containsExactly("  a", "b ");
+  }
+
+  @Test
+  void removesPaddingIfLinesEndWithADelimiter() throws Exception {
+    assertLoaded(loadText("| id | name |\n| 1 | a |\n| 2 |   |\n", "--round"));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly("a", null);
   }
 
   @Test
