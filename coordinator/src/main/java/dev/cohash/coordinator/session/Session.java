@@ -9,15 +9,14 @@ import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.InputSettings;
-import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
-import dev.cohash.common.type.TypeKind;
 import dev.cohash.coordinator.monitoring.Viewer;
+import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.pgwire.Client;
@@ -463,7 +462,7 @@ public final class Session implements ClientSession {
       return new ResendGuard(
               transaction,
               parsed,
-              trimCharParameters(parameters, receiptNanos),
+              describeParameters(parameters, receiptNanos),
               () -> transaction.applySchemaChanges(committedRead.state()).catalog())
           .executeWrite(
               committedRead.state().getLoadVersion(),
@@ -567,25 +566,25 @@ public final class Session implements ClientSession {
           statement,
           new StatementExecutor.Execution(
               () ->
-                  ResendGuard.formatStatement(parsed, trimCharParameters(parameters, receiptNanos)),
+                  ResendGuard.formatStatement(parsed, describeParameters(parameters, receiptNanos)),
               read,
               () -> resolveRole(committedRead).role(),
               receiptNanos,
               inStatementList));
     }
 
-    /** Returns {@code parameters} as stored digests cover them: a char has no trailing spaces. */
-    private List<@Nullable Object> trimCharParameters(
+    /** Returns {@code parameters} as the digests cover them. */
+    private List<@Nullable Object> describeParameters(
         List<@Nullable Object> parameters, long receiptNanos) {
-      List<@Nullable Object> trimmed = new ArrayList<>();
+      List<@Nullable Object> described = new ArrayList<>();
       for (Object value : parameters) {
-        DataType type = getParameterTypes(receiptNanos).get(trimmed.size());
-        trimmed.add(
-            value != null && type.kind() == TypeKind.CHAR
-                ? TextFormat.fitValue(type, value)
-                : value);
+        DataType type = getParameterTypes(receiptNanos).get(described.size());
+        boolean isDeclared =
+            described.size() < declaredTypes.size() && declaredTypes.get(described.size()) != null;
+        described.add(
+            value == null ? null : StatementText.describeParameter(value, type, isDeclared));
       }
-      return trimmed;
+      return described;
     }
 
     private Statement bindStatement(

@@ -1,5 +1,8 @@
 package dev.cohash.load.digest;
 
+import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,25 @@ public record StatementText(
     this(sql, parameters, List.of());
   }
 
+  /** Prints as its value, which is all that formats 1 and 2 digested. */
+  private record TypedNumber(Object value, TypeKind kind) {
+    @Override
+    public String toString() {
+      return value.toString();
+    }
+  }
+
+  /**
+   * Returns a parameter as the digests cover it. A char has no trailing spaces. A number keeps a
+   * type that the client declared, other than an integer, since that decides its arithmetic.
+   */
+  public static Object describeParameter(Object value, DataType type, boolean isDeclared) {
+    if (isDeclared && type.kind().isNumber() && !type.kind().isInteger()) {
+      return new TypedNumber(value, type.kind());
+    }
+    return type.kind() == TypeKind.CHAR ? TextFormat.fitValue(type, value) : value;
+  }
+
   String formatTextWithViews() {
     return formatValue(temporaryViews) + formatText();
   }
@@ -26,9 +48,11 @@ public record StatementText(
 
   /** Returns a text that differs for any two values of one type, including an array type. */
   public static String formatValue(Object value) {
-    return value instanceof List<?> elements
-        ? "[" + formatValues(elements) + "]"
-        : value.toString();
+    return switch (value) {
+      case List<?> elements -> "[" + formatValues(elements) + "]";
+      case TypedNumber number -> number + "::" + number.kind().name();
+      default -> value.toString();
+    };
   }
 
   private static String formatValues(List<? extends @Nullable Object> values) {

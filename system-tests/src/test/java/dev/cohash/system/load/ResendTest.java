@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -388,6 +389,26 @@ class ResendTest {
         .isThrownBy(() -> commitBatch(connection))
         .extracting(SQLException::getSQLState)
         .isEqualTo("23505");
+  }
+
+  @Test
+  void distinguishesEqualNumbersOfDifferentDeclaredTypes() throws SQLException {
+    assertThat(commitDivision(BigDecimal.ONE)).isFalse();
+    assertThat(commitDivision(BigDecimal.ONE)).isTrue();
+    assertThatExceptionOfType(SQLException.class)
+        .isThrownBy(() -> commitDivision(1))
+        .extracting(SQLException::getSQLState)
+        .isEqualTo("23505");
+  }
+
+  private boolean commitDivision(Number dividend) throws SQLException {
+    beginBatch(connection);
+    try (PreparedStatement statement =
+        connection.prepareStatement("UPDATE stage SET price = ? / 2")) {
+      statement.setObject(1, dividend);
+      statement.execute();
+    }
+    return commitBatch(connection);
   }
 
   @Test
