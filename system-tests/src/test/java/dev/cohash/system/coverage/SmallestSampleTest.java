@@ -1,6 +1,7 @@
 package dev.cohash.system.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.system.estimation.InProcessWarehouse;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The answers of queries that an overloaded coordinator sheds. */
@@ -141,6 +143,21 @@ final class SmallestSampleTest {
       })
   void estimatesADistinctCountFromOnePartition(String argument) {
     assertEstimateIsClose("SELECT count(DISTINCT " + argument + ") AS n FROM lines", 1);
+  }
+
+  /** Expected failures of {@link #assertEstimateIsClose}; see the README's known issues. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "90 | SELECT count(*) AS n FROM lines l WHERE NOT EXISTS (SELECT 1 FROM lines r WHERE r.product_id = l.product_id + 3000)",
+        "90 | SELECT count(*) AS n FROM lines JOIN (SELECT product_id, week % 2 AS parity, avg(amount) AS mean FROM lines GROUP BY 1, 2) p USING (product_id) WHERE amount > mean",
+        "1 | SELECT count(DISTINCT line_id * line_id % 1000003 % 30000 * 1000003) AS n FROM lines"
+      })
+  void reproducesAKnownBias(double percent, String sql) {
+    assertThatThrownBy(() -> assertEstimateIsClose(sql, percent))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("to be close to");
   }
 
   private static void assertEstimateIsClose(String sql, double percent) {
