@@ -375,9 +375,9 @@ final class ApproximateRows {
         : range;
   }
 
-  /** Returns the outputs of {@code node} that are keys of its last Aggregate. */
+  /** Returns the outputs of {@code node} that are keys of its last Aggregate with calls. */
   private static Set<Variable> findGroupKeys(PlanNode node) {
-    if (node instanceof PlanNode.Aggregate aggregate) {
+    if (node instanceof PlanNode.Aggregate aggregate && !aggregate.calls().isEmpty()) {
       return new HashSet<>(aggregate.keys());
     }
     Set<Variable> keys = new HashSet<>();

@@ -112,6 +112,31 @@ public final class AggregateBounder {
           call.output(),
           boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction));
     }
+    for (Variable key : unseenGroups.listEstimatedKeys()) {
+      currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
+      values.put(key, boundKey(key, reduction));
+    }
+  }
+
+  /**
+   * A group in which a row has certain keys is the true group of those keys. Any other represents
+   * the true group of one of its rows, so {@code key} has the bounds of those rows.
+   */
+  private BoundedValue boundKey(Variable key, Reduction reduction) {
+    Reduction.Side side = Reduction.Side.ESTIMATE;
+    BoundedValue value = input.getValue(key);
+    Expression isKnown = reduction.holdsForAnyRow(hasCertainKeys, side);
+    Expression encoded = ValueEncoding.encodeExpression(key);
+    Expression low =
+        addCall(createPlainCall(AggregateFunction.MIN, DataType.DOUBLE, value.low()), side);
+    Expression high =
+        addCall(createPlainCall(AggregateFunction.MAX, DataType.DOUBLE, value.high()), side);
+    return new BoundedValue(
+        key,
+        selectCase(isKnown, encoded, low),
+        selectCase(isKnown, encoded, high),
+        createAnd(negatePredicate(isKnown), reduction.holdsForAnyRow(value.isNullPossible(), side)),
+        negatePredicate(reduction.holdsForAnyRow(negatePredicate(value.unseen()), side)));
   }
 
   /** Weights only move rows between uncertain values, so the terms of such a call need none. */
@@ -157,15 +182,23 @@ public final class AggregateBounder {
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
     values.forEach((output, value) -> boundValues.put(output, columns.bindValue(value)));
+    for (Variable key : aggregate.keys()) {
+      // An uncertain variable is no column of the plan, so its estimate needs another one.
+      boundValues.computeIfPresent(
+          key,
+          (_, value) -> {
+            Variable estimate = context.createVariable(key.name(), key.type());
+            columns.assignVariable(estimate, key);
+            return value.replaceEstimate(estimate);
+          });
+    }
     RowState state = columns.bindState(groupState);
     List<UnseenRows> unseenRows = new ArrayList<>();
     if (!aggregate.keys().isEmpty()) {
       input.unseenRows().forEach(rows -> unseenRows.add(unseenGroups.aggregateUnseenRows(rows)));
       if (!hasCertainKeys.equals(Literal.TRUE)) {
         unseenGroups
-            .describeRegroupedRows(
-                Plans.createFilter(
-                    inputColumns.buildPlan(input.node()), negatePredicate(hasCertainKeys)))
+            .describeRegroupedRows(inputColumns.buildPlan(input.node()), hasCertainKeys)
             .ifPresent(unseenRows::add);
       }
     }

@@ -3,13 +3,18 @@ package dev.cohash.estimation.bounds;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.graph.Traverser;
+import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
@@ -177,7 +182,35 @@ public final class BoundingContext {
   }
 
   boolean isUnique(PlanNode logicalPlan, Collection<Variable> keys) {
-    return properties.getProperties(logicalPlan).isUnique(keys);
+    return properties.getProperties(logicalPlan).isUnique(keys)
+        && !Plans.containsMatch(logicalPlan, this::hasDependentBroadcastKey);
+  }
+
+  /**
+   * Returns whether a join with a gathered broadcast has an equality beyond a unique key, which
+   * then determines the left column of that equality. This holds for its matches, but not for the
+   * placeholders of {@link IncompleteBroadcastJoin}.
+   */
+  private boolean hasDependentBroadcastKey(PlanNode node) {
+    if (!(node instanceof PlanNode.Join join)
+        || (join.type() != JoinType.INNER && join.type() != JoinType.SEMI)
+        || !(join.right() instanceof PlanNode.Broadcast(PlanNode rows))
+        || !Plans.containsMatch(rows, PlanNode.Gather.class::isInstance)) {
+      return false;
+    }
+    List<Variable> keys = join.keys().stream().map(JoinKey::right).toList();
+    PlanProperties right = properties.getProperties(join.right());
+    boolean hasEqualityCondition =
+        Expressions.splitConjuncts(join.condition()).stream()
+            .anyMatch(
+                conjunct ->
+                    conjunct instanceof Call call && call.function() == ScalarFunction.EQUAL);
+    return hasEqualityCondition
+        ? right.isUnique(keys)
+        : keys.stream()
+            .anyMatch(
+                omitted ->
+                    right.isUnique(keys.stream().filter(key -> !key.equals(omitted)).toList()));
   }
 
   double getMaxGroupCount(PlanNode logicalPlan, List<Variable> keys) {

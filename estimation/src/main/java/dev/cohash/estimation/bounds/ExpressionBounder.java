@@ -177,6 +177,7 @@ final class ExpressionBounder {
         end -> createLeast(createGreatest(end, value.low()), value.high());
     Expression isUsable =
         createAnd(
+            hasBounds,
             ValueEncoding.isDecodable(linearized.estimate(), type),
             negatePredicate(value.isPoint()));
     Expression estimate =

@@ -266,6 +266,9 @@ public final class QuantileBounder {
             createDouble(
                 share == 0 ? 0 : shift * (quantileSquared * share * shift + 0.5 * (1 - share))));
     Expression extra = createDouble(shift == 0 ? 0 : shift * missing.extraRowCount());
-    return createSum(createSum(deviation, jump), createSum(extra, getWeightError(ranks)));
+    // Unbounded clusters or weights make the sum NaN, which LEAST orders above infinity.
+    return createLeast(
+        createSum(createSum(deviation, jump), createSum(extra, getWeightError(ranks))),
+        DoubleExpressions.PLUS_INFINITY);
   }
 }

@@ -183,7 +183,7 @@ record ReplicateBounder(
   /** Returns {@code worstCase} with the values of {@code replicated} in the rows that it has. */
   private BoundedPlan replaceRows(
       BoundedPlan worstCase, BoundedPlan replicated, List<Variable> replicatedKeys) {
-    PlanNode joined = joinOnKeys(worstCase.node(), replicated.node(), replicatedKeys);
+    PlanNode joined = joinOnKeys(worstCase, replicated.node(), replicatedKeys);
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Expression isReliable = columns.bindExpression(isTrue(replicated.state().certain()));
     Expression isReplicated =
@@ -221,13 +221,14 @@ record ReplicateBounder(
         columns.buildPlan(joined), values, state, worstCase.unseenRows(), List.of());
   }
 
-  private PlanNode joinOnKeys(PlanNode left, PlanNode right, List<Variable> rightKeys) {
+  private PlanNode joinOnKeys(BoundedPlan left, PlanNode right, List<Variable> rightKeys) {
     List<JoinKey> keys =
         Streams.zip(
                 aggregate.keys().stream(),
                 rightKeys.stream(),
-                (leftKey, rightKey) -> new JoinKey(leftKey, rightKey, true))
+                (leftKey, rightKey) ->
+                    new JoinKey((Variable) left.getValue(leftKey).estimate(), rightKey, true))
             .toList();
-    return new PlanNode.Join(JoinType.LEFT, left, right, keys, Literal.TRUE);
+    return new PlanNode.Join(JoinType.LEFT, left.node(), right, keys, Literal.TRUE);
   }
 }

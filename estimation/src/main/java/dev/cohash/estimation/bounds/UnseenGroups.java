@@ -4,14 +4,18 @@ import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createBigint;
 import static dev.cohash.common.plan.Expressions.createIsNull;
 import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -44,11 +48,38 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
     return new UnseenRows(ranges, rows.frequency().dropSample(), null);
   }
 
+  /** Returns the uncertain keys that depend on an aggregate or a window function. */
+  List<Variable> listEstimatedKeys() {
+    return aggregate.keys().stream()
+        .filter(
+            key ->
+                input.isUncertain(key) && dependsOnAggregate(key, new PlanFacts(aggregate.input())))
+        .toList();
+  }
+
+  private static boolean dependsOnAggregate(Expression value, PlanFacts facts) {
+    return Expressions.getVariables(facts.inlineProjections(value)).stream()
+        .anyMatch(
+            variable -> {
+              PlanNode node = facts.getDefiningNode(variable);
+              return switch (node) {
+                case PlanNode.Aggregate _, PlanNode.Window _ -> true;
+                case PlanNode.Broadcast(PlanNode rows) ->
+                    dependsOnAggregate(variable, new PlanFacts(rows));
+                case PlanNode.UnionAll _, PlanNode.Expand _ ->
+                    Plans.getBranchValues(node, node.getOutputs().indexOf(variable)).stream()
+                        .anyMatch(branchValue -> dependsOnAggregate(branchValue, facts));
+                default -> false;
+              };
+            });
+  }
+
   /**
-   * Describes the groups that the true keys of {@code rows} may form, and their estimated keys do
-   * not.
+   * Describes the groups that the true keys of {@code keyedRows} may form, and their estimated keys
+   * do not.
    */
-  Optional<UnseenRows> describeRegroupedRows(PlanNode rows) {
+  Optional<UnseenRows> describeRegroupedRows(PlanNode keyedRows, Expression hasCertainKeys) {
+    PlanNode rows = Plans.createFilter(keyedRows, negatePredicate(hasCertainKeys));
     UnseenRows groups = UnseenRows.UNKNOWN.addRanges(boundCounts());
     if (context.canExecute()) {
       long rowCount = context.countRows(rows, Literal.TRUE);
@@ -64,12 +95,31 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
           aggregateUnseenRows(
               new UnseenRows(ranges, UnseenRows.Frequency.createLimited((double) rowCount), null));
     }
-    // The bounds of the seen groups already allow for these rows, so a new group is not expected,
-    // unless they stand for the missing rows of a broadcast.
-    return Optional.of(
-        context.requiresHardBounds() || input.state().isWeighted()
-            ? groups
-            : groups.replaceFrequency(UnseenRows.Frequency.createLimited(0)));
+    if (context.requiresHardBounds() || input.state().isWeighted()) {
+      return Optional.of(groups);
+    }
+    // Unless these rows stand for the missing rows of a broadcast, the bounds of the seen groups
+    // allow for them. A later aggregate also depends on the number of groups.
+    double groupCount = 0;
+    if (context.isAggregated(aggregate) && !listEstimatedKeys().isEmpty()) {
+      groupCount =
+          context.canExecute()
+              ? (double) countMergedRows(keyedRows, hasCertainKeys)
+              : Double.POSITIVE_INFINITY;
+    }
+    return Optional.of(groups.replaceFrequency(UnseenRows.Frequency.createLimited(groupCount)));
+  }
+
+  /** Counts the rows with uncertain keys, less one for each group that has no other kind of row. */
+  private long countMergedRows(PlanNode keyedRows, Expression hasCertainKeys) {
+    Variable isKnown = context.createVariable("is_known", DataType.BOOLEAN);
+    PlanNode groups =
+        new PlanNode.Aggregate(
+            keyedRows,
+            aggregate.keys(),
+            List.of(AggregateCall.createCall(isKnown, AggregateFunction.MAX, hasCertainKeys)));
+    return context.countRows(keyedRows, negatePredicate(hasCertainKeys))
+        - context.countRows(groups, negatePredicate(isKnown));
   }
 
   /** A distinct count of listed values, such as the split keys, is at most their number. */

@@ -59,6 +59,7 @@ public final class SmoothFunction {
             };
     if (isArithmetic
         && Expressions.getVariables(expression).size() > 1
+        && totals.containsAll(Expressions.getVariables(expression))
         && isSmooth(expression, totals)) {
       found.add(expression);
     } else {
@@ -91,8 +92,14 @@ public final class SmoothFunction {
     List<Expression> arguments = call.arguments();
     return switch (call.function()) {
       case CAST -> ValueEncoding.isSmoothCast(call) ? stripWrappers(arguments.getFirst()) : call;
+      // The NULL of a guard would become the literal, which is a step in the function.
       case COALESCE ->
-          arguments.size() == 2 && arguments.getLast() instanceof Literal
+          arguments.size() == 2
+                  && arguments.getLast() instanceof Literal
+                  && !Expressions.containsMatch(
+                      arguments.getFirst(),
+                      operand ->
+                          operand instanceof Call guard && guard.function() == ScalarFunction.CASE)
               ? stripWrappers(arguments.getFirst())
               : call;
       case CASE ->

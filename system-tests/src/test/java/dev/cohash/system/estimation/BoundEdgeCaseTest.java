@@ -168,7 +168,7 @@ final class BoundEdgeCaseTest {
     assertThat((double) coveredCount / rowCount).isGreaterThan(0.95);
   }
 
-  private static boolean containsValue(
+  static boolean containsValue(
       @Nullable String low, @Nullable String high, @Nullable String value) {
     BigDecimal number = new BigDecimal(requireNonNull(value));
     return (low == null || new BigDecimal(low).compareTo(number) <= 0)
