@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.load.digest.SchemaHashes;
 import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TransactionChanges;
@@ -29,6 +30,8 @@ public record CommitRequest(
     @Nullable BatchExclusion exclusion,
     List<StatementRecord> statements) {
   boolean matchesSchema(String committedSchemaDigest) {
-    return !requiresSameSchema || schemaDigest.equals(committedSchemaDigest);
+    return !requiresSameSchema
+        || SchemaHashes.parseDigest(committedSchemaDigest)
+            .matchesResend(SchemaHashes.parseDigest(schemaDigest));
   }
 }

@@ -73,9 +73,7 @@ public final class LoadBatch implements AutoCloseable {
     this.context = context;
     spool = new SpoolFile(context.spoolDirectory());
     rows = new BatchRows(spool);
-    keyCheck =
-        new StatementKeyCheck(
-            context, rows, this::getLastKnownState, digest.getOrder()::recordRepeatedKey);
+    keyCheck = new StatementKeyCheck(context, rows, this::getLastKnownState, digest.getOrder());
   }
 
   /** Declares the batch a resend. Precedes its statements. */
@@ -156,6 +154,7 @@ public final class LoadBatch implements AutoCloseable {
       tasks.finishTasks();
     }
     getStatementOrder().endStatement();
+    keyCheck.beginInsertion(table);
     if (skipsConflicts(table, onConflict)) {
       return appendNewRows(table, pages);
     }
@@ -376,6 +375,7 @@ public final class LoadBatch implements AutoCloseable {
         rows.getTruncatedTableIds(),
         rows.getDeletions(),
         rows.getSkippedKeys(),
+        rows.getSkippedPartitions(),
         rows.flushPages(),
         readVersions);
   }
@@ -388,6 +388,7 @@ public final class LoadBatch implements AutoCloseable {
     recordTable(page.table());
     page.checkNotNullConstraints();
     int rowCount = page.rows().rowCount();
+    keyCheck.beginInsertion(page.table());
     if (skipsConflicts(page.table(), page.onConflict())) {
       List<SpooledPage> pages = new ArrayList<>();
       for (PageSizes.Range range : PageSizes.divideRows(page.rows(), BatchRows.PAGE_ROW_COUNT)) {

@@ -29,6 +29,7 @@ import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.storage.ReplicaStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -323,6 +324,29 @@ class LoadBatchTest {
       }
 
       assertThat(deltaCounts).containsOnly(1);
+    } finally {
+      cluster.startNodes();
+    }
+  }
+
+  @Test
+  void skippedRowNeedsNoCopiesOfOtherPartitions() {
+    Placement placement = cluster.getMetadata().getLastKnownState().placement();
+    Set<Integer> replicaIds = Set.copyOf(placement.getReplicaNodeIds(computePartition(7)));
+    cluster.stopNode(Iterables.getOnlyElement(Sets.difference(Set.of(0, 1, 2), replicaIds)));
+    try {
+      commitBatch(batch -> insertRows(batch, customers, createRows(0, 100, id -> id)));
+      assertThat(cluster.readRows(customers)).hasSize(100);
+      // Without a staged delta, the stopped node's partitions cannot regain a second copy.
+      for (int nodeId : replicaIds) {
+        ReplicaStore store = cluster.getStore(nodeId);
+        store.listStagingIds().forEach(store::dropStagedBatch);
+      }
+
+      commitBatch(
+          batch -> writeRows(batch, customers, createRows(7, 8, _ -> 0L), ConflictAction.IGNORE));
+
+      assertThat(cluster.readRows(customers)).hasSize(100).contains(List.of(7L, 7L));
     } finally {
       cluster.startNodes();
     }

@@ -92,7 +92,7 @@ public final class MetadataService implements AutoCloseable {
         () -> synchronizer.isLogTrusted() || store.getState().rollback() != null);
     confirmLogWithCoordinators();
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
-    writeConfirmer = new WriteConfirmer(store, this::publishVersion);
+    writeConfirmer = new WriteConfirmer(store, publisher);
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
@@ -165,8 +165,8 @@ public final class MetadataService implements AutoCloseable {
   }
 
   /** See {@link WriteConfirmer#confirmWrites}. */
-  public void confirmWrites(TableWrite write) {
-    writeConfirmer.confirmWrites(write);
+  public void confirmWrites(TableWrite write, Set<Integer> partitionIndexes) {
+    writeConfirmer.confirmWrites(write, partitionIndexes);
   }
 
   /** Completes once queries see the last known load version. Fails if no quorum confirms that. */

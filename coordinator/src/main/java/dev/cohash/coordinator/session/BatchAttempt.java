@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,10 @@ final class BatchAttempt {
   }
 
   void addStatement(
-      ParsedStatement statement, List<@Nullable Object> parameters, long segmentIndex) {
+      ParsedStatement statement,
+      List<@Nullable Object> parameters,
+      long segmentIndex,
+      Predicate<String> tableExists) {
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
     String text =
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
@@ -65,7 +69,8 @@ final class BatchAttempt {
             : statement.sql();
     addText(text);
     if (SchemaDigest.changesSchema(statement.command())) {
-      schemaDigest = schemaDigest.addStatement(statement.command(), text, segmentIndex);
+      schemaDigest =
+          schemaDigest.addStatement(statement.command(), text, segmentIndex, tableExists);
     }
     parameters.forEach(
         parameter -> addText(parameter == null ? "" : "=" + StatementText.formatValue(parameter)));
@@ -88,9 +93,13 @@ final class BatchAttempt {
     }
   }
 
-  /** Returns whether the first attempt had schema statements, and no failure of {@code write}. */
+  /**
+   * Returns whether the first attempt had schema statements, and no failure of {@code write}. False
+   * beyond the record limit, where a failure leaves no record.
+   */
   boolean hasSucceededInMigration(ParsedStatement write) {
-    return findCommittedBatch()
+    return !recorder.isFull()
+        && findCommittedBatch()
             .flatMap(BatchDigest::parseDigest)
             .filter(digest -> !digest.schemaDigest().isEmpty())
             .isPresent()

@@ -73,7 +73,8 @@ record ResendGuard(
   }
 
   StatementResult executeWrite(long loadVersion, Supplier<StatementResult> execution) {
-    transaction.recordStatement(parsed, parameters);
+    transaction.recordStatement(
+        parsed, parameters, name -> catalogSupplier.get().findTable(name).isPresent());
     long digestedCount = transaction.getDigestedStatementCount();
     StatementResult result;
     try {

@@ -1,25 +1,56 @@
 package dev.cohash.coordinator.session;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.cohash.load.digest.HashSum;
+import dev.cohash.load.digest.SchemaHashes;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.QualifiedName;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The digest of a transaction's schema and role statements, by their text. Creations of tables and
  * drops commute. A drop does not count if a later statement needs the name to be free, since
  * clients send it only if the name exists, as it does after their first attempt.
  *
- * @param orderedCount the number of statements so far that do not commute
+ * @param orderedCount the number of statements so far, other than drops and {@code creations}
  * @param isRequired whether the statements distinguish the batch even if they change no catalog
  */
 record SchemaDigest(
     long hashSum,
     int orderedCount,
     ImmutableMap<String, Long> dropHashesByName,
+    ImmutableList<Creation> creations,
     boolean isRequired) {
-  static final SchemaDigest EMPTY = new SchemaDigest(0, 0, ImmutableMap.of(), false);
+  /** A statement that adds a table, view or column. Clients omit it if that exists. */
+  record Creation(int hash, Kind kind, String relationName) {
+    enum Kind {
+      TABLE,
+      VIEW,
+      COLUMN
+    }
+
+    boolean isOrdered() {
+      return kind != Kind.TABLE;
+    }
+
+    /** Changes the hash if {@code drop} may remove the view or column again. */
+    Creation applyDrop(Command.Drop drop) {
+      boolean mayBeRemoved =
+          (kind == Kind.VIEW && drop.cascade())
+              || drop.names().stream().anyMatch(name -> name.name().equals(relationName));
+      return isOrdered() && mayBeRemoved
+          ? new Creation(SchemaHashes.hashCreation("DROP " + hash), kind, relationName)
+          : this;
+    }
+  }
+
+  static final SchemaDigest EMPTY =
+      new SchemaDigest(0, 0, ImmutableMap.of(), ImmutableList.of(), false);
 
   static boolean changesSchema(Command command) {
     return switch (command) {
@@ -40,34 +71,53 @@ record SchemaDigest(
         && !(alter.alteration() instanceof Command.AddColumn);
   }
 
-  /** {@code command} must satisfy {@link #changesSchema}. */
-  SchemaDigest addStatement(Command command, String text, long segmentIndex) {
+  /**
+   * {@code command} must satisfy {@link #changesSchema}.
+   *
+   * @param tableExists tests a table name in the transaction's catalog before {@code command}
+   */
+  SchemaDigest addStatement(
+      Command command, String text, long segmentIndex, Predicate<String> tableExists) {
     String position = segmentIndex + " " + orderedCount + " ";
     return switch (command) {
       case Command.Drop drop -> addDrop(drop, position);
-      case Command.CreateTable create -> addCreation(create, position + text);
+      case Command.CreateTable create -> addCreation(create, position + text, tableExists);
       // The row digest covers the query, whose rows may come in any order.
       case Command.CreateTableAs create ->
           addCreation(
               create.definition(),
-              position + create.definition().name().name() + create.columnNames());
-      case Command.CreateView create when !create.orReplace() ->
+              position + create.definition().name().name() + create.columnNames(),
+              tableExists);
+      case Command.CreateView create when create.orReplace() ->
           removeDrop(create.name().name()).addOrderedText(position + text).markRequired();
+      case Command.CreateView create ->
+          removeDrop(create.name().name())
+              .appendCreation(position + text, Creation.Kind.VIEW, create.name().name())
+              .markRequired();
       case Command.AlterTable(_, _, Command.RenameTable(String newName)) ->
           removeDrop(newName).addOrderedText(position + text).markRequired();
-      case Command.AlterTable(_, _, Command.AddColumn _) -> addOrderedText(position + text);
+      case Command.AlterTable(QualifiedName table, _, Command.AddColumn _) ->
+          appendCreation(position + text, Creation.Kind.COLUMN, table.name());
       default -> addOrderedText(position + text).markRequired();
     };
   }
 
   SchemaDigest markRequired() {
-    return new SchemaDigest(hashSum, orderedCount, dropHashesByName, true);
+    return new SchemaDigest(hashSum, orderedCount, dropHashesByName, creations, true);
   }
 
   /** Empty if there is no statement. */
   String formatDigest() {
     long total = dropHashesByName.values().stream().reduce(hashSum, Long::sum);
-    return total == 0 ? "" : Long.toHexString(total);
+    List<Integer> creationHashes =
+        Stream.concat(
+                creations.stream()
+                    .filter(creation -> !creation.isOrdered())
+                    .map(Creation::hash)
+                    .sorted(),
+                creations.stream().filter(Creation::isOrdered).map(Creation::hash))
+            .toList();
+    return new SchemaHashes(total, creationHashes).formatDigest();
   }
 
   private SchemaDigest addDrop(Command.Drop drop, String position) {
@@ -76,19 +126,41 @@ record SchemaDigest(
     drop.names()
         .forEach(
             name -> hashes.put(name.name(), HashSum.hashText(position + "DROP " + name.name())));
-    return new SchemaDigest(hashSum, orderedCount, hashes.buildKeepingLast(), isRequired);
+    return new SchemaDigest(
+        hashSum,
+        orderedCount,
+        hashes.buildKeepingLast(),
+        creations.stream()
+            .map(creation -> creation.applyDrop(drop))
+            .collect(ImmutableList.toImmutableList()),
+        isRequired);
   }
 
-  private SchemaDigest addCreation(Command.CreateTable create, String text) {
-    SchemaDigest digest =
-        new SchemaDigest(
-            hashSum + HashSum.hashText(text), orderedCount, dropHashesByName, isRequired);
-    return create.ifNotExists() ? digest : digest.removeDrop(create.name().name());
+  private SchemaDigest addCreation(
+      Command.CreateTable create, String text, Predicate<String> tableExists) {
+    String name = create.name().name();
+    return create.ifNotExists() && tableExists.test(name)
+        ? this
+        : removeDrop(name).appendCreation(text, Creation.Kind.TABLE, name);
+  }
+
+  private SchemaDigest appendCreation(String text, Creation.Kind kind, String relationName) {
+    Creation creation = new Creation(SchemaHashes.hashCreation(text), kind, relationName);
+    return new SchemaDigest(
+        hashSum,
+        orderedCount,
+        dropHashesByName,
+        ImmutableList.<Creation>builder().addAll(creations).add(creation).build(),
+        isRequired);
   }
 
   private SchemaDigest addOrderedText(String text) {
     return new SchemaDigest(
-        hashSum + HashSum.hashText(text), orderedCount + 1, dropHashesByName, isRequired);
+        hashSum + HashSum.hashText(text),
+        orderedCount + 1,
+        dropHashesByName,
+        creations,
+        isRequired);
   }
 
   private SchemaDigest removeDrop(String name) {
@@ -96,6 +168,7 @@ record SchemaDigest(
         hashSum,
         orderedCount,
         ImmutableMap.copyOf(Maps.filterKeys(dropHashesByName, other -> !other.equals(name))),
+        creations,
         isRequired);
   }
 }

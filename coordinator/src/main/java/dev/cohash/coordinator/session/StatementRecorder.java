@@ -47,11 +47,15 @@ final class StatementRecorder {
               hasSameTypes ? earlier.parameterTypes() : List.of(),
               earlier.hasFailed() || execution.hasFailed()));
     } else if ((!execution.equals(StatementRecord.createEmpty(hash)) || isChanged(execution))
-        && recordsByHash.size() < MAX_STATEMENT_COUNT
+        && !isFull()
         && parameterCount + execution.parameterTypes().size() <= MAX_PARAMETER_COUNT) {
       recordsByHash.put(hash, execution);
       parameterCount += execution.parameterTypes().size();
     }
+  }
+
+  boolean isFull() {
+    return recordsByHash.size() >= MAX_STATEMENT_COUNT;
   }
 
   List<StatementRecord> listChangedRecords() {

@@ -1,5 +1,6 @@
 package dev.cohash.load.batch;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import dev.cohash.load.spool.SpooledPage;
 import java.util.List;
 import java.util.Map;
@@ -9,12 +10,14 @@ import java.util.Set;
  * The spooled statements of a batch.
  *
  * @param skippedKeys the stored keys for which ON CONFLICT DO NOTHING skipped a row
+ * @param skippedPartitions by table id, the indexes of the partitions that had {@code skippedKeys}
  * @param readVersions by table id, the earliest version from whose rows its writes were derived
  */
 public record BatchContents(
     Set<Integer> truncatedTableIds,
     List<DeletedKeys.Page> deletions,
     List<DeletedKeys.Page> skippedKeys,
+    ImmutableSetMultimap<Integer, Integer> skippedPartitions,
     List<SpooledPage> pages,
     Map<Integer, Long> readVersions) {
   /** Returns about the size of the rows in the heap. */

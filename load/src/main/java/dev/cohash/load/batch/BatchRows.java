@@ -1,7 +1,10 @@
 package dev.cohash.load.batch;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.ImmutableLongArray;
 import dev.cohash.common.catalog.Table;
@@ -44,6 +47,7 @@ public final class BatchRows implements AutoCloseable {
   private final SpoolFile spool;
   private final List<DeletedKeys.Page> deletions = new ArrayList<>();
   private final List<DeletedKeys.Page> skippedKeys = new ArrayList<>();
+  private final SetMultimap<Integer, Integer> skippedPartitions = HashMultimap.create();
   private final ListMultimap<Integer, SpooledPage> pagesByTableId =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Set<Integer> truncatedTableIds = new HashSet<>();
@@ -96,7 +100,8 @@ public final class BatchRows implements AutoCloseable {
   }
 
   /** Records at most one page of the stored keys for which ON CONFLICT DO NOTHING skipped a row. */
-  public void addSkippedKeys(Table table, Batch keys) {
+  public void addSkippedKeys(Table table, Batch keys, Set<Integer> partitionIndexes) {
+    skippedPartitions.putAll(table.id(), partitionIndexes);
     if (keys.rowCount() > 0) {
       skippedKeys.add(DeletedKeys.Page.spoolKeys(table, keys, spool));
     }
@@ -104,6 +109,10 @@ public final class BatchRows implements AutoCloseable {
 
   public List<DeletedKeys.Page> getSkippedKeys() {
     return skippedKeys;
+  }
+
+  public ImmutableSetMultimap<Integer, Integer> getSkippedPartitions() {
+    return ImmutableSetMultimap.copyOf(skippedPartitions);
   }
 
   /**

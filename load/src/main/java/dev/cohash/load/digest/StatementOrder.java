@@ -21,17 +21,21 @@ public final class StatementOrder {
 
   /** Orders all earlier statements before all later ones. */
   public synchronized void endSegment() {
-    if (statementCount > segmentStartCount) {
+    if (!isSegmentEmpty()) {
       segmentIndex++;
       segmentStartCount = statementCount;
     }
+  }
+
+  public synchronized boolean isSegmentEmpty() {
+    return statementCount == segmentStartCount;
   }
 
   public synchronized void recordTruncation(int tableId) {
     truncatedTableIds.add(tableId);
   }
 
-  /** Records that the last statement has a key of an earlier row of the batch. */
+  /** Records that the last statement has a key of an earlier row of its segment. */
   public synchronized void recordRepeatedKey() {
     hasRepeatedKey |= statementCount > segmentStartCount + 1;
   }

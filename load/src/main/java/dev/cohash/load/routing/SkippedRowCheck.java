@@ -24,7 +24,11 @@ public record SkippedRowCheck(LoadContext context, BatchContents contents) {
     try {
       keysByTableId.forEach(
           (tableId, keys) ->
-              context.metadata().confirmWrites(new TableWrite(tableId, keys, false)));
+              context
+                  .metadata()
+                  .confirmWrites(
+                      new TableWrite(tableId, keys, false),
+                      contents.skippedPartitions().get(tableId)));
     } catch (SqlException e) {
       if (e.getSqlState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         throw e;

@@ -11,6 +11,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchRows;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.digest.StatementOrder;
 import dev.cohash.load.key.KeyFingerprintSet;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.ScratchMemory;
@@ -27,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * the earlier rows of the batch, and with the latest stored rows that it does not delete.
  */
 public final class StatementKeyCheck implements AutoCloseable {
-  private record SplitPage(RowPage unstoredRows, Batch storedKeys) {
+  private record SplitPage(RowPage unstoredRows, Batch storedKeys, Set<Integer> storedPartitions) {
     /** {@code partitions} holds the stored partition of each row's key, or ABSENT. */
     static SplitPage splitRows(RowPage page, int[] partitions) {
       return new SplitPage(
@@ -48,14 +50,18 @@ public final class StatementKeyCheck implements AutoCloseable {
               .selectRows(
                   IntStream.range(0, partitions.length)
                       .filter(index -> partitions[index] != ABSENT)
-                      .toArray()));
+                      .toArray()),
+          Arrays.stream(partitions)
+              .filter(index -> index != ABSENT)
+              .boxed()
+              .collect(Collectors.toSet()));
     }
   }
 
   private final LoadContext context;
   private final BatchRows batchRows;
   private final Supplier<ClusterState> stateSupplier;
-  private final Runnable repeatedKeyListener;
+  private final RepeatedKeyDetector repeatedKeys;
 
   /** Holds the indexes below, and is replaced with them. */
   private ScratchMemory memory;
@@ -70,14 +76,14 @@ public final class StatementKeyCheck implements AutoCloseable {
 
   /**
    * {@code stateSupplier} returns the last known state, with the transaction's own catalog. {@code
-   * repeatedKeyListener} runs if a key of an earlier row of the batch is skipped or superseded.
+   * order} is notified if one of its segments inserts a key twice.
    */
   public StatementKeyCheck(
       LoadContext context,
       BatchRows batchRows,
       Supplier<ClusterState> stateSupplier,
-      Runnable repeatedKeyListener) {
-    this.repeatedKeyListener = repeatedKeyListener;
+      StatementOrder order) {
+    repeatedKeys = new RepeatedKeyDetector(order, context.spoolDirectory());
     this.stateSupplier = stateSupplier;
     this.context = context;
     this.batchRows = batchRows;
@@ -89,8 +95,14 @@ public final class StatementKeyCheck implements AutoCloseable {
     isResend = true;
   }
 
+  /** Must be called after a statement is digested, and before its rows are added. */
+  public void beginInsertion(Table table) {
+    repeatedKeys.beginInsertion(table.id(), batchRows.countRows(table.id()) > 0);
+  }
+
   /** Must be called for the rows of every statement other than ON CONFLICT DO NOTHING. */
   public void recordRows(Table table, Supplier<Batch> keys) {
+    repeatedKeys.addKeys(table.id(), keys);
     KeyFingerprintSet writtenKeys = writtenKeysByTableId.get(table.id());
     if (writtenKeys != null) {
       writtenKeys.addKeys(keys.get());
@@ -126,12 +138,13 @@ public final class StatementKeyCheck implements AutoCloseable {
             return SplitPage.splitRows(page.readPage(), partitions);
           },
           split -> {
-            batchRows.addSkippedKeys(table, split.storedKeys());
+            batchRows.addSkippedKeys(table, split.storedKeys(), split.storedPartitions());
             RowPage unstored = split.unstoredRows();
             int[] rowIndexes = writtenKeys.addKeys(unstored.getKeys());
             if (rowIndexes.length < unstored.rows().rowCount()) {
-              repeatedKeyListener.run();
+              repeatedKeys.recordKeyConflict(table.id());
             }
+            repeatedKeys.addKeys(table.id(), unstored::getKeys);
             batchRows.appendRows(unstored.selectRows(rowIndexes));
             appendedCount.add(rowIndexes.length);
           });
@@ -152,7 +165,7 @@ public final class StatementKeyCheck implements AutoCloseable {
         || !Booleans.contains(getWrittenKeys(table).markKeys(keys), true)) {
       return OptionalLong.empty();
     }
-    repeatedKeyListener.run();
+    repeatedKeys.recordKeyConflict(table.id());
     ClusterState state = stateSupplier.get();
     boolean supersedesInsertion = false;
     List<RowPage> keptPages = new ArrayList<>();
@@ -237,6 +250,7 @@ public final class StatementKeyCheck implements AutoCloseable {
 
   @Override
   public void close() {
+    repeatedKeys.close();
     memory.close();
   }
 

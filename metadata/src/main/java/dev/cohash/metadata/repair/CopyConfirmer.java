@@ -21,14 +21,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * The last step before a batch is acknowledged: two nodes confirm, after the commit, that they have
  * each of its deltas. A holder that has failed since it staged one is replaced first. Half of all
  * nodes must also have seen its version. See journal/bugs/k11-acknowledged-with-one-copy.md.
+ *
+ * @param partitionFilter selects, by index, the partitions whose deltas are confirmed
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The next attempt repeats whatever failed.
-record CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLoop eventLoop) {
+record CopyConfirmer(
+    Consensus consensus,
+    NodeSynchronizer synchronizer,
+    EventLoop eventLoop,
+    IntPredicate partitionFilter) {
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
@@ -135,7 +142,7 @@ record CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLo
             });
   }
 
-  private static Map<Integer, PendingDelta> findDeltas(MetadataState state, long loadVersion) {
+  private Map<Integer, PendingDelta> findDeltas(MetadataState state, long loadVersion) {
     Map<Integer, PendingDelta> deltasByPartition = new TreeMap<>();
     state
         .staging()
@@ -144,7 +151,8 @@ record CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLo
             (index, deltas) ->
                 deltas.reversed().stream()
                     .takeWhile(delta -> delta.loadVersion() >= loadVersion)
-                    .filter(delta -> delta.loadVersion() == loadVersion)
+                    .filter(
+                        delta -> delta.loadVersion() == loadVersion && partitionFilter.test(index))
                     .forEach(delta -> deltasByPartition.put(index, delta)));
     return deltasByPartition;
   }

@@ -12,6 +12,7 @@ import dev.cohash.rpc.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /**
  * Lets queries read a withheld load version once the replicas have applied it. Until then they read
@@ -33,7 +34,13 @@ public record VersionPublisher(
    * 08007.
    */
   public CompletableFuture<Void> publishVersion(long loadVersion) {
-    return awaitVisibility(loadVersion).thenCompose(_ -> confirmCopies(loadVersion));
+    return publishVersion(loadVersion, _ -> true);
+  }
+
+  /** Confirms only the deltas of the partitions whose indexes satisfy {@code partitionFilter}. */
+  CompletableFuture<Void> publishVersion(long loadVersion, IntPredicate partitionFilter) {
+    return awaitVisibility(loadVersion)
+        .thenCompose(_ -> confirmCopies(loadVersion, partitionFilter));
   }
 
   /** Completes when {@code loadVersion}, which has committed, is visible; else fails with 08007. */
@@ -61,7 +68,12 @@ public record VersionPublisher(
    * state includes; else fails with 08007.
    */
   CompletableFuture<Void> confirmCopies(long loadVersion) {
-    return new CopyConfirmer(consensus, synchronizer, eventLoop).confirmCopies(loadVersion);
+    return confirmCopies(loadVersion, _ -> true);
+  }
+
+  private CompletableFuture<Void> confirmCopies(long loadVersion, IntPredicate partitionFilter) {
+    return new CopyConfirmer(consensus, synchronizer, eventLoop, partitionFilter)
+        .confirmCopies(loadVersion);
   }
 
   private CompletableFuture<Void> publishWhenApplied(MetadataState state, long startNanos) {

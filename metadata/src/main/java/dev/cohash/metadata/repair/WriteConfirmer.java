@@ -2,10 +2,9 @@ package dev.cohash.metadata.repair;
 
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.state.MetadataStore;
-import java.util.List;
+import dev.cohash.rpc.Futures;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -13,34 +12,43 @@ import java.util.stream.Collectors;
  * The batch that wrote them may have ended with 08007. Thread-safe.
  */
 public final class WriteConfirmer {
+  private record DeltaId(long loadVersion, int partitionIndex) {}
+
   private final MetadataStore store;
-  private final LongConsumer versionPublisher;
+  private final VersionPublisher publisher;
 
-  /** Only those with pending deltas; a released delta is on two replicas. */
-  private final Set<Long> confirmedVersions = ConcurrentHashMap.newKeySet();
+  /** Only pending deltas; a released delta is on two replicas. */
+  private final Set<DeltaId> confirmedDeltas = ConcurrentHashMap.newKeySet();
 
-  /** {@code versionPublisher} waits for {@link VersionPublisher#publishVersion}. */
-  public WriteConfirmer(MetadataStore store, LongConsumer versionPublisher) {
+  public WriteConfirmer(MetadataStore store, VersionPublisher publisher) {
     this.store = store;
-    this.versionPublisher = versionPublisher;
+    this.publisher = publisher;
   }
 
   /**
-   * Blocks until each batch that overlaps {@code write} may be acknowledged; else fails with 08007.
+   * Blocks until each batch that overlaps {@code write} is durable in {@code partitionIndexes};
+   * else fails with 08007.
    */
-  public void confirmWrites(TableWrite write) {
-    Set<Long> pendingVersions =
-        store.getState().staging().pendingDeltas().values().stream()
-            .flatMap(List::stream)
-            .map(delta -> delta.loadVersion())
+  public void confirmWrites(TableWrite write, Set<Integer> partitionIndexes) {
+    Set<DeltaId> pendingDeltas =
+        store.getState().staging().pendingDeltas().entrySet().stream()
+            .flatMap(
+                entry ->
+                    entry.getValue().stream()
+                        .map(delta -> new DeltaId(delta.loadVersion(), entry.getKey())))
             .collect(Collectors.toSet());
-    confirmedVersions.retainAll(pendingVersions);
-    for (long version : pendingVersions) {
-      if (!confirmedVersions.contains(version)
-          && store.listWrites(write.tableId(), version - 1, version).stream()
-              .anyMatch(write::overlapsWith)) {
-        versionPublisher.accept(version);
-        confirmedVersions.add(version);
+    confirmedDeltas.retainAll(pendingDeltas);
+    Set<Long> unconfirmedVersions =
+        pendingDeltas.stream()
+            .filter(delta -> partitionIndexes.contains(delta.partitionIndex()))
+            .filter(delta -> !confirmedDeltas.contains(delta))
+            .map(DeltaId::loadVersion)
+            .collect(Collectors.toSet());
+    for (long version : unconfirmedVersions) {
+      if (store.listWrites(write.tableId(), version - 1, version).stream()
+          .anyMatch(write::overlapsWith)) {
+        Futures.awaitResult(publisher.publishVersion(version, partitionIndexes::contains));
+        partitionIndexes.forEach(index -> confirmedDeltas.add(new DeltaId(version, index)));
       }
     }
   }

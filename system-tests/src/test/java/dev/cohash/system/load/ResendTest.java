@@ -193,6 +193,66 @@ class ResendTest {
     assertThat(sendBatch(resentChange + "; INSERT INTO created VALUES (1)")).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true | CREATE TABLE a (i int); CREATE TABLE b (i int) | DROP TABLE b; CREATE TABLE b (i int)",
+        "true | CREATE TABLE a (i int); CREATE OR REPLACE %1$s | CREATE OR REPLACE %1$s",
+        "true | ALTER TABLE prices ADD a int; CREATE %1$s | DROP VIEW v; CREATE %1$s",
+        "true | CREATE %1$s; DROP TABLE IF EXISTS a | DROP TABLE IF EXISTS a",
+        "true | CREATE OR REPLACE %1$s | DROP VIEW v; CREATE OR REPLACE %1$s",
+        "true | CREATE TABLE IF NOT EXISTS a (i int) | DROP TABLE a; CREATE TABLE IF NOT EXISTS a (i int)",
+        "false | CREATE TABLE IF NOT EXISTS prices (i int) | DROP TABLE prices; CREATE TABLE IF NOT EXISTS prices (i int)",
+        "false | CREATE %1$s; DROP TABLE prices CASCADE; CREATE TABLE prices (i int) | DROP TABLE prices CASCADE; CREATE TABLE prices (i int); CREATE %1$s",
+        "false | CREATE TABLE a (i int); DROP TABLE a | CREATE TABLE a (i int)",
+        "false | CREATE TABLE a (i int) | DROP TABLE a; CREATE TABLE a (i text)",
+        "false | CREATE %1$s; ALTER TABLE prices ADD a int | ALTER TABLE prices ADD a int; CREATE %1$s"
+      })
+  void acceptsOnlyOmittedCreations(boolean isResend, String firstChange, String secondChange)
+      throws SQLException {
+    String view = "VIEW v AS TABLE prices";
+    String insertion = "; INSERT INTO stage VALUES (3)";
+    assertThat(sendBatch(firstChange.formatted(view) + insertion)).isFalse();
+
+    assertResendOutcome(isResend, secondChange.formatted(view) + insertion);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true | (2, 1) %1$s | (3, 2) %1$s",
+        "true | (3, 1) ON CONFLICT DO NOTHING | (4, 2) ON CONFLICT DO NOTHING",
+        "false | (2, 1) %1$s | (2, 2) %1$s",
+        "false | (5, 1) %1$s | (5, 2) %1$s",
+        "false | (5, 1) ON CONFLICT DO NOTHING | (5, 2) ON CONFLICT DO NOTHING"
+      })
+  void ordersInsertionsAfterAnUpdateOnlyIfTheyShareAKey(
+      boolean isResend, String first, String second) throws SQLException {
+    String sql =
+        """
+        INSERT INTO stage VALUES (3), (4); UPDATE stage SET price = 0;
+        INSERT INTO stage VALUES %s; INSERT INTO stage VALUES %s""";
+    assertThat(sendBatch(sql.formatted(first, second).formatted(UPSERT_CLAUSE))).isFalse();
+
+    assertResendOutcome(isResend, sql.formatted(second, first).formatted(UPSERT_CLAUSE));
+  }
+
+  @Test
+  void repeatsFailedWritesBeyondTheRecordLimit() throws SQLException {
+    for (boolean isResend : new boolean[] {false, true}) {
+      beginBatch(connection);
+      execute(connection, "CREATE OR REPLACE VIEW v AS TABLE prices; SAVEPOINT s");
+      for (int id = 0; id <= 1_000; id++) {
+        String sql = "INSERT INTO stage VALUES (%d, 'n/a')".formatted(id);
+        assertSqlState("22P02", () -> execute(connection, sql));
+        execute(connection, "ROLLBACK TO s");
+      }
+      assertThat(commitBatch(connection)).isEqualTo(isResend);
+    }
+  }
+
   @Test
   void comparesTheTemporaryViewsThatAStatementReads() throws SQLException {
     String definition = "CREATE OR REPLACE TEMP VIEW filtered AS SELECT * FROM stage WHERE id = ";
@@ -455,6 +515,14 @@ class ResendTest {
     }
     execute(connection, "INSERT INTO prices TABLE stage; DROP TABLE stage");
     return commitBatch(connection);
+  }
+
+  private void assertResendOutcome(boolean isResend, String sql) throws SQLException {
+    if (isResend) {
+      assertThat(sendBatch(sql)).isTrue();
+    } else {
+      assertSqlState("23505", () -> sendBatch(sql));
+    }
   }
 
   private boolean sendBatch(String sql) throws SQLException {
