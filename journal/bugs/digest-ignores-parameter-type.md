@@ -6,3 +6,4 @@
 - **Fix.** They also cover a declared `numeric` or floating-point type. Inferred types and integer widths do not count, since they can differ in a true resend.
 - **Cost.** A resend through a driver that declares other types gets `23505`. `0` and `-0`, which are equal in SQL, were left as they are.
 - **Test.** `ResendTest.distinguishesEqualNumbersOfDifferentDeclaredTypes`.
+- **Follow-up.** A second model found that the first fix refused resends of ids from earlier builds of format 3. Their digest omits the types (`ContentDigestTest`).

@@ -35,7 +35,7 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
   private static final int MAX_SEARCH_CHARS = 1 << 16;
   private static final Pattern DIGITS_WITHOUT_LETTERS =
       Pattern.compile("[^\\p{L}\\d]*+\\d\\P{L}*+");
-  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]");
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]\\p{M}*");
 
   public FileHeader(int lineCount, char delimiter) {
     this(lineCount, delimiter, false);
@@ -245,10 +245,11 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
   /** Spaces around the names, and beside each delimiter, show that the file pads its fields. */
   private static Match detectPadding(Match match) {
     List<String> names = match.fields();
-    // A delimiter at either end of the line separates no names.
-    int start = names.getFirst().isEmpty() ? 1 : 0;
-    int end = names.size() - (names.getLast().isEmpty() ? 1 : 0);
-    boolean isPadded = end - start > 1;
+    // Delimiters at either end of the line separate no names.
+    int start = (int) names.stream().takeWhile(String::isEmpty).count();
+    int end = names.size() - (int) names.reversed().stream().takeWhile(String::isEmpty).count();
+    boolean isPadded =
+        end - start > 1 || (start > 0 && start < end && names.get(start).startsWith(" "));
     for (int index = start + 1; index < end; index++) {
       String previousName = names.get(index - 1);
       String name = names.get(index);

@@ -92,7 +92,7 @@ public final class ContentDigest {
           formatted ->
               requireNonNull(
                   hashStatement(tableKey, formatted, embeddedRows).get(Format.UNORDERED));
-      sums.put(Format.UNORDERED, hasher.apply(text.formatText()));
+      sums.put(Format.UNORDERED, hasher.apply(text.formatUntypedText()));
       replaceSums(sums, Format.SEGMENTED, hasher.apply(text.formatTextWithViews()));
       return sums;
     };

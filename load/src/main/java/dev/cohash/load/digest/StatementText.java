@@ -3,6 +3,7 @@ package dev.cohash.load.digest;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,15 @@ public record StatementText(
       joiner.add(text == null ? "null" : text.length() + ":" + text);
     }
     return joiner.toString();
+  }
+
+  /** Returns the text of {@link ContentDigest.Format#UNORDERED}, which has no declared types. */
+  String formatUntypedText() {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Object parameter : parameters) {
+      values.add(parameter instanceof TypedNumber number ? number.value() : parameter);
+    }
+    return new StatementText(sql, values).formatText();
   }
 
   /** Returns the text that formats 1 and 2 digested. */

@@ -45,6 +45,22 @@ class ContentDigestTest {
   }
 
   @Test
+  void onlyOrderedFormatsCoverTheDeclaredTypeOfANumber() {
+    Object typedValue = StatementText.describeParameter(1.0, DataType.DOUBLE, true);
+    var typedSums =
+        ContentDigest.describeStatement(new StatementText("sql", List.of(typedValue)), null)
+            .computeSums("1");
+    var untypedSums =
+        ContentDigest.describeStatement(new StatementText("sql", List.of(1.0)), null)
+            .computeSums("1");
+
+    assertThat(typedSums.get(ContentDigest.Format.UNORDERED))
+        .isEqualTo(untypedSums.get(ContentDigest.Format.UNORDERED));
+    assertThat(typedSums.get(ContentDigest.Format.SEGMENTED))
+        .isNotEqualTo(untypedSums.get(ContentDigest.Format.SEGMENTED));
+  }
+
+  @Test
   void acceptsAnySchemaStatementsForADigestWithoutPositions() {
     ContentDigest digest = new ContentDigest(_ -> List.of("3"));
     Table table = createTable(3);

@@ -303,6 +303,20 @@ class FileLoaderTest {
   }
 
   @Test
+  void removesPaddingBeforeUnnamedColumns() throws Exception {
+    assertLoaded(loadText("id, name,,\n1, a,,\n", "--round"));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices")).containsExactly("a");
+  }
+
+  @Test
+  void ignoresAnEmojiWithAVariationSelectorInAName() throws Exception {
+    assertLoaded(loadText("id,\u2709\uFE0F Name\n1,a\n", "--round"));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices")).containsExactly("a");
+  }
+
+  @Test
   void keepsAByteOrderMarkThatStartsTheFirstValue() throws Exception {
     execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text)");
 
