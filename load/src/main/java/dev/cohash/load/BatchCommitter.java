@@ -324,8 +324,7 @@ final class BatchCommitter {
     context.metadata().publishVersion(committed.loadVersion());
     boolean hasSameRequest =
         BatchDigest.parseDigest(committed)
-            .map(BatchDigest::requestDigest)
-            .filter(other -> !other.isEmpty() && other.equals(request.requestDigest()))
+            .filter(other -> other.matchesRequest(request.requestDigest()))
             .isPresent();
     if (!hasSameRequest && !digest.matchesBatch(committed, request::matchesSchema)) {
       String hint =

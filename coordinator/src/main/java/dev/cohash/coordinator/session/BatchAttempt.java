@@ -37,6 +37,10 @@ final class BatchAttempt {
   private final Consumer<Notice> noticeListener;
   private final StatementRecorder recorder;
   private long requestHash;
+
+  /** Separate from {@code requestHash}, which earlier builds stored without parameter types. */
+  private long typedParameterHash;
+
   private SchemaDigest schemaDigest = SchemaDigest.EMPTY;
 
   /** The temporary tables from before the transaction that its writes may read. */
@@ -72,14 +76,20 @@ final class BatchAttempt {
       schemaDigest =
           schemaDigest.addStatement(statement.command(), text, segmentIndex, tableExists);
     }
-    parameters.forEach(
-        parameter -> addText(parameter == null ? "" : "=" + StatementText.formatValue(parameter)));
+    for (Object parameter : parameters) {
+      addText(formatParameter(StatementText.removeType(parameter)));
+      typedParameterHash = extendHash(typedParameterHash, formatParameter(parameter));
+    }
     addText(settings.getValue(Setting.TIME_ZONE) + " " + settings.getValue(Setting.DATE_STYLE));
     temporaryNames =
         ImmutableSet.<String>builder()
             .addAll(temporaryNames)
             .addAll(temporaryTables.findCommittedNames(statement.sql()))
             .build();
+  }
+
+  private static String formatParameter(@Nullable Object parameter) {
+    return parameter == null ? "" : "=" + StatementText.formatValue(parameter);
   }
 
   /** Called if a schema statement was skipped or discarded. It may be new all the same. */
@@ -121,11 +131,14 @@ final class BatchAttempt {
   }
 
   void addText(String text) {
-    requestHash = extendHash(text);
+    requestHash = extendHash(requestHash, text);
   }
 
   String formatRequestDigest() {
-    return Long.toHexString(extendHash(temporaryTables.digestCommittedTables(temporaryNames)));
+    return Long.toHexString(
+            extendHash(requestHash, temporaryTables.digestCommittedTables(temporaryNames)))
+        + "."
+        + Long.toHexString(typedParameterHash);
   }
 
   /** Returns the batch that has committed under the transaction's id, which is then a resend. */
@@ -215,29 +228,27 @@ final class BatchAttempt {
   /** Returns an action that forgets all later statements. */
   Runnable saveState() {
     long savedHash = requestHash;
+    long savedParameterHash = typedParameterHash;
     Set<String> savedNames = temporaryNames;
     SchemaDigest savedSchemaDigest = schemaDigest;
     return () -> {
       schemaDigest = savedSchemaDigest;
       requestHash = savedHash;
+      typedParameterHash = savedParameterHash;
       temporaryNames = savedNames;
     };
   }
 
   void endTransaction() {
     requestHash = 0;
+    typedParameterHash = 0;
     schemaDigest = SchemaDigest.EMPTY;
     temporaryNames = Set.of();
     resentBatchId = null;
     recorder.endTransaction();
   }
 
-  private long extendHash(String text) {
-    return Hashing.murmur3_128()
-        .newHasher()
-        .putLong(requestHash)
-        .putUnencodedChars(text)
-        .hash()
-        .asLong();
+  private static long extendHash(long hash, String text) {
+    return Hashing.murmur3_128().newHasher().putLong(hash).putUnencodedChars(text).hash().asLong();
   }
 }

@@ -13,7 +13,7 @@ import java.util.Optional;
  *
  * @param rowDigest see {@link ContentDigest}
  * @param requestDigest covers the statements as the client sent them, whatever the catalog; empty
- *     if there are none
+ *     if there are none. A period precedes the hash of their typed parameters
  * @param startTime the transaction's {@code now()}, which the writes of a resend use too
  * @param schemaDigest covers the schema and role statements; empty if there are none
  */
@@ -30,6 +30,12 @@ public record BatchDigest(
                 fields.get(1),
                 Instant.EPOCH.plus(Long.parseLong(fields.get(2), 16), ChronoUnit.MICROS),
                 fields.size() > 3 ? fields.get(3) : ""));
+  }
+
+  /** Ignores the parameter types in {@code otherDigest} if {@code requestDigest} predates them. */
+  public boolean matchesRequest(String otherDigest) {
+    return !requestDigest.isEmpty()
+        && (otherDigest.equals(requestDigest) || otherDigest.startsWith(requestDigest + "."));
   }
 
   public String formatDigest() {

@@ -38,6 +38,18 @@ public record StatementText(
     return type.kind() == TypeKind.CHAR ? TextFormat.fitValue(type, value) : value;
   }
 
+  /** Returns a parameter without the type that {@link #describeParameter} has added. */
+  public static @Nullable Object removeType(@Nullable Object parameter) {
+    return parameter instanceof TypedNumber number ? number.value() : parameter;
+  }
+
+  /** Returns the text that digests without positions covered. */
+  String formatUntypedText() {
+    List<@Nullable Object> values = new ArrayList<>(parameters);
+    values.replaceAll(StatementText::removeType);
+    return new StatementText(sql, values).formatText();
+  }
+
   String formatTextWithViews() {
     return formatValue(temporaryViews) + formatText();
   }

@@ -78,6 +78,29 @@ class ContentDigestTest {
   }
 
   @Test
+  void ignoresParameterTypesForADigestWithoutPositions() {
+    String storedText = "3:sql 3:1.5";
+    HashSum storedSum =
+        new HashSum(HashSum.hashText("1 " + storedText), HashSum.hashText(storedText));
+    Object parameter = StatementText.describeParameter(1.5, DataType.DOUBLE, true);
+    ContentDigest digest = new ContentDigest(_ -> List.of("1"));
+    digest.addTerm(
+        createTable(1),
+        ContentDigest.describeStatement(new StatementText("sql", List.of(parameter)), null));
+
+    assertThat(
+            digest.matchesBatch(new CommittedBatch(1, storedSum.formatSum() + "-1-0"), _ -> false))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ab, true", "ab.1, true", "ab.2, false", "a, false", "'', false"})
+  void comparesParameterTypesOnlyIfTheRequestDigestHasThem(String storedDigest, boolean expected) {
+    assertThat(new BatchDigest("0", storedDigest, RESEND_TIME, "").matchesRequest("ab.1"))
+        .isEqualTo(expected);
+  }
+
+  @Test
   void restoresOnlyTheTimeOfTheResend() {
     FirstAttempt attempt =
         new FirstAttempt(new CommittedBatch(1, "0"), RESEND_TIME, ZoneOffset.UTC);
