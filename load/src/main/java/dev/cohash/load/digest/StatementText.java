@@ -77,15 +77,6 @@ public record StatementText(
     return joiner.toString();
   }
 
-  /** Returns the text of {@link ContentDigest.Format#UNORDERED}, which has no declared types. */
-  String formatUntypedText() {
-    List<@Nullable Object> values = new ArrayList<>();
-    for (Object parameter : parameters) {
-      values.add(parameter instanceof TypedNumber number ? number.value() : parameter);
-    }
-    return new StatementText(sql, values).formatText();
-  }
-
   /** Returns the text that formats 1 and 2 digested. */
   String formatAmbiguousText() {
     return sql + parameters;
