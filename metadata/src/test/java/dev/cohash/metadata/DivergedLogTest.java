@@ -13,14 +13,18 @@ import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators are restored from backups while the evidence of later commits is elsewhere. */
 class DivergedLogTest {
@@ -35,8 +39,10 @@ class DivergedLogTest {
     cluster.close();
   }
 
-  @Test
-  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem(boolean isCopyDetected)
+      throws IOException {
     cluster = new InProcessCluster(directory, 1, 4, 4);
     cluster.loadBatch(0, "old");
     cluster.awaitFullReplication(0);
@@ -59,13 +65,18 @@ class DivergedLogTest {
     currentIds.forEach(cluster::stopNode);
     cluster.stopCoordinator(0);
     cluster.restoreCoordinator(0);
+    if (!isCopyDetected) {
+      deleteVerificationFile(0);
+    }
     cluster.startCoordinator(0);
     staleIds.forEach(cluster::startNode);
 
     assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
 
-    // The operator gives up the absent nodes, and the log reaches the same counters again.
-    currentIds.forEach(cluster.getCoordinator(0)::decommissionNode);
+    // The operator gives up absent nodes, and the log reaches the same counters again.
+    // An undetected copy needs only a majority, so the node that returns is still a member.
+    List<Integer> decommissionedIds = isCopyDetected ? currentIds : List.of(currentIds.getFirst());
+    decommissionedIds.forEach(cluster.getCoordinator(0)::decommissionNode);
     cluster.awaitReady();
     cluster.loadBatch(0, "diverged");
     int returnedId = currentIds.getLast();
@@ -352,6 +363,13 @@ class DivergedLogTest {
     cluster.loadBatch(1, "own");
     cluster.assertReplicas(0, "own");
     assertThat(cluster.getCoordinator(0).getLastKnownState().catalog().tables()).hasSize(1);
+  }
+
+  /** Without this file, as in format 2, a copy with new modification times is not detected. */
+  private void deleteVerificationFile(int coordinatorIndex) throws IOException {
+    try (Stream<Path> groups = Files.list(cluster.getDirectory(coordinatorIndex).resolve("raft"))) {
+      Files.delete(groups.findFirst().orElseThrow().resolve("verified"));
+    }
   }
 
   /** Returns one node of each pair. */
