@@ -131,8 +131,7 @@ final class RaftDirectory {
     }
     LoggerFactory.getLogger(RaftDirectory.class)
         .warn("Replacing the truncated {} with term {}", file, term);
-    Files.deleteIfExists(root.resolve(RecoveryGuard.CAUGHT_UP_MARKER));
-    syncPaths(root);
+    syncPaths(Files.write(root.resolve(RecoveryGuard.LOST_VOTE_MARKER), new byte[0]), root);
     // An interrupted write leaves the file truncated, so the next start repeats it.
     Files.writeString(file, TermFileRepair.formatTerm(term));
     syncPaths(file);

@@ -22,7 +22,11 @@ final class RecoveryGuard {
 
   static final String CAUGHT_UP_MARKER = "caught-up";
 
+  /** Overrides the caught-up marker, whose change time {@link CopyDetector} needs unchanged. */
+  static final String LOST_VOTE_MARKER = "lost-vote";
+
   private final Path caughtUpMarker;
+  private final Path lostVoteMarker;
   private final int coordinatorCount;
   private boolean isWiped;
   private boolean isParticipating;
@@ -33,7 +37,8 @@ final class RecoveryGuard {
   RecoveryGuard(Path logDirectory, int coordinatorCount) {
     this.coordinatorCount = coordinatorCount;
     caughtUpMarker = logDirectory.resolve(CAUGHT_UP_MARKER);
-    isWiped = !Files.exists(caughtUpMarker);
+    lostVoteMarker = logDirectory.resolve(LOST_VOTE_MARKER);
+    isWiped = !Files.exists(caughtUpMarker) || Files.exists(lostVoteMarker);
   }
 
   /** Sets the floor from the other coordinators' statuses; returns false if they are too few. */
@@ -63,7 +68,10 @@ final class RecoveryGuard {
       throws IOException {
     boolean isCaughtUp = isParticipating && !lastEntry.isBefore(floorEntry);
     if (isWiped && isCaughtUp && currentTerm >= floorTerm) {
-      Files.write(caughtUpMarker, new byte[0], CREATE, SYNC);
+      if (!Files.exists(caughtUpMarker)) {
+        Files.write(caughtUpMarker, new byte[0], CREATE, SYNC);
+      }
+      Files.deleteIfExists(lostVoteMarker);
       isWiped = false;
     }
     return new LogStatus(

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +83,25 @@ class CopyDetectorTest {
     assertThat(new CopyDetector(root).isOriginal()).isFalse();
     appendEntry();
     assertThat(new CopyDetector(root).isOriginal()).isFalse();
+  }
+
+  @Test
+  void directoryStaysOriginalDuringAndAfterTheRepairOfItsTermFile() throws IOException {
+    Files.delete(segment);
+    Files.createFile(segment.resolveSibling("raft-meta"));
+
+    new RaftDirectory(root).recoverFiles();
+
+    assertThat(new CopyDetector(root).isOriginal()).isTrue();
+    RecoveryGuard guard = new RecoveryGuard(root, 3);
+    assertThat(guard.acceptStatuses(List.of())).isFalse();
+
+    LogStatus status = new LogStatus(1, LogPosition.NONE, LogPosition.NONE, 0, true, false);
+    assertThat(guard.acceptStatuses(List.of(status, status))).isTrue();
+    guard.updateStatus(1, LogPosition.NONE, LogPosition.NONE, 0);
+
+    assertThat(new CopyDetector(root).isOriginal()).isTrue();
+    assertThat(new RecoveryGuard(root, 3).acceptStatuses(List.of())).isTrue();
   }
 
   private void appendEntry() throws IOException {
