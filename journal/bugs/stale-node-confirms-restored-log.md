@@ -6,7 +6,7 @@
 - **Fix.** On a new or copied directory, every node of the log must report, and more than half must have their disks. A new directory is included because it may be filled from a copy, or from a coordinator that lags.
   `CopyDetector` now empties the file `verified` instead of deleting it, which tells such a directory from one of an earlier format.
 - **Rejected.** Applying the rule to every directory that is not known to be original: an upgrade would then need every node.
-- **Tests.** `ReplacedDirectoryTest`, two cases of `CopyDetectorTest`, and `stale_node_confirms_restored_log.py`. One case of `DivergedLogTest` now decommissions both absent nodes instead of one.
+- **Tests.** `ReplacedDirectoryTest`, two cases of `CopyDetectorTest`, and `stale_node_confirms_restored_log.py`. One case of `DivergedLogTest` decommissions both absent nodes after a detected copy, and one after an undetected copy.
 - **Cost.** After a majority of the coordinators is restored or emptied, each node must be started, with an empty directory if need be, or decommissioned. With two nodes, an empty one must be decommissioned.
 - **[What remains](restored-log-omits-added-nodes.md).** The earlier rule still applies to what `CopyDetector` cannot recognize: a file system snapshot, and a copy of a format 1 or 2 directory without its modification times. It also applies to a log without any table.
   If no node of the log retains any later version and the added ones stay down, the running disks equal those of a cluster that was only moved.
