@@ -39,6 +39,9 @@ final class BinderTest {
           """
           SELECT * FROM orders WHERE order_date >= $1 AND total < $2 LIMIT $3 => [date, numeric, bigint]
           SELECT $2, $1 + 1 => [integer, text]
+          SELECT $1 UNION SELECT $2 UNION SELECT 'xy'::char(5) => [text, text]
+          SELECT $1 UNION SELECT NULL UNION SELECT 'xy'::char(5) => [text]
+          SELECT 'ab' UNION SELECT $1 UNION SELECT 'xy'::char(5) UNION SELECT $2 => [text, text]
           SELECT $1 UNION SELECT total FROM orders UNION SELECT 1 FROM orders WHERE order_id = $1 => [numeric]
           SELECT 1.5 UNION SELECT 1 UNION SELECT $1 UNION SELECT 1 FROM orders WHERE order_id = $1 => [numeric]
           SELECT 1 FROM orders WHERE $1 IS NULL OR order_id = ANY ($2) OR total = $1 => [numeric, bigint[]]

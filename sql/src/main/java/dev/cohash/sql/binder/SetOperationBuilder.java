@@ -41,13 +41,15 @@ final class SetOperationBuilder {
   List<BoundQuery> bindOperands(
       List<ParsedQuery> operands, Function<ParsedQuery, BoundQuery> binder) {
     List<BoundQuery> boundOperands = new ArrayList<>();
-    Map<Integer, Expression> valuesByColumn = new HashMap<>();
+    Map<Integer, List<Expression>> valuesByColumn = new HashMap<>();
     for (ParsedQuery operand : operands) {
       BoundQuery query = binder.apply(operand);
       boundOperands.add(query);
       if (context.getParameters().isInferringTypes()) {
         for (int index = 0; index < query.fields().size(); index++) {
-          valuesByColumn.merge(index, query.fields().get(index).value(), this::inferCommonType);
+          List<Expression> values = valuesByColumn.computeIfAbsent(index, _ -> new ArrayList<>());
+          values.add(query.fields().get(index).value());
+          inferCommonType(values);
         }
       }
     }
@@ -55,14 +57,18 @@ final class SetOperationBuilder {
   }
 
   /**
-   * Gives an untyped parameter the other value's type, and returns a value of their common type.
+   * Once one of {@code values} has a type, which only the first and the last can, types the
+   * parameters among them and replaces all by one value of their common type.
    */
-  private Expression inferCommonType(Expression left, Expression right) {
-    if (Coercer.isUnknown(left) && Coercer.isUnknown(right)) {
-      return left instanceof Variable ? left : right;
+  private void inferCommonType(List<Expression> values) {
+    if (values.size() == 1
+        || (Coercer.isUnknown(values.getFirst()) && Coercer.isUnknown(values.getLast()))) {
+      return;
     }
-    return Expressions.createNull(
-        context.getCoercer().unifyTypes(operator.name(), List.of(left, right)).getFirst().type());
+    DataType type =
+        context.getCoercer().unifyTypesPairwise(operator.name(), values).getFirst().type();
+    values.clear();
+    values.add(Expressions.createNull(type));
   }
 
   BoundQuery buildQuery(List<BoundQuery> operands) {
