@@ -3,6 +3,7 @@ package dev.cohash.rpc;
 import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.OutOfMemoryHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -66,8 +67,7 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   }
 
   static SqlException createHeapError() {
-    return new SqlException(
-        SqlState.PROGRAM_LIMIT_EXCEEDED,
+    return MemoryPool.createLimitError(
         "a message does not fit into the free part of the heap of %d bytes of a process"
             .formatted(Runtime.getRuntime().maxMemory()));
   }

@@ -16,6 +16,10 @@ import java.util.Set;
  * so one oversized query fails instead of its neighbors or the process. Thread-safe.
  */
 public final class MemoryPool {
+  /** The hint of every error from {@link #createLimitError}. */
+  public static final String LIMIT_HINT =
+      "Add a filter or a LIMIT, or group by fewer distinct values.";
+
   /** The other half holds garbage, the copy of a growing array, and small unaccounted objects. */
   private static final MemoryPool PROCESS_POOL =
       new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
@@ -207,9 +211,6 @@ public final class MemoryPool {
 
   /** Returns the error of a query that needs too much memory. */
   public static SqlException createLimitError(String message) {
-    return new SqlException(
-        SqlState.PROGRAM_LIMIT_EXCEEDED,
-        message,
-        "Add a filter or a LIMIT, or group by fewer distinct values.");
+    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, LIMIT_HINT);
   }
 }

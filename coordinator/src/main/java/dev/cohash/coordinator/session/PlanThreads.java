@@ -8,6 +8,7 @@ import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
 import dev.cohash.coordinator.session.OverloadDetector.Load;
 import dev.cohash.estimation.ExecutionPhase;
+import dev.cohash.estimation.round.SizeErrors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -102,8 +103,7 @@ final class PlanThreads<T> {
       if (phase == ExecutionPhase.LARGE_FINAL_PLAN) {
         startGroupSample();
       }
-    } else if (planError.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
-        && phase == ExecutionPhase.BROADCASTING) {
+    } else if (SizeErrors.isSizeError(planError) && phase == ExecutionPhase.BROADCASTING) {
       alternatives.releaseFailedPlan();
       var _ = startSmallestSample();
     } else {

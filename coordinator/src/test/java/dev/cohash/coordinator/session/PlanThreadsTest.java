@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.coordinator.session.OverloadDetector.Load;
@@ -93,14 +94,18 @@ class PlanThreadsTest {
   @Test
   void smallestSampleReplacesAnOversizedBroadcast() throws TimeoutException {
     phase = ExecutionPhase.BROADCASTING;
-    failPlan(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    result.completeExceptionally(MemoryPool.createLimitError("the broadcast exhausts the memory"));
     smallestSample = () -> "smallest";
     assertThat(runQuery(TIMEOUT_MILLIS)).isEqualTo("smallest");
     assertThat(hasReleasedPlan).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"IRREDUCIBLE, PROGRAM_LIMIT_EXCEEDED", "BROADCASTING, DIVISION_BY_ZERO"})
+  @CsvSource({
+    "IRREDUCIBLE, PROGRAM_LIMIT_EXCEEDED",
+    "BROADCASTING, DIVISION_BY_ZERO",
+    "BROADCASTING, PROGRAM_LIMIT_EXCEEDED"
+  })
   void smallestSampleHidesNoDataErrorAndNoLimitOfAnExactQuery(
       ExecutionPhase planPhase, SqlState state) {
     phase = planPhase;

@@ -2,7 +2,7 @@ package dev.cohash.dispatch.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.ResultSource;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -205,11 +205,10 @@ final class PollResponder {
   static @Nullable RemoteError checkRowBytes(byte[] rows) {
     return rows.length <= MAX_ROW_BYTES
         ? null
-        : new RemoteError(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a partial result of %d bytes exceeds the limit of %d bytes"
-                .formatted(rows.length, MAX_ROW_BYTES),
-            null);
+        : RemoteError.fromThrowable(
+            MemoryPool.createLimitError(
+                "a partial result of %d bytes exceeds the limit of %d bytes"
+                    .formatted(rows.length, MAX_ROW_BYTES)));
   }
 
   private void sendReport(@Nullable PartialResult result) {

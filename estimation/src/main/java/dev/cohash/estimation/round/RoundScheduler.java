@@ -154,7 +154,7 @@ public final class RoundScheduler {
     try {
       return runStage(broadcast.input(), laterRoundCount);
     } catch (SqlException error) {
-      throw error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+      throw SizeErrors.isSizeError(error)
           ? new SqlException(
               error.getSqlState(),
               requireNonNull(error.getMessage()),

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broadcasts a subquery of 500 columns, of which 100,000 rows fit. */
 final class BroadcastLimitTest {
@@ -65,6 +66,24 @@ final class BroadcastLimitTest {
         .isThrownBy(() -> queryRows(connection, formatJoin(key, value, clauses)))
         .withMessageContainingAll("more than 100000 rows", "DISTRIBUTED BY the join key")
         .satisfies(error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+  }
+
+  /** The rows are in several partitions, so the smallest sample lacks some of them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(length(repeat('x', CASE sales.id WHEN %d THEN 2000000 + sales.id ELSE o.id END))) FROM sales LEFT JOIN (SELECT id, sku FROM offers WHERE id <= 8) o USING (sku)",
+        "SELECT sum(text_length) FROM sales LEFT JOIN (SELECT sku, max(length(repeat('x', CASE id WHEN %d THEN 2000000 ELSE 1 END))) AS text_length FROM offers WHERE id <= 8 GROUP BY sku) o USING (sku)"
+      })
+  void reportsTheLimitErrorOfASingleRow(String sqlTemplate) throws SQLException {
+    execute(connection, "SET cohash.answer_mode = best_effort");
+    for (int id = 1; id <= 8; id++) {
+      String sql = sqlTemplate.formatted(id);
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(() -> queryRows(connection, sql))
+          .withMessageNotContaining("DISTRIBUTED BY the join key")
+          .satisfies(error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+    }
   }
 
   /** Each of the 200,000 offers matches one sale. */
