@@ -15,7 +15,6 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -13,6 +13,7 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.PlanFacts;
 import dev.cohash.estimation.bounds.Range;
 import java.math.BigDecimal;
 import java.util.ArrayList;

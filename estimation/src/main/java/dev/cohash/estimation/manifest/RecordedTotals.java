@@ -7,6 +7,7 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.estimation.bounds.PlanFacts;
 import dev.cohash.estimation.bounds.Range;
 import java.util.Collection;
 import java.util.List;

@@ -22,6 +22,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.PlanFacts;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.RangeEvaluator;
 import dev.cohash.estimation.bounds.ValueEncoding;

@@ -15,6 +15,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.PlanFacts;
 import dev.cohash.estimation.bounds.Range;
 import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.List;

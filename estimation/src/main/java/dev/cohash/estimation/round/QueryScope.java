@@ -15,7 +15,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.manifest.PlanFacts;
+import dev.cohash.estimation.bounds.PlanFacts;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

@@ -1,4 +1,4 @@
-package dev.cohash.estimation.manifest;
+package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.plan.Expressions.createNull;
 import static java.util.Objects.requireNonNull;
@@ -15,9 +15,6 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.RoundingErrors;
-import dev.cohash.estimation.bounds.ValueEncoding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +49,7 @@ public final class PlanFacts {
   /**
    * Returns the inlined argument if {@code variable} is its LAG or LEAD by 1, without a default.
    */
-  Optional<Expression> findAdjacentValue(Variable variable) {
+  public Optional<Expression> findAdjacentValue(Variable variable) {
     if (!(getDefiningNode(variable) instanceof PlanNode.Window window)) {
       return Optional.empty();
     }
@@ -95,7 +92,7 @@ public final class PlanFacts {
     return Optional.empty();
   }
 
-  static int getColumnIndex(PlanNode.Scan scan, Variable variable) {
+  public static int getColumnIndex(PlanNode.Scan scan, Variable variable) {
     return scan.columnIndexes().get(scan.outputs().indexOf(variable));
   }
 
