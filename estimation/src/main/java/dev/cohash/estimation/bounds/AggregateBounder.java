@@ -112,7 +112,7 @@ public final class AggregateBounder {
           call.output(),
           boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction));
     }
-    for (Variable key : unseenGroups.listEstimatedKeys()) {
+    for (Variable key : unseenGroups.listBoundedKeys()) {
       currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
       values.put(key, boundKey(key, reduction));
     }

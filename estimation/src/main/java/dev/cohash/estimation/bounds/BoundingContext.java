@@ -19,6 +19,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -247,6 +248,19 @@ public final class BoundingContext {
         node ->
             node instanceof PlanNode.Aggregate aggregate
                 && Plans.containsMatch(aggregate.input(), logicalPlan::equals));
+  }
+
+  /** Returns whether a join key of a broadcast relation is computed from {@code variable}. */
+  boolean isBroadcastJoinKey(Variable variable) {
+    return Plans.containsMatch(
+        facts.query(),
+        node ->
+            node instanceof PlanNode.Join join
+                && join.right() instanceof PlanNode.Broadcast(PlanNode rows)
+                && join.keys().stream()
+                    .map(JoinKey::right)
+                    .map(new PlanFacts(rows)::inlineProjections)
+                    .anyMatch(key -> Expressions.getVariables(key).contains(variable)));
   }
 
   /**

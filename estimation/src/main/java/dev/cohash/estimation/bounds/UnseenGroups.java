@@ -47,8 +47,16 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
     return new UnseenRows(ranges, rows.frequency().dropSample(), null);
   }
 
+  /**
+   * Returns the estimated keys that get bounds. A broadcast join needs exact keys to hash, so for
+   * it each other value of the key is an unseen group.
+   */
+  List<Variable> listBoundedKeys() {
+    return listEstimatedKeys().stream().filter(key -> !context.isBroadcastJoinKey(key)).toList();
+  }
+
   /** Returns the uncertain keys that depend on an aggregate or a window function. */
-  List<Variable> listEstimatedKeys() {
+  private List<Variable> listEstimatedKeys() {
     return aggregate.keys().stream()
         .filter(
             key ->
@@ -94,7 +102,9 @@ record UnseenGroups(PlanNode.Aggregate aggregate, BoundedPlan input, BoundingCon
           aggregateUnseenRows(
               new UnseenRows(ranges, UnseenRows.Frequency.createLimited((double) rowCount), null));
     }
-    if (context.requiresHardBounds() || input.state().isWeighted()) {
+    if (context.requiresHardBounds()
+        || input.state().isWeighted()
+        || !listBoundedKeys().equals(listEstimatedKeys())) {
       return Optional.of(groups);
     }
     // Unless these rows stand for the missing rows of a broadcast, the bounds of the seen groups

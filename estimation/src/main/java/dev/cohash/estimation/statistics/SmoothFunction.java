@@ -60,12 +60,23 @@ public final class SmoothFunction {
     if (isArithmetic
         && Expressions.getVariables(expression).size() > 1
         && totals.containsAll(Expressions.getVariables(expression))
+        && !hasGuardOutsideDivisor(expression)
         && isSmooth(expression, totals)) {
       found.add(expression);
     } else {
       Expressions.getOperands(expression)
           .forEach(operand -> collectExpressions(operand, totals, found));
     }
+  }
+
+  /** A zero divisor leaves the function undefined, but no other guard survives linearization. */
+  private static boolean hasGuardOutsideDivisor(Expression expression) {
+    return expression instanceof Call call
+        && switch (call.function()) {
+          case CASE -> true;
+          case DIVIDE -> hasGuardOutsideDivisor(call.arguments().getFirst());
+          default -> call.arguments().stream().anyMatch(SmoothFunction::hasGuardOutsideDivisor);
+        };
   }
 
   private static boolean isSmooth(Expression expression, Set<Variable> totals) {

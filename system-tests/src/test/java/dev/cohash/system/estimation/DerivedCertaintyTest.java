@@ -2,6 +2,8 @@ package dev.cohash.system.estimation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.demo.client.ResultTable;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -57,6 +59,8 @@ final class DerivedCertaintyTest {
   @ValueSource(
       strings = {
         UNITED_TOTALS,
+        "SELECT 0 AS k, count(net) AS v FROM (SELECT sum(amount) - nullif(count(factor), 0) AS net FROM sales GROUP BY id % 10) t",
+        "SELECT 0 AS k, count(*) AS v FROM sales WHERE id IN (SELECT count(*) + 2000 FROM sales WHERE store = 1 UNION SELECT 0)",
         "SELECT 0 AS k, sum(v) AS v FROM (" + UNITED_TOTALS + ") t",
         "SELECT DISTINCT store AS k, sum(amount) AS v FROM sales GROUP BY store",
         "SELECT DISTINCT store AS k, sum(amount) OVER (PARTITION BY store) AS v FROM sales",
@@ -92,6 +96,19 @@ final class DerivedCertaintyTest {
     }
     assertThat(intervalCount).isGreaterThanOrEqualTo(DRAW_COUNT);
     assertThat(missCount).as(sql).isLessThanOrEqualTo(intervalCount / 10);
+  }
+
+  @Test
+  void hashesABroadcastOfEstimatedKeys() {
+    assertThat(
+            warehouse
+                .prepareQuery(
+                    "SELECT count(*) AS v FROM sales WHERE amount IN (SELECT a FROM (SELECT min(amount) AS a FROM sales GROUP BY id % 500) t GROUP BY a HAVING count(*) > 5)")
+                .listFragmentPlans(90, new SplittableRandom(1)))
+        .anyMatch(
+            plan ->
+                Plans.containsMatch(
+                    plan, node -> node instanceof PlanNode.Join join && !join.keys().isEmpty()));
   }
 
   @Test

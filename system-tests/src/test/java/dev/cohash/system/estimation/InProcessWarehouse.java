@@ -18,6 +18,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.PlanPrinter;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
@@ -397,6 +398,18 @@ public final class InProcessWarehouse implements AutoCloseable {
             return result;
           };
       return rowCount;
+    }
+
+    /** Returns the plans that the nodes receive in {@link #runSample}. */
+    List<PlanNode> listFragmentPlans(double percent, SplittableRandom random) {
+      List<PlanNode> plans = new ArrayList<>();
+      holder =
+          (fragment, result) -> {
+            plans.add(fragment.plan());
+            return result;
+          };
+      runSample(percent, random);
+      return plans;
     }
 
     public ResultTable computeTruth() {
