@@ -164,7 +164,7 @@ On three cores of a shared AMD EPYC machine, runs of 240 to 300 s:
 ## What it cannot show
 
 - **Power loss, locally.** SIGKILL keeps the page cache, so only real machines test fsync. The local driver also has no
-  network partition, slow disk, clock skew, file corruption or change of membership.
+  one-way partition, slow disk, clock skew, file corruption or change of membership.
 - **Two copies of each batch.** It sees that batches survive the wipes that occur, and that none is acknowledged while one
   node runs. It does not look at disks, and the final audit reads only one replica of each partition.
 - **Which partitions an approximate answer used.** One that is counted twice shows only in per-customer rows or as bias.
