@@ -19,7 +19,6 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.estimation.manifest.PlanFacts;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
