@@ -10,5 +10,4 @@ Models that tested independently saw these once, or inferred them from the code.
 | `IN` over grouped extremes gets `54000` at a 90% sample with 900 MiB heaps | Once |
 | Four batches with schema changes that 0.2.0 stored get `23505`, `42P01` or `42P07` when they are resent | Once each |
 | `RESTORE`, repeated at once after a damaged file was repaired, returned the earlier `58030` | Once; it succeeded 8 s later |
-| After one of two nodes was replaced beside a copied coordinator directory, an `INSERT` got `40001` ("no node has id 1") | Once |
 | `RoundScheduler.executeInTime` samples after any `54000`, which may hide the limit error of one value | From the code |
