@@ -6,7 +6,7 @@
 - **Fix.** The last step before the acknowledgement, of a resend too, asks the holders and replicas which deltas they have (`CopyConfirmer`). If fewer than two have one, the
   command `AddHolders` names a reachable node, which fetches it. After 60 s without two copies the client gets 08007.
 - **Rejected.** Asking before the commit passes the script, but leaves open the commit and the wait for the nodes, which takes up to minutes for a large batch.
-- **Tests.** `LastCopyTest`, and the script `k11_acknowledged_with_one_copy.py`.
+- **Tests.** `LastCopyTest`, and the script `acknowledged_batch_has_one_copy.py`.
 - **Cost.** One more round trip for each batch, answered from memory. A holder that pauses during a commit delays the acknowledgement by the timeouts of that request and of a poll, 3 s.
   `WithheldVersionTest` expected an acknowledgement while all nodes were paused; it now expects the version to be published in the same time, and the acknowledgement after they resume.
 

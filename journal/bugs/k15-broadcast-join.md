@@ -5,7 +5,7 @@
 - **Cause.** Every node decodes and indexes the whole broadcast before its first partition, so the second round had no partial result.
 - **Fix.** A query whose broadcast rounds still run at 1/8 of its timeout also runs on [its smallest sample](../../docs/dispatch.md#the-fallback-answer), whose broadcast is smaller by the same factor.
   A broadcast that cannot arrive before the last round ends is not sent.
-- **Tests.** `FinalPlanDeadlineTest.largeBroadcastIsEstimatedFromTheSmallestSample`, `PlanThreadsTest`, `DispatchScenarioTest.sendsNoFragmentThatCannotArriveInTime` and `sendsNoBroadcastThatCannotArriveBeforeTheLastRoundEnds`, and the script `k15_broadcast_join.py`.
+- **Tests.** `FinalPlanDeadlineTest.largeBroadcastIsEstimatedFromTheSmallestSample`, `PlanThreadsTest`, `DispatchScenarioTest.sendsNoFragmentThatCannotArriveInTime` and `sendsNoBroadcastThatCannotArriveBeforeTheLastRoundEnds`, and the script `broadcast_join_misses_deadline.py`.
 - **What failed.** Starting at 1/3 left 2 of 8 refused: the large broadcast reached the nodes first, and took their cores. Starting at 1/8 left 1 or 2, since nodes still decoded the previous query's broadcast.
   Sending every broadcast that could arrive by the deadline itself left 1 of 8. In a trace, each such round ended without a partition, and one delayed the start of the next query by 0.3 s.
 - **Cost.** Each such query runs 1.25% of the partitions twice. The answer has the wide intervals of an [incomplete broadcast](../../docs/joins.md).

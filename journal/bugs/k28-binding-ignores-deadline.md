@@ -4,4 +4,4 @@ Known before, and reproduced by a model, testing independently: an `IN` list of 
 
 The lexer, the parser and the binder now pass [checkpoints](constant-folding-hangs.md). While a text is parsed, its first token decides
 whether `cohash.deadline` applies; a write is limited only by `cohash.max_deadline`. The test is the regression script
-`k28_binding_ignores_deadline.py`.
+`binding_ignores_deadline.py`.

@@ -22,7 +22,7 @@ A running majority of confirmed coordinators can confirm it instead, so a rollin
 | Epochs for the entries of the released formats | A coordinator that has them only in a snapshot would compute another history. |
 | Wait for all nodes but one | Loads would not need half of the nodes, but 2,000 nodes are rarely all up. |
 
-- **Tests.** `DivergedLogTest`, `StateHistoryTest`, `LastCopyTest`, and the script `k4_restored_majority_is_exact.py`.
+- **Tests.** `DivergedLogTest`, `StateHistoryTest`, `LastCopyTest`, and the script `restored_majority_is_exact.py`.
 - **Cost.** After a majority of the coordinators restarts, answers are approximate and writes fail while half of the nodes or more are down.
   `DECOMMISSION NODE` works meanwhile, for nodes that are destroyed. While more than half are down, a batch commits but its client gets 08007 after 60 s. Each Raft message carries up to 256 epochs of three numbers.
 - **What remains.** Nodes hear of a schema or role change without rows at the leader's next poll, normally within half a second, and not before its acknowledgement.

@@ -5,14 +5,16 @@ A query below 95% is extended to 1,000 draws. Prints the coverage and the draw c
 """
 import subprocess
 import sys
+from pathlib import Path
 
 url, query_file, draw_count, percents, query_numbers = sys.argv[1:]
-queries = open(query_file).read().splitlines()
+queries = Path(query_file).read_text().splitlines()
 
 
 def run_script(script):
     script = "SET client_min_messages = error; SET cohash.deadline = '30s';\n" + script
-    output = subprocess.run(["psql", url, "-XqAt", "-v", "ON_ERROR_STOP=1"], input=script, text=True, stdout=subprocess.PIPE, check=True)
+    command = ["psql", url, "-XqAt", "-v", "ON_ERROR_STOP=1"]
+    output = subprocess.run(command, input=script, text=True, stdout=subprocess.PIPE, check=True)
     return [line.split("|") for line in output.stdout.splitlines()]
 
 

@@ -1,6 +1,6 @@
 """P4: INSERT ... WHERE NOT EXISTS is acknowledged only when the rows that it omits are on two nodes.
 
-An insertion commits while one of two nodes is destroyed, as in k11_acknowledged_with_one_copy.py, and so is not
+An insertion commits while one of two nodes is destroyed, as in acknowledged_batch_has_one_copy.py, and so is not
 acknowledged. The client retries it with WHERE NOT EXISTS, without a batch id.
 
 Expected: the retry is not acknowledged while only one node exists. With the bug, it reads the row, omits it and succeeds.

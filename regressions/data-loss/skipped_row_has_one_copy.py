@@ -1,6 +1,6 @@
 """P4: ON CONFLICT DO NOTHING is acknowledged only when the rows that it skips are on two nodes.
 
-An insertion commits while one of two nodes is destroyed, as in k11_acknowledged_with_one_copy.py, and so is not
+An insertion commits while one of two nodes is destroyed, as in acknowledged_batch_has_one_copy.py, and so is not
 acknowledged. The client sends it again without a batch id.
 
 Expected: the retry is not acknowledged while only one node exists. With the bug, it skips the row and succeeds.
