@@ -1,5 +1,13 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.transaction.ResendGuard;
+import dev.cohash.coordinator.role.RoleManager;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.coordinator.transaction.StatementRecorder;
+import dev.cohash.coordinator.transaction.TemporaryTables;
+import dev.cohash.coordinator.transaction.Transaction;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
@@ -107,10 +115,10 @@ public final class Session implements ClientSession {
         };
     queryRunner =
         new QueryRunner(
-            services, settings, user, client.memory(), this::applyWrites, this::applySchemaChanges);
+            services.metadata(), services.dispatcher(), services.overload(), services.monitoring(), settings, user, client.memory(), this::applyWrites, this::applySchemaChanges);
     transaction =
         new Transaction(
-            services,
+            services.metadata(), services.loader(), services.monitoring(),
             loginRole,
             settings,
             temporaryTables,

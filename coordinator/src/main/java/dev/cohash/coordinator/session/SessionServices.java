@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.coordinator.query.OverloadDetector;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;

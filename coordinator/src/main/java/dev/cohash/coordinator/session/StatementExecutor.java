@@ -1,5 +1,10 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.role.RoleManager;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;

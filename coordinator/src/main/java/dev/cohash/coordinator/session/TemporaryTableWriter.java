@@ -1,5 +1,8 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.transaction.TemporaryTables;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;

@@ -1,4 +1,4 @@
-/** Client sessions: settings, transactions and the execution of statements. */
+/** Client sessions, and the execution of their statements. */
 @NullMarked
 package dev.cohash.coordinator.session;
 

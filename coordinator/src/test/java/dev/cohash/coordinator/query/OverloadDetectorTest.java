@@ -1,10 +1,10 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.QueryBudget;
-import dev.cohash.coordinator.session.OverloadDetector.Load;
-import dev.cohash.coordinator.session.OverloadDetector.OpenQuery;
+import dev.cohash.coordinator.query.OverloadDetector.Load;
+import dev.cohash.coordinator.query.OverloadDetector.OpenQuery;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

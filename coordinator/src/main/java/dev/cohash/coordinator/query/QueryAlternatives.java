@@ -1,9 +1,9 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
-import dev.cohash.coordinator.session.OverloadDetector.Load;
+import dev.cohash.coordinator.query.OverloadDetector.Load;
 import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.engine.GroupSampler;

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +8,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.QueryFutures;
-import dev.cohash.coordinator.session.OverloadDetector.Load;
+import dev.cohash.coordinator.query.OverloadDetector.Load;
 import dev.cohash.estimation.ExecutionPhase;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.HashMultiset;

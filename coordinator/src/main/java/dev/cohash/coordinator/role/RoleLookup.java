@@ -1,5 +1,8 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.role;
 
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.coordinator.settings.SettingValues;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.QueryBudget;

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
@@ -7,10 +7,10 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Finds the tables that a bound plan reads, also in its subqueries. */
-final class ScannedTables {
+public final class ScannedTables {
   private ScannedTables() {}
 
-  static Set<Integer> listTableIds(PlanNode plan) {
+  public static Set<Integer> listTableIds(PlanNode plan) {
     Set<Integer> tableIds = new TreeSet<>();
     PlanNode _ = collectTableIds(plan, tableIds);
     return tableIds;

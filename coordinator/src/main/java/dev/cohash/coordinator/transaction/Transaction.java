@@ -1,5 +1,11 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
+import dev.cohash.coordinator.query.ScannedTables;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.load.LoadService;
+import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -38,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * The transaction state of a session. Its rows and schema changes commit in one log entry; it holds
  * nothing until it writes. While the status is IDLE, work belongs to an implicit transaction.
  */
-final class Transaction {
+public final class Transaction {
   private static final long BASE_SAVEPOINT_BYTES = 512;
   private static final int MAX_SAVEPOINT_COUNT = 1_000;
 
@@ -55,7 +61,9 @@ final class Transaction {
   private final TemporaryTables temporaryTables;
   private final SchemaChanges schemaChanges;
   private final BatchAttempt attempt;
-  private final SessionServices services;
+  private final MetadataService metadata;
+  private final LoadService loader;
+  private final Monitoring monitoring;
   private final Role loginRole;
   private final BooleanSupplier isCancelled;
   private final Consumer<Notice> noticeListener;
@@ -92,8 +100,8 @@ final class Transaction {
   private record Savepoint(
       String name, Runnable restoreState, @Nullable Long writeRevision, long byteCount) {}
 
-  Transaction(
-      SessionServices services,
+  public Transaction(
+      MetadataService metadata, LoadService loader, Monitoring monitoring,
       Role loginRole,
       SessionSettings settings,
       TemporaryTables temporaryTables,
@@ -101,7 +109,9 @@ final class Transaction {
       BooleanSupplier isCancelled,
       Consumer<Notice> noticeListener,
       WriteListener writeListener) {
-    this.services = services;
+    this.metadata = metadata;
+    this.loader = loader;
+    this.monitoring = monitoring;
     this.loginRole = loginRole;
     this.settings = settings;
     this.temporaryTables = temporaryTables;
@@ -109,19 +119,19 @@ final class Transaction {
     this.isCancelled = isCancelled;
     this.noticeListener = noticeListener;
     this.writeListener = writeListener;
-    schemaChanges = new SchemaChanges(services.metadata());
-    attempt = new BatchAttempt(services.metadata(), settings, temporaryTables, noticeListener);
+    schemaChanges = new SchemaChanges(metadata);
+    attempt = new BatchAttempt(metadata, settings, temporaryTables, noticeListener);
   }
 
-  TransactionStatus getStatus() {
+  public TransactionStatus getStatus() {
     return status;
   }
 
-  int getSavepointCount() {
+  public int getSavepointCount() {
     return savepoints.size();
   }
 
-  Instant getStartTime() {
+  public Instant getStartTime() {
     if (startTime == null) {
       startTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
     }
@@ -129,7 +139,7 @@ final class Transaction {
   }
 
   /** Returns the {@code now()} of a write, which in a resend is that of the first attempt. */
-  Instant getWriteTime() {
+  public Instant getWriteTime() {
     return attempt
         .findFirstAttempt()
         .flatMap(BatchDigest::parseDigest)
@@ -152,12 +162,12 @@ final class Transaction {
     return hasWriteReadTables;
   }
 
-  BatchAttempt getAttempt() {
+  public BatchAttempt getAttempt() {
     return attempt;
   }
 
   /** Called before each statement that reads or writes. */
-  void fixAccessMode() {
+  public void fixAccessMode() {
     isAccessModeFixed = true;
     detachAccessMode();
   }
@@ -169,7 +179,7 @@ final class Transaction {
   }
 
   /** Called after a statement that has made a read-only transaction writable. */
-  void checkAccessModeNotFixed() {
+  public void checkAccessModeNotFixed() {
     if (isAccessModeFixed) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
@@ -178,18 +188,18 @@ final class Transaction {
   }
 
   /** Records that the session's role must still have {@code level} at the commit. */
-  void requireAccess(AccessLevel level) {
+  public void requireAccess(AccessLevel level) {
     writeListener.recordWrite();
     if (requiredLevel == null || level.includesLevel(requiredLevel)) {
       requiredLevel = level;
     }
   }
 
-  void checkNotFailed() {
+  public void checkNotFailed() {
     status.checkNotFailed();
   }
 
-  void checkWritable(String commandName) {
+  public void checkWritable(String commandName) {
     if (settings.isReadOnly()) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
@@ -198,7 +208,7 @@ final class Transaction {
   }
 
   /** Refuses a statement that a rollback could not undo, and that sees only committed writes. */
-  void checkNoBlock(String commandName) {
+  public void checkNoBlock(String commandName) {
     if (status != TransactionStatus.IDLE) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
@@ -213,7 +223,7 @@ final class Transaction {
     }
   }
 
-  void checkInBlock(String commandName) {
+  public void checkInBlock(String commandName) {
     if (status == TransactionStatus.IDLE) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
@@ -221,9 +231,9 @@ final class Transaction {
     }
   }
 
-  LoadBatch getBatch() {
+  public LoadBatch getBatch() {
     if (batch == null) {
-      LoadBatch openedBatch = services.loader().openBatch(isCancelled);
+      LoadBatch openedBatch = loader.openBatch(isCancelled);
       batch = openedBatch;
       openedBatch.setCatalogOverlay(schemaChanges.getOverlay());
       attempt
@@ -252,7 +262,7 @@ final class Transaction {
   }
 
   /** Returns {@code query} as it reads the tables after the transaction's writes. */
-  QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
+  public QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
     hasObservedState |= query.readsUserTable();
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
     schemaChanges.recordRead(tableIds, catalog, latestVersion);
@@ -268,7 +278,7 @@ final class Transaction {
   }
 
   /** Returns the batch for a statement that writes rows of {@code target}. */
-  LoadBatch getBatchFor(Table target, ConflictAction onConflict) {
+  public LoadBatch getBatchFor(Table target, ConflictAction onConflict) {
     if (onConflict == ConflictAction.REPLACE) {
       schemaChanges.checkNotReloaded(target);
       retainConcurrentWrites(target);
@@ -279,7 +289,7 @@ final class Transaction {
   }
 
   /** Applies {@link SchemaChanges#checkRemoval} to each table that a DELETE reaches. */
-  void checkDeletion(Table target, Catalog catalog) {
+  public void checkDeletion(Table target, Catalog catalog) {
     schemaChanges.checkRemoval(target);
     retainConcurrentWrites(target);
     for (Table child : catalog.tables()) {
@@ -295,7 +305,7 @@ final class Transaction {
   }
 
   /** Returns {@code committed} with the transaction's schema changes. */
-  ClusterState applySchemaChanges(ClusterState committed) {
+  public ClusterState applySchemaChanges(ClusterState committed) {
     try {
       return schemaChanges.getOverlay().applyChanges(committed);
     } catch (SqlException e) {
@@ -313,22 +323,22 @@ final class Transaction {
   }
 
   /** Returns the notices of {@code change}, which was bound against {@code state}. */
-  List<String> changeCatalog(CatalogChange change, ClusterState state) {
+  public List<String> changeCatalog(CatalogChange change, ClusterState state) {
     return schemaChanges.addChange(change, state, batch);
   }
 
   /** Returns the table that the last {@link #changeCatalog} created, with its reserved id. */
-  Table getCreatedTable() {
+  public Table getCreatedTable() {
     return ((CatalogChange.CreateReservedTable) schemaChanges.getOverlay().getChanges().getLast())
         .table();
   }
 
-  void truncateTables(List<Table> tables, long readVersion) {
+  public void truncateTables(List<Table> tables, long readVersion) {
     schemaChanges.recordRemovals(tables, readVersion);
     tables.forEach(getBatch()::truncateTable);
   }
 
-  void beginExplicitly() {
+  public void beginExplicitly() {
     if (status != TransactionStatus.IDLE) {
       sendWarning(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     }
@@ -338,7 +348,7 @@ final class Transaction {
   }
 
   /** Called before a statement that may write. */
-  void recordWrite() {
+  public void recordWrite() {
     writeRevision++;
   }
 
@@ -346,7 +356,7 @@ final class Transaction {
     return Objects.equals(savepoint.writeRevision(), writeRevision);
   }
 
-  void createSavepoint(String name) {
+  public void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
     long byteCount =
         BASE_SAVEPOINT_BYTES
@@ -410,7 +420,7 @@ final class Transaction {
     return savepoint;
   }
 
-  void releaseSavepoint(String name) {
+  public void releaseSavepoint(String name) {
     checkInBlock("RELEASE SAVEPOINT");
     Savepoint _ = removeSavepoints(name);
   }
@@ -419,7 +429,7 @@ final class Transaction {
    * Discards all written rows or none, since a batch cannot be undone in part. A resend stores
    * none.
    */
-  void rollBackToSavepoint(String name) {
+  public void rollBackToSavepoint(String name) {
     checkInBlock("ROLLBACK TO SAVEPOINT");
     Savepoint savepoint = removeSavepoints(name);
     savepoints.add(savepoint);
@@ -439,7 +449,7 @@ final class Transaction {
   }
 
   /** Executes COMMIT or ROLLBACK, and returns its command tag. */
-  String endExplicitly(boolean commit) {
+  public String endExplicitly(boolean commit) {
     if (status == TransactionStatus.IDLE) {
       sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
@@ -462,7 +472,7 @@ final class Transaction {
     return commits ? "COMMIT" : "ROLLBACK";
   }
 
-  void commitImplicitly() {
+  public void commitImplicitly() {
     if (status != TransactionStatus.IDLE) {
       return;
     }
@@ -501,7 +511,7 @@ final class Transaction {
     if (hasBatch || Cbor.encodeValue(changes).length > MAX_SCHEMA_ENTRY_BYTES) {
       commitBatch(request);
     } else if (!changes.catalogChanges().isEmpty()) {
-      services.metadata().commitSchemaChanges(changes);
+      metadata.commitSchemaChanges(changes);
       schemaChanges.recordCommit(changes);
     }
     writeListener.recordCommit();
@@ -509,7 +519,7 @@ final class Transaction {
 
   private void commitBatch(CommitRequest request) {
     LoadResult result =
-        services.monitoring().getBatchLog().commitBatch(loginRole.name(), getBatch(), request);
+        monitoring.getBatchLog().commitBatch(loginRole.name(), getBatch(), request);
     if (result.repeated()) {
       noticeListener.accept(
           Notice.createNotice(
@@ -524,7 +534,7 @@ final class Transaction {
    * Discards the work so far, unless a savepoint has it. An explicit transaction then accepts only
    * its end.
    */
-  void abortWork() {
+  public void abortWork() {
     if (status == TransactionStatus.IN_TRANSACTION) {
       status = TransactionStatus.FAILED;
     }
@@ -535,7 +545,7 @@ final class Transaction {
     }
   }
 
-  void releaseResources(boolean committed) {
+  public void releaseResources(boolean committed) {
     writeListener.recordTransactionEnd();
     settings.endTransaction(committed);
     temporaryTables.endTransaction(committed);

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.settings;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -18,7 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The syntax of setting values. An {@link IllegalArgumentException} says what was expected. */
-final class SettingValues {
+public final class SettingValues {
   static final String OFF = "off";
   static final String LATEST = "latest";
 
@@ -33,7 +33,7 @@ final class SettingValues {
   private SettingValues() {}
 
   /** As in PostgreSQL, a number without a unit is in milliseconds. */
-  static Duration parseDuration(String text) {
+  public static Duration parseDuration(String text) {
     Matcher matcher = DURATION.matcher(text);
     Long unitMillis = matcher.matches() ? UNIT_MILLIS.get(matcher.group("unit")) : null;
     if (unitMillis == null) {

@@ -1,5 +1,7 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.role;
 
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
@@ -19,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The role of a session as of one catalog: what it may do, and the role changes that it asks for.
  */
-record RoleManager(Role role, Catalog catalog) {
+public record RoleManager(Role role, Catalog catalog) {
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_VALUE_LENGTH = 1024;
   private static final Pattern MD5_HASH = Pattern.compile("md5\\p{XDigit}{32}");
 
   /** Looks up {@code loginRole} again, so that a change applies to the next statement. */
-  static RoleManager resolveRole(Role loginRole, Catalog catalog) {
+  public static RoleManager resolveRole(Role loginRole, Catalog catalog) {
     Role role =
         catalog
             .findRole(loginRole.name())
@@ -42,11 +44,11 @@ record RoleManager(Role role, Catalog catalog) {
     return role.accessLevel() == AccessLevel.ADMIN;
   }
 
-  Viewer createViewer() {
+  public Viewer createViewer() {
     return new Viewer(role.name(), isAdmin());
   }
 
-  void checkAccess(AccessLevel requiredLevel, String commandName) {
+  public void checkAccess(AccessLevel requiredLevel, String commandName) {
     if (!role.accessLevel().includesLevel(requiredLevel)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -60,7 +62,7 @@ record RoleManager(Role role, Catalog catalog) {
     }
   }
 
-  static String getCommandName(RoleStatement statement) {
+  public static String getCommandName(RoleStatement statement) {
     return switch (statement) {
       case RoleStatement.Create _ -> "CREATE ROLE";
       case RoleStatement.Alter _, RoleStatement.SetDefault _ -> "ALTER ROLE";
@@ -68,7 +70,7 @@ record RoleManager(Role role, Catalog catalog) {
     };
   }
 
-  AccessLevel getRequiredLevel(RoleStatement statement) {
+  public AccessLevel getRequiredLevel(RoleStatement statement) {
     boolean changesOwnRole =
         switch (statement) {
           case RoleStatement.Alter alter ->
@@ -81,7 +83,7 @@ record RoleManager(Role role, Catalog catalog) {
   }
 
   /** Checks {@code statement}, and replaces its password by a verifier. */
-  RoleChange createChange(RoleStatement statement) {
+  public RoleChange createChange(RoleStatement statement) {
     return switch (statement) {
       case RoleStatement.Create create -> {
         checkLength("role name", create.name(), MAX_NAME_LENGTH);

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
@@ -6,7 +6,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
-import dev.cohash.coordinator.session.OverloadDetector.Load;
+import dev.cohash.coordinator.query.OverloadDetector.Load;
 import dev.cohash.estimation.ExecutionPhase;
 import dev.cohash.estimation.round.SizeErrors;
 import java.time.Duration;

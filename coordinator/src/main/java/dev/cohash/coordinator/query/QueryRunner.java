@@ -1,5 +1,10 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -37,8 +42,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Plans and runs the queries of one session, under its settings. */
-final class QueryRunner {
-  interface WriteOverlayFunction {
+public final class QueryRunner {
+  public interface WriteOverlayFunction {
     /** {@code latestVersion} is the load version that {@code query} reads unless one is pinned. */
     QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion);
   }
@@ -51,7 +56,10 @@ final class QueryRunner {
    */
   private static final Duration MIN_BINDING_TIME = Duration.ofMillis(50);
 
-  private final SessionServices services;
+  private final MetadataService metadata;
+  private final QueryDispatcher dispatcher;
+  private final OverloadDetector overload;
+  private final Monitoring monitoring;
   private final SessionSettings settings;
   private final String user;
   private final ClientMemory.Account memory;
@@ -68,8 +76,8 @@ final class QueryRunner {
   private volatile boolean cancelled;
   private volatile @Nullable QueryAlternatives runningQuery;
 
-  QueryRunner(
-      SessionServices services,
+  public QueryRunner(
+      MetadataService metadata, QueryDispatcher dispatcher, OverloadDetector overload, Monitoring monitoring,
       SessionSettings settings,
       String user,
       ClientMemory.Account memory,
@@ -77,25 +85,28 @@ final class QueryRunner {
       UnaryOperator<ClusterState> schemaOverlay) {
     this.schemaOverlay = schemaOverlay;
     this.writeOverlay = writeOverlay;
-    this.services = services;
+    this.metadata = metadata;
+    this.dispatcher = dispatcher;
+    this.overload = overload;
+    this.monitoring = monitoring;
     this.settings = settings;
     this.user = user;
     this.memory = memory;
   }
 
   /** Reads the latest state, within the part of the deadline that a query can spare. */
-  StateRead readState(long receiptNanos) {
+  public StateRead readState(long receiptNanos) {
     long waitNanos = createBudget(receiptNanos).getQuorumEndNanos() - System.nanoTime();
-    return services.metadata().readVisibleState(Duration.ofNanos(Math.max(0, waitNanos)));
+    return metadata.readVisibleState(Duration.ofNanos(Math.max(0, waitNanos)));
   }
 
   /** Reads the latest state for a statement that the deadline does not limit. */
-  StateRead readStateForWrite() {
-    return services.metadata().readVisibleState(MAX_QUORUM_WAIT);
+  public StateRead readStateForWrite() {
+    return metadata.readVisibleState(MAX_QUORUM_WAIT);
   }
 
   /** Answers an analyst's query. */
-  Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
+  public Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     StateRead pinned = pinVersion(read);
     return executeWithSettings(
         planQuery(query, read, pinned.state(), getDeadlineNanos(receiptNanos)),
@@ -104,7 +115,7 @@ final class QueryRunner {
   }
 
   /** Computes the rows that a write stores, which must be exact. */
-  Answer runExactQuery(QueryPlan query, StateRead read) {
+  public Answer runExactQuery(QueryPlan query, StateRead read) {
     StateRead pinned = pinVersion(read);
     long deadlineNanos = System.nanoTime() + settings.getMaxDeadline().toNanos();
     return executePlan(
@@ -119,7 +130,7 @@ final class QueryRunner {
    * Returns the evaluator for the recursive queries of one statement. Their steps must be exact, so
    * a query that has to be answered despite missing partitions cannot have a step that reads any.
    */
-  QueryEvaluator createEvaluator(StateRead read, long receiptNanos, boolean isQuery) {
+  public QueryEvaluator createEvaluator(StateRead read, long receiptNanos, boolean isQuery) {
     long deadlineNanos = getDeadlineNanos(receiptNanos, isQuery);
     return step -> {
       StateRead pinned = pinVersion(read);
@@ -142,7 +153,7 @@ final class QueryRunner {
     };
   }
 
-  List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
+  public List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
     StateRead pinned = pinVersion(read);
     ClusterState state = pinned.state();
     QueryPlan plan = planQuery(query, read, state, getDeadlineNanos(receiptNanos));
@@ -174,7 +185,7 @@ final class QueryRunner {
    * Precedes each step of a statement: parsing, describing and executing. A cancellation that
    * arrives between requests has no effect, and one within a request stops its next statement.
    */
-  void beginStatement(String sql, long receiptNanos) {
+  public void beginStatement(String sql, long receiptNanos) {
     statementSql = QueryLog.truncateText(sql);
     statementReceiptNanos = receiptNanos;
     if (!isInRequest) {
@@ -183,7 +194,7 @@ final class QueryRunner {
     }
   }
 
-  void endRequest() {
+  public void endRequest() {
     isInRequest = false;
   }
 
@@ -192,7 +203,7 @@ final class QueryRunner {
    *
    * @param isQuery whether {@code cohash.deadline} applies, and not only its maximum
    */
-  <T> T runBindingStep(BooleanSupplier isQuery, long receiptNanos, Supplier<T> step) {
+  public <T> T runBindingStep(BooleanSupplier isQuery, long receiptNanos, Supplier<T> step) {
     return runPlanningStep(
         () -> {
           checkCancellation();
@@ -204,11 +215,11 @@ final class QueryRunner {
         step);
   }
 
-  boolean isCancelled() {
+  public boolean isCancelled() {
     return cancelled;
   }
 
-  void cancelQuery() {
+  public void cancelQuery() {
     cancelled = true;
     QueryAlternatives query = runningQuery;
     if (query != null) {
@@ -228,12 +239,12 @@ final class QueryRunner {
     return version.isEmpty()
         ? read
         : new StateRead(
-            schemaOverlay.apply(services.metadata().getStateAtVersion(version.getAsLong())),
+            schemaOverlay.apply(metadata.getStateAtVersion(version.getAsLong())),
             read.linearizable(),
             // An acceptance does not complete the versions before it.
             Math.max(
                 read.incompletePartitionCount(),
-                services.metadata().countIncompletePartitions(version.getAsLong())));
+                metadata.countIncompletePartitions(version.getAsLong())));
   }
 
   private long getDeadlineNanos(long receiptNanos) {
@@ -258,7 +269,7 @@ final class QueryRunner {
         .ifPresent(
             version ->
                 new PinnedTableCheck(
-                        state.catalog(), version, services.metadata().listReplacedNames(version))
+                        state.catalog(), version, metadata.listReplacedNames(version))
                     .checkPlan(query.root()));
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid =
@@ -277,7 +288,7 @@ final class QueryRunner {
 
   /** After a discard, a row may reference one that another partition has lost or deleted. */
   private Catalog selectReliableCatalog(ClusterState state) {
-    return services.metadata().getLosses().isEmpty()
+    return metadata.getLosses().isEmpty()
         ? state.catalog()
         : state.catalog().retainParentKeys();
   }
@@ -318,7 +329,7 @@ final class QueryRunner {
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     int partitionCount = read.state().catalog().partitionCount();
-    int competitorCount = services.dispatcher().getQueryCount();
+    int competitorCount = dispatcher.getQueryCount();
     Supplier<Answer> execution =
         samplePercent == 100
                 && QueryExecutor.allowsApproximation(plan, mode)
@@ -333,8 +344,7 @@ final class QueryRunner {
                         dispatchPlan(plan, read, mode, percent, goal, endNanos))
             : () -> dispatchPlan(plan, read, mode, samplePercent, null, deadlineNanos);
     return plan.readsUserTable()
-        ? services
-            .monitoring()
+        ? monitoring
             .getQueryLog()
             .recordQuery(
                 user,
@@ -382,14 +392,14 @@ final class QueryRunner {
     double smallestPercent = Math.min(samplePercent, QueryAlternatives.SMALLEST_SAMPLE_PERCENT);
     try (DispatchedQuery query =
             !QueryExecutor.allowsApproximation(plan, mode) && samplePercent == 100
-                ? services.dispatcher().openExactQuery(state, user, deadlineNanos)
-                : services.dispatcher().openQuery(state, user, samplePercent, deadlineNanos);
+                ? dispatcher.openExactQuery(state, user, deadlineNanos)
+                : dispatcher.openQuery(state, user, samplePercent, deadlineNanos);
         QueryAlternatives alternatives =
             new QueryAlternatives(
                 query,
-                () -> services.dispatcher().openQuery(state, user, smallestPercent, deadlineNanos),
+                () -> dispatcher.openQuery(state, user, smallestPercent, deadlineNanos),
                 executorFactory,
-                services.overload(),
+                overload,
                 user,
                 budget)) {
       runningQuery = alternatives;

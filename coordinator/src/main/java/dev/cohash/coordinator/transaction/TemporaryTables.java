@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * The temporary tables and views of one session. They are in the coordinator's memory, and a query
  * carries their rows to the nodes. A rollback undoes their changes.
  */
-final class TemporaryTables {
+public final class TemporaryTables {
   static final int MAX_TABLE_COUNT = 100;
   static final int MAX_ROW_COUNT = 100_000;
   static final int MAX_SESSION_BYTES = 16 << 20;
@@ -53,11 +53,11 @@ final class TemporaryTables {
 
   private record Contents(Table table, Batch rows, int byteCount, @Nullable TemporaryView view) {}
 
-  TemporaryTables(ClientMemory.Account memory) {
+  public TemporaryTables(ClientMemory.Account memory) {
     this.memory = memory;
   }
 
-  List<SystemTable> listTables() {
+  public List<SystemTable> listTables() {
     return tables.values().stream()
         .map(
             contents ->
@@ -70,7 +70,7 @@ final class TemporaryTables {
         .toList();
   }
 
-  boolean containsTable(String name) {
+  public boolean containsTable(String name) {
     return tables.containsKey(name);
   }
 
@@ -140,7 +140,7 @@ final class TemporaryTables {
   /**
    * Creates or replaces an empty table, or {@code view} with the name and columns of {@code table}.
    */
-  void createTable(Table table, @Nullable TemporaryView view) {
+  public void createTable(Table table, @Nullable TemporaryView view) {
     checkLimit(
         Sets.union(tables.keySet(), Set.of(table.name())).size(),
         MAX_TABLE_COUNT,
@@ -152,15 +152,15 @@ final class TemporaryTables {
         new Contents(table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount, view));
   }
 
-  void dropTables(List<String> names) {
+  public void dropTables(List<String> names) {
     changed |= tables.keySet().removeAll(names);
   }
 
-  void dropAllTables() {
+  public void dropAllTables() {
     dropTables(List.copyOf(tables.keySet()));
   }
 
-  void appendRows(String name, Batch newRows) {
+  public void appendRows(String name, Batch newRows) {
     Contents contents = requireNonNull(tables.get(name));
     checkLimit(
         (long) contents.rows().rowCount() + newRows.rowCount(), MAX_ROW_COUNT, "rows in a table");
@@ -193,7 +193,7 @@ final class TemporaryTables {
   }
 
   /** Runs {@code reader}, whose buffers take up to a few times the bytes that it has read. */
-  long readInput(InputStream input, StatementResult.CopyReader reader) throws IOException {
+  public long readInput(InputStream input, StatementResult.CopyReader reader) throws IOException {
     AtomicLong inputBytes = new AtomicLong();
     try {
       return reader.readRows(
@@ -213,7 +213,7 @@ final class TemporaryTables {
   }
 
   /** Releases all memory, at the end of the session. */
-  void close() {
+  public void close() {
     dropAllTables();
     endTransaction(true);
   }

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.settings;
 
 import com.google.common.base.Splitter;
 import dev.cohash.common.error.SqlException;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The setting values of one session. As in PostgreSQL, a rollback undoes SET. */
-final class SessionSettings {
+public final class SessionSettings {
   private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options");
 
   /** A session keeps its values while it is idle. */
@@ -65,7 +65,7 @@ final class SessionSettings {
   private final Map<Setting, Optional<String>> localValues = new EnumMap<>(Setting.class);
 
   /** The client's {@code startupParameters} override its {@code roleDefaults}. */
-  SessionSettings(Map<String, String> roleDefaults, Map<String, String> startupParameters) {
+  public SessionSettings(Map<String, String> roleDefaults, Map<String, String> startupParameters) {
     roleDefaults.forEach((name, value) -> startupValues.put(Setting.parseName(name), value));
     Iterator<String> options =
         Splitter.on(UNESCAPED_SPACE)
@@ -93,11 +93,11 @@ final class SessionSettings {
   }
 
   /** Returns whether a commit only checks the keys of its batch. */
-  boolean isCheckOnly() {
+  public boolean isCheckOnly() {
     return getValue(Setting.CHECK_ONLY).equals("on");
   }
 
-  String getValue(Setting setting) {
+  public String getValue(Setting setting) {
     String value = getRequestedValue(setting);
     return setting == Setting.DEADLINE
             && SettingValues.parseDuration(value).compareTo(getMaxDeadline()) > 0
@@ -116,7 +116,7 @@ final class SessionSettings {
   }
 
   /** A null {@code value} restores the initial one. A local value ends with the transaction. */
-  void setValue(Setting setting, @Nullable String value, boolean local) {
+  public void setValue(Setting setting, @Nullable String value, boolean local) {
     if (value != null) {
       checkNoRoleLimit(setting);
     }
@@ -131,7 +131,7 @@ final class SessionSettings {
   }
 
   /** RESET ALL. The transaction keeps its batch id and access mode. */
-  void resetValues() {
+  public void resetValues() {
     for (Setting setting : Setting.values()) {
       if (!setting.isBatchScoped() && setting != Setting.TRANSACTION_READ_ONLY) {
         setValue(setting, null, false);
@@ -140,7 +140,7 @@ final class SessionSettings {
   }
 
   /** Returns an action that sets the transaction's values back to what they are now. */
-  Runnable saveTransactionValues() {
+  public Runnable saveTransactionValues() {
     Map<Setting, Optional<String>> savedUncommitted = Map.copyOf(uncommittedValues);
     Map<Setting, Optional<String>> savedLocal = Map.copyOf(localValues);
     return () -> {
@@ -151,14 +151,14 @@ final class SessionSettings {
   }
 
   /** Returns the characters of the values that {@link #saveTransactionValues} retains. */
-  long countTransactionCharacters() {
+  public long countTransactionCharacters() {
     return Stream.concat(uncommittedValues.values().stream(), localValues.values().stream())
         .flatMap(Optional::stream)
         .mapToLong(String::length)
         .sum();
   }
 
-  void endTransaction(boolean committed) {
+  public void endTransaction(boolean committed) {
     if (committed) {
       committedValues.putAll(uncommittedValues);
     }
@@ -167,7 +167,7 @@ final class SessionSettings {
   }
 
   /** Returns every value by lower-case name. */
-  Map<String, String> getAllValues() {
+  public Map<String, String> getAllValues() {
     Map<String, String> values = new TreeMap<>();
     for (Setting setting : Setting.values()) {
       values.put(setting.getLowerCaseName(), getValue(setting));
@@ -175,30 +175,30 @@ final class SessionSettings {
     return values;
   }
 
-  Map<String, String> getReportedValues() {
+  public Map<String, String> getReportedValues() {
     Map<String, String> values = new LinkedHashMap<>();
     REPORTED_SETTINGS.forEach(setting -> values.put(setting.getDisplayName(), getValue(setting)));
     return values;
   }
 
-  Duration getDeadline() {
+  public Duration getDeadline() {
     return SettingValues.parseDuration(getValue(Setting.DEADLINE));
   }
 
   /** Returns the limit on every query of the session, those of writes and exports included. */
-  Duration getMaxDeadline() {
+  public Duration getMaxDeadline() {
     return SettingValues.parseDuration(getValue(Setting.MAX_DEADLINE));
   }
 
   /** Unlike its defaults, a role's limits also apply to the sessions that are open. */
-  void applyRoleLimits(Map<String, String> roleSettings) {
+  public void applyRoleLimits(Map<String, String> roleSettings) {
     startupValues.put(
         Setting.MAX_DEADLINE,
         roleSettings.getOrDefault(
             Setting.MAX_DEADLINE.getLowerCaseName(), Setting.MAX_DEADLINE.getDefaultValue()));
   }
 
-  AnswerMode getAnswerMode() {
+  public AnswerMode getAnswerMode() {
     return AnswerMode.valueOf(getValue(Setting.ANSWER_MODE).toUpperCase(Locale.ROOT));
   }
 
@@ -207,34 +207,34 @@ final class SessionSettings {
    * proportion to the partitions that it skips, and is off by default because it makes answers
    * approximate that could be exact. Set it for exploration; see journal/estimator.md.
    */
-  OptionalDouble getMaxError() {
+  public OptionalDouble getMaxError() {
     String value = getValue(Setting.MAX_ERROR);
     return value.equals(SettingValues.OFF)
         ? OptionalDouble.empty()
         : OptionalDouble.of(Double.parseDouble(value.replace("%", "")) / 100);
   }
 
-  double getSamplePercent() {
+  public double getSamplePercent() {
     return Double.parseDouble(getValue(Setting.SAMPLE_PERCENT));
   }
 
-  int getMaxMissingGroups() {
+  public int getMaxMissingGroups() {
     return Integer.parseInt(getValue(Setting.MAX_MISSING_GROUPS));
   }
 
-  OptionalLong getPinnedLoadVersion() {
+  public OptionalLong getPinnedLoadVersion() {
     String value = getValue(Setting.LOAD_VERSION);
     return value.equals(SettingValues.LATEST)
         ? OptionalLong.empty()
         : OptionalLong.of(Long.parseLong(value));
   }
 
-  @Nullable String getBatchId() {
+  public @Nullable String getBatchId() {
     return getValue(Setting.BATCH_ID).isEmpty() ? null : getValue(Setting.BATCH_ID);
   }
 
   /** Fails with 22023 if it is set without a batch id. */
-  @Nullable BatchExclusion getBatchExclusion() {
+  public @Nullable BatchExclusion getBatchExclusion() {
     String text = getValue(Setting.BATCH_EXCLUSION);
     if (text.isEmpty()) {
       return null;
@@ -246,15 +246,15 @@ final class SessionSettings {
     return SettingValues.parseBatchExclusion(text);
   }
 
-  ZoneId getTimeZone() {
+  public ZoneId getTimeZone() {
     return TimeZones.parseSessionZone(getValue(Setting.TIME_ZONE));
   }
 
-  DateOrder getDateOrder() {
+  public DateOrder getDateOrder() {
     return DateOrder.fromDateStyle(getValue(Setting.DATE_STYLE));
   }
 
-  boolean isSeverityEnabled(Notice.Severity severity) {
+  public boolean isSeverityEnabled(Notice.Severity severity) {
     return switch (getValue(Setting.CLIENT_MIN_MESSAGES)) {
       case "error" -> false;
       case "warning" -> severity == Notice.Severity.WARNING;
@@ -262,7 +262,7 @@ final class SessionSettings {
     };
   }
 
-  boolean isReadOnly() {
+  public boolean isReadOnly() {
     return getValue(Setting.TRANSACTION_READ_ONLY).equals("on");
   }
 
@@ -306,7 +306,7 @@ final class SessionSettings {
   }
 
   /** A batch id that outlived its transaction would make the next batch fail or vanish. */
-  static void checkSessionScope(Setting setting) {
+  public static void checkSessionScope(Setting setting) {
     if (setting.isBatchScoped()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 

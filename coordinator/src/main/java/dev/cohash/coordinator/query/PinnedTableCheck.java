@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.query;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;

@@ -1,5 +1,7 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * The identity of a transaction's writes: their digest as the client sent them, which needs no
  * catalog, and whether their batch id has already committed.
  */
-final class BatchAttempt {
+public final class BatchAttempt {
   /** The SQLSTATE classes of the errors that changed rows or tables can cause in a query. */
   private static final List<String> STATE_ERROR_CLASSES = List.of("0A", "21", "22", "42");
 
@@ -125,7 +127,7 @@ final class BatchAttempt {
   }
 
   /** Returns {@code text} with the definitions of the temporary views that it reads. */
-  StatementText addTemporaryViews(StatementText text) {
+  public StatementText addTemporaryViews(StatementText text) {
     return new StatementText(
         text.sql(), text.parameters(), temporaryTables.listViewDefinitions(text.sql()));
   }
@@ -142,7 +144,7 @@ final class BatchAttempt {
   }
 
   /** Returns the batch that has committed under the transaction's id, which is then a resend. */
-  Optional<CommittedBatch> findFirstAttempt() {
+  public Optional<CommittedBatch> findFirstAttempt() {
     Optional<CommittedBatch> firstAttempt = findCommittedBatch();
     if (firstAttempt.isPresent() && resentBatchId == null) {
       resentBatchId = settings.getBatchId();
@@ -169,12 +171,12 @@ final class BatchAttempt {
     return resentBatchId != null;
   }
 
-  boolean hasBatchId() {
+  public boolean hasBatchId() {
     return settings.getBatchId() != null;
   }
 
   /** Records, for a resend, the types that were inferred for a statement that is executed. */
-  void recordExecution(long statementHash, List<DataType> inferredTypes) {
+  public void recordExecution(long statementHash, List<DataType> inferredTypes) {
     recorder.addExecution(new StatementRecord(statementHash, inferredTypes, false));
   }
 
@@ -183,7 +185,7 @@ final class BatchAttempt {
   }
 
   /** Returns the record of a statement in the first attempt, if the transaction is a resend. */
-  Optional<StatementRecord> findFirstExecution(long statementHash) {
+  public Optional<StatementRecord> findFirstExecution(long statementHash) {
     return findCommittedBatch()
         .map(batch -> metadata.getStatement(statementHash, batch.loadVersion()));
   }
@@ -192,7 +194,7 @@ final class BatchAttempt {
    * Returns if a query that failed with {@code failure} is skipped, and otherwise throws. A resend
    * skips one that succeeded in the first attempt, whose tables no longer exist as they were.
    */
-  void skipOrFailQuery(ParsedStatement parsed, Supplier<Long> statementHash, SqlException failure) {
+  public void skipOrFailQuery(ParsedStatement parsed, Supplier<Long> statementHash, SqlException failure) {
     SqlState sqlState = failure.getSqlState();
     if (!hasBatchId()
         || sqlState == SqlState.INSUFFICIENT_PRIVILEGE
@@ -215,7 +217,7 @@ final class BatchAttempt {
   }
 
   /** Returns the result of a query that {@link #skipOrFailQuery} has skipped. It has no columns. */
-  StatementResult reportSkippedQuery(SqlException failure) {
+  public StatementResult reportSkippedQuery(SqlException failure) {
     noticeListener.accept(
         new Notice(
             Notice.Severity.WARNING,

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.settings;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
 
 /** The run-time parameters of a session. Each checks a value and converts it to canonical text. */
 @SuppressWarnings("ImmutableEnumChecker") // The normalizers are pure functions.
-enum Setting {
+public enum Setting {
   DEADLINE("cohash.deadline", "3s", SettingValues::normalizeDeadline),
   MAX_DEADLINE("cohash.max_deadline", "1h", SettingValues::normalizeDeadline),
   ANSWER_MODE(
@@ -82,7 +82,7 @@ enum Setting {
         });
   }
 
-  static Setting parseName(String name) {
+  public static Setting parseName(String name) {
     return Arrays.stream(values())
         .filter(setting -> setting.displayName.equalsIgnoreCase(name))
         .findFirst()
@@ -99,19 +99,19 @@ enum Setting {
     return this == BATCH_ID || this == BATCH_EXCLUSION;
   }
 
-  String getDisplayName() {
+  public String getDisplayName() {
     return displayName;
   }
 
-  String getLowerCaseName() {
+  public String getLowerCaseName() {
     return displayName.toLowerCase(Locale.ROOT);
   }
 
-  String getDefaultValue() {
+  public String getDefaultValue() {
     return defaultValue;
   }
 
-  String normalizeValue(String value) {
+  public String normalizeValue(String value) {
     try {
       return normalizer.apply(value);
     } catch (IllegalArgumentException e) {

@@ -1,5 +1,6 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
+import dev.cohash.coordinator.role.RoleManager;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalogSupplier returns the catalog as the transaction sees it
  */
-record ResendGuard(
+public record ResendGuard(
     Transaction transaction,
     ParsedStatement parsed,
     List<@Nullable Object> parameters,
@@ -47,13 +48,13 @@ record ResendGuard(
           SqlState.IN_FAILED_SQL_TRANSACTION);
 
   /** Returns whether a statement's effect is part of its transaction, unlike that of BACKUP. */
-  static boolean isTransactionalWrite(ParsedStatement parsed) {
+  public static boolean isTransactionalWrite(ParsedStatement parsed) {
     return parsed.category() == ParsedStatement.Category.WRITE
         && !(parsed.command() instanceof Command.Utility(Statement statement)
             && !(statement instanceof Statement.ChangeRoles));
   }
 
-  static boolean skipsFailure(Transaction transaction, SqlException failure) {
+  public static boolean skipsFailure(Transaction transaction, SqlException failure) {
     return !SESSION_ERRORS.contains(failure.getSqlState())
         && transaction.getAttempt().findFirstAttempt().isPresent();
   }
@@ -68,11 +69,11 @@ record ResendGuard(
   }
 
   /** Returns the text by which the row digest covers a statement that reads tables. */
-  static StatementText formatStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
+  public static StatementText formatStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
     return new StatementText(parsed.sql(), parameters);
   }
 
-  StatementResult executeWrite(long loadVersion, Supplier<StatementResult> execution) {
+  public StatementResult executeWrite(long loadVersion, Supplier<StatementResult> execution) {
     transaction.recordStatement(
         parsed, parameters, name -> catalogSupplier.get().findTable(name).isPresent());
     long digestedCount = transaction.getDigestedStatementCount();

@@ -1,4 +1,4 @@
-package dev.cohash.coordinator.session;
+package dev.cohash.coordinator.transaction;
 
 import com.google.common.hash.Hashing;
 import dev.cohash.common.type.DataType;
@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the {@link StatementRecord}s that a transaction commits with its batch id. */
-final class StatementRecorder {
+public final class StatementRecorder {
   private static final int MAX_STATEMENT_COUNT = 1_000;
 
   /** The protocol's limit for one statement. */
@@ -24,7 +24,7 @@ final class StatementRecorder {
     this.metadata = metadata;
   }
 
-  static long hashStatement(String sql, List<@Nullable DataType> declaredTypes) {
+  public static long hashStatement(String sql, List<@Nullable DataType> declaredTypes) {
     return Hashing.murmur3_128()
         .newHasher()
         .putUnencodedChars(sql)
