@@ -25,7 +25,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.estimation.bounds.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.round.PlanExplainer;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.round.RoundResult;

@@ -1,10 +1,5 @@
 package dev.cohash.coordinator.query;
 
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
-import dev.cohash.metadata.MetadataService;
-import dev.cohash.coordinator.monitoring.Monitoring;
-import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -14,8 +9,12 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.monitoring.QueryLog;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.dispatch.coordinator.DispatchedQuery;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
@@ -24,6 +23,7 @@ import dev.cohash.estimation.QueryEnvironment;
 import dev.cohash.estimation.QueryExecutor;
 import dev.cohash.estimation.RoundStatistics;
 import dev.cohash.estimation.VersionStatus;
+import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.planner.Planner;
@@ -77,7 +77,10 @@ public final class QueryRunner {
   private volatile @Nullable QueryAlternatives runningQuery;
 
   public QueryRunner(
-      MetadataService metadata, QueryDispatcher dispatcher, OverloadDetector overload, Monitoring monitoring,
+      MetadataService metadata,
+      QueryDispatcher dispatcher,
+      OverloadDetector overload,
+      Monitoring monitoring,
       SessionSettings settings,
       String user,
       ClientMemory.Account memory,
@@ -153,7 +156,8 @@ public final class QueryRunner {
     };
   }
 
-  public List<String> explainQuery(QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
+  public List<String> explainQuery(
+      QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
     StateRead pinned = pinVersion(read);
     ClusterState state = pinned.state();
     QueryPlan plan = planQuery(query, read, state, getDeadlineNanos(receiptNanos));
@@ -268,8 +272,7 @@ public final class QueryRunner {
         .getPinnedLoadVersion()
         .ifPresent(
             version ->
-                new PinnedTableCheck(
-                        state.catalog(), version, metadata.listReplacedNames(version))
+                new PinnedTableCheck(state.catalog(), version, metadata.listReplacedNames(version))
                     .checkPlan(query.root()));
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid =
@@ -288,9 +291,7 @@ public final class QueryRunner {
 
   /** After a discard, a row may reference one that another partition has lost or deleted. */
   private Catalog selectReliableCatalog(ClusterState state) {
-    return metadata.getLosses().isEmpty()
-        ? state.catalog()
-        : state.catalog().retainParentKeys();
+    return metadata.getLosses().isEmpty() ? state.catalog() : state.catalog().retainParentKeys();
   }
 
   private void checkCancellation() {

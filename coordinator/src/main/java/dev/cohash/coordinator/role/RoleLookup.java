@@ -1,11 +1,11 @@
 package dev.cohash.coordinator.role;
 
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
-import dev.cohash.coordinator.settings.SettingValues;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.coordinator.settings.SettingValues;
 import dev.cohash.metadata.MetadataService;
 import java.time.Duration;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.cohash.coordinator.role;
 
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
@@ -9,6 +7,8 @@ import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.monitoring.Viewer;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.sql.statement.RoleStatement;
 import java.security.SecureRandom;

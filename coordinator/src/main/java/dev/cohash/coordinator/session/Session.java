@@ -1,13 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.coordinator.query.QueryRunner;
-import dev.cohash.coordinator.transaction.ResendGuard;
-import dev.cohash.coordinator.role.RoleManager;
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
-import dev.cohash.coordinator.transaction.StatementRecorder;
-import dev.cohash.coordinator.transaction.TemporaryTables;
-import dev.cohash.coordinator.transaction.Transaction;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
@@ -24,6 +16,14 @@ import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.monitoring.Viewer;
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.role.RoleManager;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.coordinator.transaction.ResendGuard;
+import dev.cohash.coordinator.transaction.StatementRecorder;
+import dev.cohash.coordinator.transaction.TemporaryTables;
+import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.StatementRecord;
@@ -115,10 +115,20 @@ public final class Session implements ClientSession {
         };
     queryRunner =
         new QueryRunner(
-            services.metadata(), services.dispatcher(), services.overload(), services.monitoring(), settings, user, client.memory(), this::applyWrites, this::applySchemaChanges);
+            services.metadata(),
+            services.dispatcher(),
+            services.overload(),
+            services.monitoring(),
+            settings,
+            user,
+            client.memory(),
+            this::applyWrites,
+            this::applySchemaChanges);
     transaction =
         new Transaction(
-            services.metadata(), services.loader(), services.monitoring(),
+            services.metadata(),
+            services.loader(),
+            services.monitoring(),
             loginRole,
             settings,
             temporaryTables,

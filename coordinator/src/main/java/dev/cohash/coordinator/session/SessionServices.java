@@ -1,7 +1,7 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.coordinator.query.OverloadDetector;
 import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.query.OverloadDetector;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;
 import dev.cohash.metadata.MetadataService;

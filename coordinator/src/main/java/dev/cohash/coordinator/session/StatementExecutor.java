@@ -1,10 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.coordinator.query.QueryRunner;
-import dev.cohash.coordinator.role.RoleManager;
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
-import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
@@ -19,6 +14,11 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.role.RoleManager;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
+import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.QueryExecutor;

@@ -1,8 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.coordinator.query.QueryRunner;
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.transaction.TemporaryTables;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
@@ -10,6 +7,9 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.transaction.TemporaryTables;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.pgwire.Notice;

@@ -1,12 +1,12 @@
 package dev.cohash.coordinator.transaction;
 
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.load.digest.BatchDigest;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
@@ -194,7 +194,8 @@ public final class BatchAttempt {
    * Returns if a query that failed with {@code failure} is skipped, and otherwise throws. A resend
    * skips one that succeeded in the first attempt, whose tables no longer exist as they were.
    */
-  public void skipOrFailQuery(ParsedStatement parsed, Supplier<Long> statementHash, SqlException failure) {
+  public void skipOrFailQuery(
+      ParsedStatement parsed, Supplier<Long> statementHash, SqlException failure) {
     SqlState sqlState = failure.getSqlState();
     if (!hasBatchId()
         || sqlState == SqlState.INSUFFICIENT_PRIVILEGE

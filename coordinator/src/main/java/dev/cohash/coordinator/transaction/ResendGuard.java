@@ -1,10 +1,10 @@
 package dev.cohash.coordinator.transaction;
 
-import dev.cohash.coordinator.role.RoleManager;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.coordinator.role.RoleManager;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.pgwire.StatementResult;
@@ -69,7 +69,8 @@ public record ResendGuard(
   }
 
   /** Returns the text by which the row digest covers a statement that reads tables. */
-  public static StatementText formatStatement(ParsedStatement parsed, List<@Nullable Object> parameters) {
+  public static StatementText formatStatement(
+      ParsedStatement parsed, List<@Nullable Object> parameters) {
     return new StatementText(parsed.sql(), parameters);
   }
 

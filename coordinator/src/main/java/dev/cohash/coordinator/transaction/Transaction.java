@@ -1,11 +1,5 @@
 package dev.cohash.coordinator.transaction;
 
-import dev.cohash.coordinator.query.ScannedTables;
-import dev.cohash.coordinator.settings.SessionSettings;
-import dev.cohash.coordinator.settings.Setting;
-import dev.cohash.metadata.MetadataService;
-import dev.cohash.load.LoadService;
-import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -17,11 +11,17 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.query.ScannedTables;
+import dev.cohash.coordinator.settings.SessionSettings;
+import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.load.CommitRequest;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadResult;
+import dev.cohash.load.LoadService;
 import dev.cohash.load.digest.BatchDigest;
 import dev.cohash.load.digest.FirstAttempt;
+import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
@@ -101,7 +101,9 @@ public final class Transaction {
       String name, Runnable restoreState, @Nullable Long writeRevision, long byteCount) {}
 
   public Transaction(
-      MetadataService metadata, LoadService loader, Monitoring monitoring,
+      MetadataService metadata,
+      LoadService loader,
+      Monitoring monitoring,
       Role loginRole,
       SessionSettings settings,
       TemporaryTables temporaryTables,
@@ -518,8 +520,7 @@ public final class Transaction {
   }
 
   private void commitBatch(CommitRequest request) {
-    LoadResult result =
-        monitoring.getBatchLog().commitBatch(loginRole.name(), getBatch(), request);
+    LoadResult result = monitoring.getBatchLog().commitBatch(loginRole.name(), getBatch(), request);
     if (result.repeated()) {
       noticeListener.accept(
           Notice.createNotice(

@@ -1,21 +1,37 @@
 package dev.cohash.estimation.bounds;
 
 import static dev.cohash.common.plan.Expressions.createAnd;
-import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.SortKey;
+import dev.cohash.estimation.bounds.aggregate.AggregateBounder;
+import dev.cohash.estimation.bounds.join.IncompleteBroadcastJoin;
+import dev.cohash.estimation.bounds.join.JoinBounder;
+import dev.cohash.estimation.bounds.join.NullExtension;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.BranchBounder;
+import dev.cohash.estimation.bounds.relation.ExpressionBounder;
+import dev.cohash.estimation.bounds.relation.FilterBounder;
+import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
+import dev.cohash.estimation.bounds.relation.SortBounder;
+import dev.cohash.estimation.bounds.replicate.ReplicateBounder;
+import dev.cohash.estimation.bounds.source.HeldGroups;
+import dev.cohash.estimation.bounds.source.Source;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.window.LimitBounder;
+import dev.cohash.estimation.bounds.window.RankComparisons;
+import dev.cohash.estimation.bounds.window.UnseenWindowRows;
+import dev.cohash.estimation.bounds.window.WindowBounder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites a plan, some of whose inputs are uncertain, into a {@link BoundedPlan}. */
@@ -100,12 +116,13 @@ public final class PlanBounder {
         switch (node) {
           case PlanNode.Filter(PlanNode.Window window, Expression predicate) ->
               boundWindowFilter(window, input, predicate);
-          case PlanNode.Filter filter -> boundFilter(input, filter.predicate(), true, context);
+          case PlanNode.Filter filter ->
+              FilterBounder.boundFilter(input, filter.predicate(), true, context);
           case PlanNode.Project project -> {
             NullExtension extension = NullExtension.describeNulls(project, input, context);
             yield boundProject(extension.input(), extension.assignments());
           }
-          case PlanNode.Sort sort -> sortByEstimates(input, sort.keys(), context);
+          case PlanNode.Sort sort -> SortBounder.sortByEstimates(input, sort.keys(), context);
           case PlanNode.Limit limit -> new LimitBounder(limit, input, context).boundLimit();
           case PlanNode.Window window -> new WindowBounder(window, input, context).boundWindow();
           case PlanNode.Join join -> boundJoin(join, input, inputs.getLast());
@@ -160,7 +177,7 @@ public final class PlanBounder {
       PlanNode.Window window, BoundedPlan input, Expression predicate) {
     BoundedPlan rows = new UnseenWindowRows(window, input, context).limitByRowNumber(predicate);
     if (readsEstimates(window, input) || context.isAggregated(window)) {
-      return boundFilter(rows, predicate, readsEstimates(window, input), context);
+      return FilterBounder.boundFilter(rows, predicate, readsEstimates(window, input), context);
     }
     List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
     List<Expression> rankConjuncts =
@@ -171,15 +188,16 @@ public final class PlanBounder {
                         .containsAll(Expressions.getVariables(conjunct)))
             .toList();
     // The other conjuncts may select just the rows that are first because another one is missing.
-    BoundedPlan ranked = boundFilter(rows, createAnd(rankConjuncts), false, context);
+    BoundedPlan ranked = FilterBounder.boundFilter(rows, createAnd(rankConjuncts), false, context);
     Expression rest =
         createAnd(
             conjuncts.stream().filter(conjunct -> !rankConjuncts.contains(conjunct)).toList());
     if (rankConjuncts.isEmpty() || rest.equals(Literal.TRUE) || !context.measuresSelection()) {
-      return boundFilter(ranked, rest, true, context);
+      return FilterBounder.boundFilter(ranked, rest, true, context);
     }
     ranked = context.materializePlan(ranked);
-    BoundedPlan result = context.materializePlan(boundFilter(ranked, rest, false, context));
+    BoundedPlan result =
+        context.materializePlan(FilterBounder.boundFilter(ranked, rest, false, context));
     context.recordSelection(
         context.countRows(result.node(), result.state().estimated()),
         context.countRows(ranked.node(), ranked.state().estimated()));
@@ -189,68 +207,6 @@ public final class PlanBounder {
   /** A rank by known values, as that of a customer's first order, selects no lucky estimate. */
   private static boolean readsEstimates(PlanNode.Window window, BoundedPlan rows) {
     return window.input().getOutputs().stream().anyMatch(rows::isUncertain);
-  }
-
-  /**
-   * Keeps the rows that may satisfy {@code predicate}.
-   *
-   * @param recordsSelection whether the share of the kept rows lowers the error rate
-   */
-  static BoundedPlan boundFilter(
-      BoundedPlan input, Expression predicate, boolean recordsSelection, BoundingContext context) {
-    List<UnseenRows> unseenRows =
-        input.unseenRows().stream().flatMap(rows -> rows.applyFilter(predicate).stream()).toList();
-    Map<Boolean, List<Expression>> conjunctsByUncertainty =
-        Expressions.splitConjuncts(predicate).stream()
-            .collect(Collectors.partitioningBy(input::isUncertain));
-    Expression uncertainPart = createAnd(requireNonNull(conjunctsByUncertainty.get(true)));
-    PlanNode node =
-        Plans.createFilter(
-            input.node(), createAnd(requireNonNull(conjunctsByUncertainty.get(false))));
-    if (uncertainPart.equals(Literal.TRUE)) {
-      return input.replaceNode(node).replaceUnseenRows(unseenRows);
-    }
-    ProjectionBuilder columns = new ProjectionBuilder(context);
-    Truth truth =
-        new ExpressionBounder(input, columns::bindExpression).boundPredicate(uncertainPart);
-    RowState state =
-        columns.bindState(
-            input.state().restrictRows(truth.isEstimatedTrue(), truth.isCertainlyTrue()));
-    BoundedPlan result =
-        new BoundedPlan(columns.buildPlan(node), input.values(), state, unseenRows, input.order());
-    if (recordsSelection && context.measuresSelection()) {
-      result = context.materializePlan(result);
-      // Even an interval that decides a row may have ignored the rare event by which it is
-      // selected.
-      context.recordSelection(
-          context.countRows(result.node(), state.estimated()),
-          context.countRows(result.node(), input.state().estimated()));
-    }
-    return result.replaceNode(Plans.createFilter(result.node(), truth.mayBeTrue()));
-  }
-
-  static BoundedPlan sortByEstimates(
-      BoundedPlan input, List<SortKey> keys, BoundingContext context) {
-    if (keys.isEmpty()) {
-      return input;
-    }
-    ProjectionBuilder columns = new ProjectionBuilder(context);
-    List<SortKey> estimateKeys = bindEstimateKeys(input, keys, columns);
-    return input
-        .replaceNode(new PlanNode.Sort(columns.buildPlan(input.node()), estimateKeys))
-        .replaceOrder(keys);
-  }
-
-  static List<SortKey> bindEstimateKeys(
-      BoundedPlan input, List<SortKey> keys, ProjectionBuilder columns) {
-    return keys.stream()
-        .map(
-            key ->
-                new SortKey(
-                    columns.bindVariable(input.getValue(key.variable()).estimate()),
-                    key.descending(),
-                    key.nullsFirst()))
-        .toList();
   }
 
   private BoundedPlan boundProject(BoundedPlan input, List<Assignment> assignments) {

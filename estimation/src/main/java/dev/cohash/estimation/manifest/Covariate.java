@@ -3,7 +3,7 @@ package dev.cohash.estimation.manifest;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.value.Range;
 import java.util.List;
 import java.util.function.Supplier;
 

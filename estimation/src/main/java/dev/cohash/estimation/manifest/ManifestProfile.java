@@ -9,7 +9,7 @@ import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.value.Range;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.estimation.bounds.PlanFacts;
+import dev.cohash.estimation.bounds.relation.PlanFacts;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;

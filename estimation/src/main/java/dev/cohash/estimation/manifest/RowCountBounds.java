@@ -20,7 +20,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.estimation.bounds.PlanFacts;
+import dev.cohash.estimation.bounds.relation.PlanFacts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package dev.cohash.estimation.manifest;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 
 import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.analysis.Locality;
@@ -22,10 +22,10 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.bounds.PlanFacts;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.RangeEvaluator;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.relation.PlanFacts;
+import dev.cohash.estimation.bounds.relation.RangeEvaluator;
+import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;

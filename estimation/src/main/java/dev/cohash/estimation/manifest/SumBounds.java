@@ -1,6 +1,6 @@
 package dev.cohash.estimation.manifest;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 
 import com.google.common.primitives.Doubles;
 import dev.cohash.common.manifest.ColumnStatistics;
@@ -15,9 +15,9 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.bounds.PlanFacts;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.relation.PlanFacts;
+import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;

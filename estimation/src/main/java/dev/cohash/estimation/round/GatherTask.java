@@ -5,7 +5,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.GroupSampler;
-import dev.cohash.estimation.bounds.Source;
+import dev.cohash.estimation.bounds.source.Source;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

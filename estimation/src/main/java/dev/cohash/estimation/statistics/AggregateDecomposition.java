@@ -2,10 +2,10 @@ package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createBigint;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
-import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.AggregateCall;
@@ -21,9 +21,9 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.Reduction;
+import dev.cohash.estimation.bounds.aggregate.Reduction;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package dev.cohash.estimation.statistics;
 
 import com.google.common.math.Stats;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.Clustering;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.source.Clustering;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.ManifestProfile;
 import dev.cohash.estimation.manifest.PartitionSummary;

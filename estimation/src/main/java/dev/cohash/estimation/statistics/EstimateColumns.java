@@ -1,7 +1,7 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createIsNull;
-import static dev.cohash.estimation.bounds.DoubleExpressions.toLiteral;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
@@ -11,12 +11,12 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundedValue;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.RowState;
-import dev.cohash.estimation.bounds.UnseenRows;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.Range;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

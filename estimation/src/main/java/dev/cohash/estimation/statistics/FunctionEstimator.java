@@ -1,7 +1,7 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

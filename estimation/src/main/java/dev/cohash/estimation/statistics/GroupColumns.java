@@ -3,7 +3,7 @@ package dev.cohash.estimation.statistics;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -8,8 +8,8 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.math.RoundingMode;
 
 /**

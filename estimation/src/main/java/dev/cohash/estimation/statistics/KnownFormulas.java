@@ -11,7 +11,7 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.ScalarFunction;
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

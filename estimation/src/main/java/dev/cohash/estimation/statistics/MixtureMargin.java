@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.value.Range;
 import org.apache.commons.statistics.distribution.NormalDistribution;
 
 /**

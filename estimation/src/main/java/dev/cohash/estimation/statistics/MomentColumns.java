@@ -1,14 +1,14 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
-import static dev.cohash.estimation.bounds.DoubleExpressions.negatePredicate;
-import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 
 import com.google.common.collect.Sets;
 import dev.cohash.common.plan.AggregateCall;
@@ -26,8 +26,8 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
-import dev.cohash.estimation.bounds.DoubleExpressions;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -5,12 +5,12 @@ import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createIsNotNull;
 import static dev.cohash.common.plan.Expressions.createNull;
 import static dev.cohash.common.plan.Expressions.createOr;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 
 import com.google.common.collect.Streams;
 import dev.cohash.common.plan.AggregateCall;
@@ -30,14 +30,14 @@ import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundedValue;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.ProjectionBuilder;
-import dev.cohash.estimation.bounds.QuantileBounder;
-import dev.cohash.estimation.bounds.RowState;
-import dev.cohash.estimation.bounds.ValueEncoding;
-import dev.cohash.estimation.bounds.WindowFrames;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ExtremeCalls;
+import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
+import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.WindowFrames;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -202,7 +202,7 @@ public final class PercentileSelector {
     WindowCall total = createSumCall(count, WindowFrames.WHOLE_PARTITION);
     List<Expression> rankTests = new ArrayList<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
-      OptionalDouble fraction = QuantileBounder.findFraction(call);
+      OptionalDouble fraction = ExtremeCalls.findFraction(call);
       if (fraction.isPresent()
           && decomposition.findHistogram(call).equals(Optional.of(histogram))) {
         // Every kind of percentile reads only zero-based ranks that are at most 1 from this one.

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.math.Quantiles;
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.Arrays;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.PLUS_INFINITY;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -13,13 +13,13 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundedValue;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.DoubleExpressions;
-import dev.cohash.estimation.bounds.RowState;
-import dev.cohash.estimation.bounds.UnseenRows;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.LinkedHashMap;
 import java.util.List;

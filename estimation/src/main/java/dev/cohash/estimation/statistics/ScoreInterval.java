@@ -1,7 +1,7 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.value.Range;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;

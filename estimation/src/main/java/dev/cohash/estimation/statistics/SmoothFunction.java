@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.Call;
@@ -11,7 +11,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.Range;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;

@@ -2,11 +2,11 @@ package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Doubles;
@@ -18,11 +18,12 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.QuantileBounder;
-import dev.cohash.estimation.bounds.Range;
-import dev.cohash.estimation.bounds.RoundingErrors;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.aggregate.QuantileBounder;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ExtremeCalls;
+import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.RoundingErrors;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.RowSource;
@@ -86,13 +87,13 @@ final class ValueSetEstimator {
             List.of(
                 decomposition.countValuesWithSupport(set, 1),
                 decomposition.countValuesWithSupport(set, 2));
-      } else if (set != null && QuantileBounder.findFraction(call).isPresent()) {
+      } else if (set != null && ExtremeCalls.findFraction(call).isPresent()) {
         QuantileBounder bounder =
             new QuantileBounder(call, describeMissingRows(call, mergedRows), context);
         Variable value = context.createVariable("value", DataType.DOUBLE);
         Variable greatestValue = context.createVariable("value", DataType.DOUBLE);
         Measure rowMeasure = getRowMeasure(set);
-        double fraction = QuantileBounder.findFraction(call).orElseThrow();
+        double fraction = ExtremeCalls.findFraction(call).orElseThrow();
         // The rows of an included outlier are not scaled, so they weigh too much among the seen
         // rows.
         Expression weightError =

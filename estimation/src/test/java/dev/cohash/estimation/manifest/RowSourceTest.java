@@ -1,8 +1,8 @@
 package dev.cohash.estimation.manifest;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Catalog;

@@ -1,10 +1,10 @@
 package dev.cohash.estimation.round;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.plan.AggregateCall;
@@ -16,8 +16,8 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.TestContexts;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.TestContexts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

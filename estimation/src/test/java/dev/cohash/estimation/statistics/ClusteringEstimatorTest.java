@@ -8,7 +8,7 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.bounds.Clustering;
+import dev.cohash.estimation.bounds.source.Clustering;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
 import java.util.ArrayList;

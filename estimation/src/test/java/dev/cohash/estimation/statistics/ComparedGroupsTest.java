@@ -1,12 +1,12 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 

@@ -1,11 +1,11 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.math.Quantiles;
-import dev.cohash.estimation.bounds.GroupErrors;
+import dev.cohash.estimation.bounds.source.GroupErrors;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 

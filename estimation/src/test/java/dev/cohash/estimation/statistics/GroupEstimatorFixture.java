@@ -1,8 +1,8 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static dev.cohash.estimation.statistics.SimulatedSales.QUANTITY;

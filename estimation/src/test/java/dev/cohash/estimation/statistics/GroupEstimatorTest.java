@@ -1,7 +1,7 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
 import static dev.cohash.estimation.statistics.SimulatedSales.QUANTITY;
 import static org.assertj.core.api.Assertions.assertThat;

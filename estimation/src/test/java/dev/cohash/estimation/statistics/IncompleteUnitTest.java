@@ -1,10 +1,10 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static dev.cohash.estimation.statistics.SimulatedSales.QUANTITY;
@@ -17,10 +17,10 @@ import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundedValue;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.round.RoundScheduler;
 import dev.cohash.estimation.round.Stage;

@@ -1,17 +1,17 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
-import static dev.cohash.estimation.bounds.DoubleExpressions.applyFunction;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createDifference;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createGreatest;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createProduct;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createSum;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
-import static dev.cohash.estimation.bounds.DoubleExpressions.keepWhere;
-import static dev.cohash.estimation.bounds.DoubleExpressions.selectCase;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static dev.cohash.estimation.statistics.SimulatedSales.QUANTITY;

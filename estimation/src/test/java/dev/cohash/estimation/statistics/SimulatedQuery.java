@@ -1,6 +1,6 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.estimation.bounds.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.statistics.SimulatedSales.EXECUTION;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static java.util.Objects.requireNonNull;
@@ -17,11 +17,11 @@ import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
-import dev.cohash.estimation.bounds.BoundedPlan;
-import dev.cohash.estimation.bounds.BoundedValue;
-import dev.cohash.estimation.bounds.BoundingContext;
-import dev.cohash.estimation.bounds.GroupErrors;
-import dev.cohash.estimation.bounds.ValueEncoding;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.source.GroupErrors;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;

@@ -1,10 +1,10 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.estimation.bounds.DoubleExpressions.ONE;
-import static dev.cohash.estimation.bounds.DoubleExpressions.createQuotient;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static org.assertj.core.api.Assertions.assertThat;

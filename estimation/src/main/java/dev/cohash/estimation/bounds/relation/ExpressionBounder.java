@@ -1,0 +1,350 @@
+package dev.cohash.estimation.bounds.relation;
+
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createCast;
+import static dev.cohash.common.plan.Expressions.createCoalesce;
+import static dev.cohash.common.plan.Expressions.createComparison;
+import static dev.cohash.common.plan.Expressions.createNot;
+import static dev.cohash.common.plan.Expressions.createOr;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAtMost;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.FunctionBounder;
+import dev.cohash.estimation.bounds.value.MonthIntervals;
+import dev.cohash.estimation.bounds.value.RoundingErrors;
+import dev.cohash.estimation.bounds.value.Truth;
+import dev.cohash.estimation.bounds.value.ValueEncoding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Derives the estimate and the bounds of an expression from those of its variables. */
+public final class ExpressionBounder {
+  private final Map<Expression, BoundedValue> values;
+  private final UnaryOperator<Expression> binder;
+
+  /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
+  private Expression guard = Literal.TRUE;
+
+  /** Holds in the rows in which the exact query certainly evaluates the current CASE branch. */
+  private Expression isEvaluated;
+
+  /**
+   * @param binder returns a variable or literal that equals its argument
+   */
+  public ExpressionBounder(Map<Expression, BoundedValue> values, UnaryOperator<Expression> binder) {
+    this(values, Literal.TRUE, binder);
+  }
+
+  /** Raises no error in a row of {@code input} that may not belong in the true relation. */
+  public ExpressionBounder(BoundedPlan input, UnaryOperator<Expression> binder) {
+    this(input.values(), input.state().certain(), binder);
+  }
+
+  private ExpressionBounder(
+      Map<Expression, BoundedValue> values,
+      Expression isEvaluated,
+      UnaryOperator<Expression> binder) {
+    this.values = values;
+    this.isEvaluated = isEvaluated;
+    this.binder = binder;
+  }
+
+  /** Returns a value whose estimate is a variable or a literal. */
+  public BoundedValue boundExpression(Expression expression) {
+    if (!isUncertain(expression)) {
+      return BoundedValue.createCertain(bindGuarded(suppressErrors(expression, isEvaluated)));
+    }
+    if (!(expression instanceof Call call)) {
+      return requireNonNull(values.get(expression));
+    }
+    BoundedValue value = isPredicate(call) ? boundPredicate(call).toValue() : boundCall(call);
+    BoundedValue linearized = values.get(call);
+    if (linearized != null) {
+      value = applyLinearization(bindValue(value), linearized);
+    }
+    return bindValue(
+        MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value), Literal.TRUE) : value);
+  }
+
+  /** Opens {@code result} where it is an uncertain interval, and an operand has months. */
+  private BoundedValue openForMonths(BoundedValue result, List<BoundedValue> operands) {
+    return result.estimate().type().kind() == TypeKind.INTERVAL
+        ? openBounds(
+            bindValue(result),
+            createOr(
+                operands.stream()
+                    .map(operand -> MonthIntervals.hasMonths(operand.estimate()))
+                    .toList()))
+        : result;
+  }
+
+  /** Where {@code condition} holds, keeps only the bounds of a point or of NULL. */
+  private static BoundedValue openBounds(BoundedValue value, Expression condition) {
+    Expression isKnown =
+        createOr(negatePredicate(condition), isAbsent(value.low()), value.isPoint());
+    return value.replaceBounds(
+        selectCase(isKnown, value.low(), MINUS_INFINITY),
+        selectCase(isKnown, value.high(), PLUS_INFINITY));
+  }
+
+  /**
+   * Returns {@code expression}, but NULL in a row in which it fails, unless {@code isExact} says
+   * that the exact query fails too.
+   */
+  public static Expression suppressErrors(Expression expression, Expression isExact) {
+    if (!(expression instanceof Call) || isExact.equals(Literal.TRUE)) {
+      return expression;
+    }
+    Expression hasError = Call.createCall(DataType.BOOLEAN, ScalarFunction.HAS_ERROR, expression);
+    return keepWhere(createOr(createNot(hasError), isExact), expression);
+  }
+
+  public Truth boundPredicate(Expression predicate) {
+    if (!isUncertain(predicate)) {
+      return Truth.createCertain(bindGuarded(suppressErrors(predicate, isEvaluated)));
+    }
+    if (!(predicate instanceof Call call && isPredicate(call))) {
+      return Truth.fromValue(boundExpression(predicate));
+    }
+    List<Expression> arguments = call.arguments();
+    Truth truth =
+        switch (call.function()) {
+          case AND -> Truth.combineConjuncts(arguments.stream().map(this::boundPredicate).toList());
+          case OR -> Truth.combineDisjuncts(arguments.stream().map(this::boundPredicate).toList());
+          case NOT -> boundPredicate(arguments.getFirst()).negateTruth();
+          case IS_NULL -> boundNullTest(boundExpression(arguments.getFirst()));
+          case IN ->
+              boundPredicate(
+                  createOr(
+                      arguments.stream()
+                          .skip(1)
+                          .map(candidate -> isEqual(arguments.getFirst(), candidate))
+                          .toList()));
+          default -> boundComparison(call.function(), arguments.getFirst(), arguments.getLast());
+        };
+    return new Truth(
+        binder.apply(truth.estimate()),
+        binder.apply(truth.mayBeTrue()),
+        binder.apply(truth.mayBeFalse()),
+        binder.apply(truth.mayBeNull()),
+        binder.apply(truth.unseen()));
+  }
+
+  private boolean isUncertain(Expression expression) {
+    return Expressions.containsMatch(
+        expression, operand -> operand instanceof Variable && values.containsKey(operand));
+  }
+
+  private static boolean isPredicate(Call call) {
+    return switch (call.function()) {
+      case AND, OR, NOT, IS_NULL, IN -> true;
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
+      default -> false;
+    };
+  }
+
+  private Expression bindGuarded(Expression expression) {
+    return expression instanceof Call ? binder.apply(keepWhere(guard, expression)) : expression;
+  }
+
+  private BoundedValue bindValue(BoundedValue value) {
+    return BoundedValue.fromParts(value.getParts().stream().map(binder).toList());
+  }
+
+  /** Confines a linearized value to the bounds from interval arithmetic, which may prove it. */
+  private static BoundedValue applyLinearization(BoundedValue value, BoundedValue linearized) {
+    Expression hasBounds = negatePredicate(isAbsent(value.low()));
+    DataType type = value.estimate().type();
+    UnaryOperator<Expression> confine =
+        end -> createLeast(createGreatest(end, value.low()), value.high());
+    Expression isUsable =
+        createAnd(
+            hasBounds,
+            ValueEncoding.isDecodable(linearized.estimate(), type),
+            negatePredicate(value.isPoint()));
+    Expression estimate =
+        ValueEncoding.decodeExpression(
+            keepWhere(isUsable, confine.apply(linearized.estimate())), type);
+    return value
+        .replaceEstimate(createCoalesce(estimate, value.estimate()))
+        .replaceBounds(
+            keepWhere(hasBounds, confine.apply(linearized.low())),
+            keepWhere(hasBounds, confine.apply(createCoalesce(linearized.high(), PLUS_INFINITY))));
+  }
+
+  private static Truth boundNullTest(BoundedValue value) {
+    return new Truth(
+        isAbsent(value.estimate()),
+        value.isNullPossible(),
+        negatePredicate(isAbsent(value.low())),
+        Literal.FALSE,
+        value.unseen());
+  }
+
+  private Truth boundComparison(ScalarFunction comparison, Expression first, Expression second) {
+    return switch (comparison) {
+      case GREATER -> boundComparison(ScalarFunction.LESS, second, first);
+      case GREATER_OR_EQUAL -> boundComparison(ScalarFunction.LESS, first, second).negateTruth();
+      case LESS_OR_EQUAL -> boundComparison(ScalarFunction.LESS, second, first).negateTruth();
+      case NOT_EQUAL -> boundComparison(ScalarFunction.EQUAL, first, second).negateTruth();
+      default -> {
+        BoundedValue firstValue = boundExpression(first);
+        BoundedValue secondValue = boundExpression(second);
+        BoundedValue left = RoundingErrors.widenForThreshold(first, firstValue);
+        BoundedValue right = RoundingErrors.widenForThreshold(second, secondValue);
+        Expression estimate =
+            binder.apply(createComparison(comparison, left.estimate(), right.estimate()));
+        // Doubles cannot tell all values apart, so two points are compared in their own type.
+        Expression arePoints = binder.apply(createAnd(firstValue.isPoint(), secondValue.isPoint()));
+        boolean isEquality = comparison == ScalarFunction.EQUAL;
+        Expression mayBeTrue =
+            isEquality
+                ? createAnd(isAtMost(left.low(), right.high()), isAtMost(right.low(), left.high()))
+                : isLess(left.low(), right.high());
+        Expression mayBeFalse =
+            isEquality
+                ? createOr(isLess(left.low(), right.high()), isLess(right.low(), left.high()))
+                : isAtMost(right.low(), left.high());
+        yield new Truth(
+            estimate,
+            isTrue(selectCase(arePoints, estimate, mayBeTrue)),
+            isTrue(selectCase(arePoints, negatePredicate(estimate), mayBeFalse)),
+            createOr(firstValue.isNullPossible(), secondValue.isNullPossible()),
+            createOr(left.unseen(), right.unseen()));
+      }
+    };
+  }
+
+  private BoundedValue boundCall(Call call) {
+    if (call.function() == ScalarFunction.CASE) {
+      return boundCase(call, 0);
+    }
+    List<BoundedValue> arguments = call.arguments().stream().map(this::boundExpression).toList();
+    if (call.function() == ScalarFunction.REQUIRE_SINGLE_ROW) {
+      return boundSingleRow(call, arguments.getFirst(), arguments.getLast());
+    }
+    List<Expression> estimates = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      Expression estimate = arguments.get(index).estimate();
+      estimates.add(
+          isUncertain(call.arguments().get(index))
+              ? restrictToDomain(call.function(), index, estimate)
+              : estimate);
+    }
+    Expression isExact =
+        createAnd(isEvaluated, createAnd(arguments.stream().map(BoundedValue::isCertain).toList()));
+    Expression estimate =
+        bindGuarded(suppressErrors(new Call(call.type(), call.function(), estimates), isExact));
+    return openForMonths(
+        new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction(),
+        arguments);
+  }
+
+  /** The estimate of a row count is scaled, so only its lower bound can show a second row. */
+  private BoundedValue boundSingleRow(Call call, BoundedValue rowCount, BoundedValue value) {
+    Expression minCount =
+        createCast(
+            applyFunction(
+                ScalarFunction.FLOOR,
+                keepWhere(
+                    createAnd(
+                        isEvaluated,
+                        negatePredicate(rowCount.mayBeNull()),
+                        isLess(ZERO, rowCount.low())),
+                    rowCount.low())),
+            DataType.BIGINT);
+    return value.replaceEstimate(
+        Call.createCall(call.type(), call.function(), minCount, value.estimate()));
+  }
+
+  /** Keeps an estimate from raising an error that the true value would not raise. */
+  private static Expression restrictToDomain(
+      ScalarFunction function, int argumentIndex, Expression estimate) {
+    Expression encoded = ValueEncoding.encodeExpression(estimate);
+    return switch (function) {
+      case DIVIDE, MODULO ->
+          argumentIndex == 0 ? estimate : keepWhere(createNot(isEqual(encoded, ZERO)), estimate);
+      case SQRT -> selectCase(isLess(encoded, ZERO), createCast(ZERO, estimate.type()), estimate);
+      case LN, LOG10, LOG -> keepWhere(isLess(ZERO, encoded), estimate);
+      default -> estimate;
+    };
+  }
+
+  /** Bounds the branches of {@code call} from the argument at {@code index}. */
+  private BoundedValue boundCase(Call call, int index) {
+    List<Expression> arguments = call.arguments();
+    if (index == arguments.size() - 1) {
+      return boundExpression(arguments.get(index));
+    }
+    Truth condition = boundPredicate(arguments.get(index));
+    Expression mayTakeFirst = binder.apply(condition.mayBeTrue());
+    Expression mayTakeRest = binder.apply(negatePredicate(condition.isCertainlyTrue()));
+    Expression outerGuard = guard;
+    Expression isCaseEvaluated = isEvaluated;
+    guard = binder.apply(createAnd(outerGuard, mayTakeFirst));
+    isEvaluated = binder.apply(createAnd(isCaseEvaluated, negatePredicate(mayTakeRest)));
+    BoundedValue first = boundExpression(arguments.get(index + 1));
+    guard = binder.apply(createAnd(outerGuard, mayTakeRest));
+    isEvaluated = binder.apply(createAnd(isCaseEvaluated, negatePredicate(mayTakeFirst)));
+    BoundedValue rest = boundCase(call, index + 2);
+    guard = outerGuard;
+    isEvaluated = isCaseEvaluated;
+
+    Expression estimate =
+        Call.createCall(
+            call.type(),
+            ScalarFunction.CASE,
+            condition.estimate(),
+            first.estimate(),
+            rest.estimate());
+    Expression low =
+        createLeast(keepWhere(mayTakeFirst, first.low()), keepWhere(mayTakeRest, rest.low()));
+    Expression high =
+        createGreatest(keepWhere(mayTakeFirst, first.high()), keepWhere(mayTakeRest, rest.high()));
+    Expression mayDiffer = createAnd(mayTakeFirst, mayTakeRest);
+    if (ValueEncoding.isOpaque(call.type())) {
+      low = selectCase(mayDiffer, MINUS_INFINITY, low);
+      high = selectCase(mayDiffer, PLUS_INFINITY, high);
+    }
+    BoundedValue merged =
+        bindValue(
+            new BoundedValue(
+                estimate,
+                low,
+                high,
+                createOr(
+                    createAnd(mayTakeFirst, first.isNullPossible()),
+                    createAnd(mayTakeRest, rest.isNullPossible())),
+                createOr(
+                    condition.unseen(),
+                    createAnd(mayTakeFirst, first.unseen()),
+                    createAnd(mayTakeRest, rest.unseen()))));
+    return bindValue(
+        openForMonths(
+            RoundingErrors.widenUnless(negatePredicate(mayDiffer), merged), List.of(first, rest)));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.cohash.estimation.bounds.relation;
+
+import static dev.cohash.common.plan.Expressions.createAnd;
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createOr;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Literal;
+import java.util.List;
+
+/**
+ * The expressions that describe whether each row belongs in the true relation. Every row may. None
+ * of the expressions is ever NULL.
+ *
+ * @param estimated whether the row belongs according to the estimates
+ * @param certain whether the row belongs for all values within the bounds
+ * @param expansionRatio for a row that comes from one partition, the number of similar rows that
+ *     the missing partitions are expected to hold; 0 for any other row
+ * @param deviationLimit if finite, the row differs from its estimates only if it matches an unseen
+ *     row, which at most this many rows do
+ * @param weight the number of true rows that the row represents in the estimate of a total, after a
+ *     join with an incomplete broadcast; it has no effect on bounds
+ * @param enablesWeights a total applies {@code weight} only if this holds for one of its rows
+ */
+public record RowState(
+    Expression estimated,
+    Expression certain,
+    Expression expansionRatio,
+    Expression deviationLimit,
+    Expression weight,
+    Expression enablesWeights) {
+  public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
+
+  public RowState(Expression estimated, Expression certain, Expression expansionRatio) {
+    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE, Literal.TRUE);
+  }
+
+  public boolean isCertain() {
+    return certain.equals(Literal.TRUE);
+  }
+
+  public RowState restrictRows(Expression alsoEstimated, Expression alsoCertain) {
+    return new RowState(
+        createAnd(estimated, alsoEstimated),
+        createAnd(certain, alsoCertain),
+        expansionRatio,
+        deviationLimit,
+        weight,
+        enablesWeights);
+  }
+
+  public RowState multiplyWeight(Expression factor) {
+    return multiplyWeight(factor, Literal.TRUE);
+  }
+
+  public RowState multiplyWeight(Expression factor, Expression enablesFactor) {
+    return new RowState(
+        estimated,
+        certain,
+        expansionRatio,
+        deviationLimit,
+        factor.equals(ONE) ? weight : computeWeight(factor),
+        factor.equals(ONE)
+            ? enablesWeights
+            : isWeighted() ? createOr(enablesWeights, enablesFactor) : enablesFactor);
+  }
+
+  /**
+   * Folds a product of literals, which {@link ProjectionBuilder} would otherwise bind to a column.
+   */
+  private Expression computeWeight(Expression factor) {
+    return weight instanceof Literal(_, Double left) && factor instanceof Literal(_, Double right)
+        ? createDouble(left * right)
+        : createProduct(factor, weight);
+  }
+
+  public boolean isWeighted() {
+    return !weight.equals(ONE);
+  }
+
+  public RowState limitDeviations(Expression limit) {
+    return new RowState(estimated, certain, expansionRatio, limit, weight, enablesWeights);
+  }
+
+  List<Expression> getParts() {
+    return List.of(estimated, certain, expansionRatio, deviationLimit, weight, enablesWeights);
+  }
+
+  /** The inverse of {@link #getParts}. */
+  static RowState fromParts(List<? extends Expression> parts) {
+    return new RowState(
+        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5));
+  }
+}

@@ -1,0 +1,59 @@
+package dev.cohash.estimation.bounds.source;
+
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.vector.Batch;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Estimated groups that stay on the nodes, because they are too many to be bounded one by one.
+ *
+ * @param estimates outputs the point estimates of all groups, and the following columns
+ * @param smoothColumns the estimate of each smooth expression, which rounded totals would bias
+ * @param mergedColumns the keys, which are the first {@code keyCount}, the totals and the moments
+ * @param sample the merged columns of a random {@code sampledShare} of the groups
+ * @param subsets returns the relation of some groups, given their merged columns
+ */
+public record HeldGroups(
+    PlanNode estimates,
+    Map<Expression, Variable> smoothColumns,
+    List<Variable> mergedColumns,
+    int keyCount,
+    Batch sample,
+    double sampledShare,
+    Function<Batch, Source> subsets) {
+  /** Makes an operator above {@link #estimates} read its additional columns, and pass them on. */
+  public PlanNode adaptOperator(PlanNode operator) {
+    Set<Variable> available = new HashSet<>();
+    operator.getInputs().forEach(input -> available.addAll(input.getOutputs()));
+    PlanNode adapted = Plans.mapExpressions(operator, root -> readSmoothColumns(root, available));
+    if (!(adapted instanceof PlanNode.Project project)) {
+      return adapted;
+    }
+    List<Variable> passed =
+        Stream.concat(smoothColumns.values().stream(), mergedColumns.stream())
+            .filter(available::contains)
+            .toList();
+    return new PlanNode.Project(
+        project.input(),
+        Stream.concat(
+                project.assignments().stream(), Plans.createIdentityAssignments(passed).stream())
+            .toList());
+  }
+
+  /** Where a column is NULL, the guards in its expression decide. */
+  private Expression readSmoothColumns(Expression expression, Set<Variable> available) {
+    Variable column = smoothColumns.get(expression);
+    return column != null && available.contains(column)
+        ? Expressions.createCoalesce(column, expression)
+        : Expressions.mapOperands(expression, operand -> readSmoothColumns(operand, available));
+  }
+}

@@ -1,0 +1,43 @@
+package dev.cohash.estimation.bounds.source;
+
+import dev.cohash.common.plan.Expression;
+import dev.cohash.estimation.bounds.relation.UnseenRows;
+
+/**
+ * Describes the matches that a join on the nodes lacks, because its broadcast input lacks sampling
+ * units.
+ */
+public sealed interface UnseenMatches {
+  /** Returns the number of true matches that each seen match represents. */
+  double matchWeight();
+
+  /**
+   * Returns a predicate for the pairs whose rows are missing together, and so have the weight 1.
+   */
+  Expression isSameFamily();
+
+  /**
+   * The right rows of one join key are in one unit, so a left row has all its matches or none.
+   *
+   * @param mayBeMissing a predicate over the left keys, false if their unit was counted
+   * @param isCounted a predicate over the left keys that selects a random part of those whose unit
+   *     was counted
+   * @param countedWeight the inverse of the share of keys that satisfy {@code isCounted}, which is
+   *     infinite if there is none
+   * @param maxMatchCount the most matches that one left row can have
+   * @param rightRows the missing right rows
+   */
+  record WholeKeys(
+      double matchWeight,
+      Expression isSameFamily,
+      Expression mayBeMissing,
+      Expression isCounted,
+      double countedWeight,
+      int maxMatchCount,
+      UnseenRows rightRows)
+      implements UnseenMatches {}
+
+  /** Any left row may have further matches, which are {@code pairs} over all left partitions. */
+  record Scattered(double matchWeight, Expression isSameFamily, UnseenRows pairs)
+      implements UnseenMatches {}
+}
