@@ -2,6 +2,7 @@ package dev.cohash.metadata.backup;
 
 import com.google.common.io.MoreFiles;
 import dev.cohash.common.codec.RecordFile;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.backup.BackupIndex;
@@ -34,7 +35,7 @@ import java.util.UUID;
 record BackupDirectory(Path path) {
   private static final String INDEX_SUFFIX = ".index";
   private static final RecordFile<Metadata> METADATA_FORMAT =
-      new RecordFile<>(0x4348424d, 3, Metadata.class);
+      new RecordFile<>(0x4348424d, StorageFormat.VERSION, Metadata.class);
 
   record Metadata(int partitionCount, byte[] snapshot) {}
 

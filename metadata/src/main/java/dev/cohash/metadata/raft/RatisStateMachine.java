@@ -1,6 +1,7 @@
 package dev.cohash.metadata.raft;
 
 import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataStore;
@@ -35,7 +36,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final LongConsumer appliedIndexListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
-  private int lastFormatVersion = LogEntry.FORMAT_VERSION;
+  private int lastFormatVersion = StorageFormat.VERSION;
 
   RatisStateMachine(
       RaftDirectory directory, MetadataStore store, LongConsumer appliedIndexListener) {

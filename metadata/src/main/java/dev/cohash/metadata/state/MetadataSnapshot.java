@@ -3,6 +3,7 @@ package dev.cohash.metadata.state;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.cohash.common.codec.RecordFile;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.state.StatisticsCodec.FlatStatistics;
@@ -25,7 +26,7 @@ record MetadataSnapshot(
     CommitHistory.Contents history,
     @Nullable List<ReplacedNames.Name> replacedNames) {
   private static final RecordFile<MetadataSnapshot> FORMAT =
-      new RecordFile<>(0x43484d53, 3, MetadataSnapshot.class);
+      new RecordFile<>(0x43484d53, StorageFormat.VERSION, MetadataSnapshot.class);
 
   record FlatEntry(long contentId, FlatStatistics statistics) {}
 

@@ -3,6 +3,7 @@ package dev.cohash.node.replication;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.codec.RecordFile;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
 record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
     implements ReplicaStorage {
   private static final RecordFile<NodeIdentity> IDENTITY_FORMAT =
-      new RecordFile<>(0x43484e49, 1, NodeIdentity.class);
+      new RecordFile<>(0x43484e49, StorageFormat.VERSION, NodeIdentity.class);
 
   private record NodeIdentity(int nodeId, MetadataVersion version) {}
 

@@ -1,6 +1,7 @@
 package dev.cohash.rpc.backup;
 
 import dev.cohash.common.codec.RecordFile;
+import dev.cohash.common.codec.StorageFormat;
 import java.util.Map;
 
 /**
@@ -12,5 +13,5 @@ public record BackupIndex(
     long clusterId, long loadVersion, Map<Integer, PartitionBackup> partitions) {
   public static final String DATA_DIRECTORY_NAME = "data";
   public static final RecordFile<BackupIndex> FORMAT =
-      new RecordFile<>(0x43484249, 1, BackupIndex.class);
+      new RecordFile<>(0x43484249, StorageFormat.VERSION, BackupIndex.class);
 }

@@ -3,6 +3,7 @@ package dev.cohash.storage.file;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.lang.foreign.MemorySegment;
@@ -23,9 +24,6 @@ public enum FileFormat {
 
   public static final int HEADER_SIZE = 2 * Integer.BYTES + ByteOutput.FRAME_TRAILER_SIZE;
 
-  /** The version that this release writes. It also reads all earlier ones. */
-  public static final int VERSION = 3;
-
   private final int magic;
 
   FileFormat(String magic) {
@@ -34,7 +32,7 @@ public enum FileFormat {
 
   public void writeHeader(ByteOutput output) {
     output.beginChecksum();
-    output.writeInt(magic).writeInt(VERSION).finishFrame(FrameKind.HEADER);
+    output.writeInt(magic).writeInt(StorageFormat.VERSION).finishFrame(FrameKind.HEADER);
   }
 
   /**
@@ -50,11 +48,11 @@ public enum FileFormat {
       throw new CorruptDataException(source, "it does not start with the magic number of " + this);
     }
     int version = header.get(Bytes.INT, Integer.BYTES);
-    if (version < 1 || version > VERSION) {
+    if (version < 1 || version > StorageFormat.VERSION) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "%s has format version %d; this release reads versions 1 to %d"
-              .formatted(source, version, VERSION),
+              .formatted(source, version, StorageFormat.VERSION),
           "Run the release that wrote it.");
     }
     return version;
