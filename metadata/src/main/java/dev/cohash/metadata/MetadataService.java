@@ -280,6 +280,10 @@ public final class MetadataService implements AutoCloseable {
     return store.getWrittenKeys(tableId);
   }
 
+  public long getClusterId() {
+    return store.getState().getClusterId();
+  }
+
   /**
    * Returns at least what the versions after {@code afterVersion}, up to {@code lastVersion}, wrote
    * to a table.

@@ -26,6 +26,12 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
   /** What a batch directory may hold besides data. Any other file is loaded, or is an error. */
   private static final Pattern AUXILIARY_NAME = Pattern.compile("[._].*|.*\\.(sql|md)");
 
+  /**
+   * Delta Lake, Hudi and Spark's streams list the current files of a table in these directories.
+   */
+  private static final List<String> TABLE_LOG_NAMES =
+      List.of("_delta_log", ".hoodie", "_spark_metadata");
+
   /** Sorts batch-9 before batch-10. */
   private static final Comparator<Path> NUMERIC_ORDER =
       Comparator.comparing(
@@ -45,14 +51,16 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
     for (String argument : arguments) {
       Path path = Path.of(argument);
       int equalsIndex = argument.indexOf('=');
+      String tableName = null;
+      if (equalsIndex > 0 && !Files.exists(path)) {
+        tableName = argument.substring(0, equalsIndex);
+        checkArgument(equalsIndex + 1 < argument.length(), "%s names no path", argument);
+        path = Path.of(argument.substring(equalsIndex + 1));
+      }
       if (Files.isDirectory(path)) {
-        addDirectory(batches, path, batchId == null ? "" : batchId + "/");
-      } else if (equalsIndex > 0 && !Files.exists(path)) {
-        files.add(
-            createFile(
-                argument.substring(0, equalsIndex), Path.of(argument.substring(equalsIndex + 1))));
+        addDirectory(batches, tableName, path, batchId == null ? "" : batchId + "/");
       } else {
-        files.add(createFile(null, path));
+        files.add(createFile(tableName, path));
       }
     }
     checkArgument(files.isEmpty() || batches.isEmpty(), "name files or directories, not both");
@@ -76,8 +84,16 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
     return files.stream().mapToLong(TableFile::byteCount).sum();
   }
 
-  private static void addDirectory(List<BatchFiles> batches, Path directory, String prefix)
+  private static void addDirectory(
+      List<BatchFiles> batches, @Nullable String tableName, Path directory, String prefix)
       throws IOException {
+    for (String logName : TABLE_LOG_NAMES) {
+      checkArgument(
+          !Files.exists(directory.resolve(logName)),
+          "%s has the log %s, so its files may hold deleted or uncommitted rows; export the table as plain Parquet files",
+          directory,
+          logName);
+    }
     List<Path> entries;
     try (Stream<Path> listing = Files.list(directory)) {
       entries =
@@ -89,7 +105,7 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
     List<TableFile> files = new ArrayList<>();
     for (Path entry : entries) {
       if (!Files.isDirectory(entry)) {
-        files.add(createFile(null, entry));
+        files.add(createFile(tableName, entry));
       }
     }
     if (!files.isEmpty()) {
@@ -100,7 +116,7 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
     }
     for (Path entry : entries) {
       if (Files.isDirectory(entry)) {
-        addDirectory(batches, entry, prefix);
+        addDirectory(batches, tableName, entry, prefix);
       }
     }
   }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 
@@ -32,6 +33,7 @@ final class BatchSender {
   private final FileOptions options;
   private final boolean upsert;
   private final Progress progress;
+  private final AtomicInteger possibleCommitCount = new AtomicInteger();
 
   BatchSender(TargetCatalog catalog, FileOptions options, boolean upsert, Progress progress) {
     this.catalog = catalog;
@@ -96,7 +98,7 @@ final class BatchSender {
   /** Returns the number of rows that the commit added. */
   long commitBatch(Connection connection, Upload upload) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute("COMMIT");
+      sendCommit(statement);
       List<String> notices = ServerNotices.listMessages(statement.getWarnings());
       if (notices.stream().anyMatch(notice -> notice.contains("already committed"))) {
         notices.forEach(progress::printResult);
@@ -111,13 +113,30 @@ final class BatchSender {
     return rowCounts.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /** Returns whether the cluster has rejected every commit that was sent, if any was. */
+  boolean hasCommittedNothing() {
+    return possibleCommitCount.get() == 0;
+  }
+
+  private void sendCommit(Statement statement) throws SQLException {
+    possibleCommitCount.incrementAndGet();
+    try {
+      statement.execute("COMMIT");
+    } catch (SQLException e) {
+      if (String.valueOf(e.getSQLState()).startsWith("23")) {
+        possibleCommitCount.decrementAndGet();
+      }
+      throw e;
+    }
+  }
+
   /** Opens {@code file}, and names it in every failure that its content causes. */
   private long readFile(BatchFiles.TableFile file, FileReader reader) throws SQLException {
     Table table = catalog.getTable(file);
     try (RowSource source =
         RowSource.openFile(
             file.path(), table, options, bytes -> progress.setPosition(file, bytes))) {
-      FileRows rows = new FileRows(source, table, options);
+      FileRows rows = new FileRows(source, file.path(), table, options);
       List<String> absentNames = rows.listAbsentColumns().stream().map(Column::name).toList();
       if (!absentNames.isEmpty()) {
         progress.printWarning(

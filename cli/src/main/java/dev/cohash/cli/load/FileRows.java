@@ -7,15 +7,22 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.load.copy.FileHeader;
 import dev.cohash.load.copy.RowLocation;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A file's records as valid rows of a table: fields matched to columns by name, and checked. */
 final class FileRows {
+  private static final Pattern SEPARATOR_FIELD = Pattern.compile("\\s*+:?-++:?\\s*+");
+
   private final RowSource source;
   private final Table table;
 
@@ -32,9 +39,13 @@ final class FileRows {
 
   private final FileOptions options;
 
+  /** The columns that the file lacks and its path has. They follow the file's columns. */
+  private final Map<Column, @Nullable String> pathValues = new LinkedHashMap<>();
+
+  private boolean isFirstRecord = true;
   private long rowCount;
 
-  FileRows(RowSource source, Table table, FileOptions options) {
+  FileRows(RowSource source, Path path, Table table, FileOptions options) {
     this.source = source;
     this.table = table;
     this.options = options;
@@ -58,6 +69,7 @@ final class FileRows {
       }
     }
     layout = TargetCatalog.createTable(table.id(), table.name(), columns);
+    pathValues.putAll(PathColumns.readValues(path, listAbsentColumns(), options));
     List<String> requiredNames =
         listAbsentColumns().stream()
             .filter(column -> !column.nullable())
@@ -77,6 +89,10 @@ final class FileRows {
 
   /** Returns the columns of the rows that {@link #readRows} passes on. */
   List<Column> listColumns() {
+    return Stream.concat(listFileColumns().stream(), pathValues.keySet().stream()).toList();
+  }
+
+  private List<Column> listFileColumns() {
     return loadedFieldIndexes.stream().map(layout.columns()::get).toList();
   }
 
@@ -88,9 +104,13 @@ final class FileRows {
   /** Passes on each record as a row or as errors, and returns the number of rows. */
   long readRows(RowSource.RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
-    @Nullable String[] values = new String[loadedFieldIndexes.size()];
+    @Nullable String[] values = new String[loadedFieldIndexes.size() + pathValues.size()];
+    int valueIndex = loadedFieldIndexes.size();
+    for (String value : pathValues.values()) {
+      values[valueIndex++] = value;
+    }
     boolean isCsv = source.getNumberStyle() != RowSource.NumberStyle.TYPED;
-    TotalRowDetector totals = new TotalRowDetector(listColumns());
+    TotalRowDetector totals = new TotalRowDetector(listFileColumns());
     source.readRows(
         layout,
         (lineNumber, fields) -> {
@@ -135,6 +155,16 @@ final class FileRows {
               "Load each part as a file of its own. If the line is data, use COPY."));
       return false;
     }
+    boolean isSeparator = isFirstRecord && isHeaderSeparator(fields);
+    isFirstRecord = false;
+    if (isSeparator) {
+      errorListener.accept(
+          BadRows.createFormatError(
+              "line %d has only dashes, like the separator below the header of a Markdown table"
+                  .formatted(lineNumber),
+              "Remove it. If the line is data, move it below another row."));
+      return false;
+    }
     boolean valid = true;
     for (int fieldIndex : unnamedFieldIndexes) {
       String field = fields[fieldIndex];
@@ -147,7 +177,7 @@ final class FileRows {
                 "Name the column, or pass --ignore-column ''."));
       }
     }
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < loadedFieldIndexes.size(); index++) {
       int fieldIndex = loadedFieldIndexes.get(index);
       String field = fields[fieldIndex];
       try {
@@ -191,6 +221,16 @@ final class FileRows {
     return options.emptyRowAction != FileOptions.EmptyRowAction.LOAD;
   }
 
+  /** One or two dashes often mean a missing value, unless the header has Markdown's outer bars. */
+  private boolean isHeaderSeparator(@Nullable String[] fields) {
+    List<String> values =
+        loadedFieldIndexes.stream().map(index -> Objects.toString(fields[index], "")).toList();
+    return source.getNumberStyle() != RowSource.NumberStyle.TYPED
+        && values.stream().allMatch(SEPARATOR_FIELD.asMatchPredicate())
+        && (unnamedFieldIndexes.contains(0)
+            || values.stream().anyMatch(value -> value.contains("---") || value.contains(":")));
+  }
+
   private boolean isRepeatedHeader(@Nullable String[] fields) {
     List<String> names = source.getFieldNames();
     String firstField = fields[0];
@@ -219,27 +259,17 @@ final class FileRows {
   }
 
   private Column findColumn(String name, List<Column> earlierColumns) {
-    List<Column> matches =
-        table.columns().stream().filter(column -> column.name().equals(name)).toList();
-    if (matches.isEmpty()) {
-      matches =
-          table.columns().stream()
-              .filter(
-                  column ->
-                      FileHeader.normalizeName(column.name())
-                          .equals(FileHeader.normalizeName(name)))
-              .toList();
-    }
-    if (matches.size() != 1) {
+    Column column = TargetCatalog.findColumn(table.columns(), name).orElse(null);
+    if (column == null) {
       throw BadRows.createFormatError(
           "the header's column \"%s\" is not one of the columns %s of table \"%s\""
               .formatted(name, table.columns().stream().map(Column::name).toList(), table.name()),
           "Rename it, or pass --ignore-column.");
     }
-    if (earlierColumns.contains(matches.getFirst())) {
+    if (earlierColumns.contains(column)) {
       throw BadRows.createFormatError(
-          "the header names column \"%s\" twice".formatted(matches.getFirst().name()), null);
+          "the header names column \"%s\" twice".formatted(column.name()), null);
     }
-    return matches.getFirst();
+    return column;
   }
 }

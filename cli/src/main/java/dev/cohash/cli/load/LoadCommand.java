@@ -4,11 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.cli.client.ConnectionOptions;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,9 +33,9 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Parameters(
       arity = "1..*",
-      paramLabel = "[TABLE=]FILE|DIRECTORY",
+      paramLabel = "[TABLE=]FILE|[TABLE=]DIRECTORY",
       description =
-          "Files form one batch; a file's table is by default its name up to the first dot. Each directory of such files is a batch.")
+          "Files form one batch; a file's table is by default its name up to the first dot. Each directory of such files is a batch. Directories named COLUMN=VALUE supply the columns that a file lacks.")
   private List<String> paths;
 
   @Mixin private ConnectionOptions connection;
@@ -40,7 +44,7 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--batch-id",
       paramLabel = "ID",
       description =
-          "A repeated id commits once. The default is random for files. For a directory the id is derived from its content, and this is a prefix.")
+          "A repeated id commits once. For files the default is random, and is reused after a command that did not learn its outcome. For a directory the id is derived from its content, and this is a prefix.")
   private @Nullable String batchId;
 
   @Option(
@@ -87,6 +91,13 @@ public final class LoadCommand implements Callable<Integer> {
           "How long to wait for a commit, or for the coordinator to take rows, before retrying.")
   private int timeoutSeconds = 1800;
 
+  @Option(
+      names = "--state-directory",
+      paramLabel = "DIRECTORY",
+      defaultValue = "${env:XDG_STATE_HOME:-${env:HOME:-${sys:user.home}}/.local/state}/cohash",
+      description = "Holds the random batch id of files while their outcome is unknown.")
+  private Path stateDirectory;
+
   @Mixin private FileOptions fileOptions;
 
   @Override
@@ -110,14 +121,49 @@ public final class LoadCommand implements Callable<Integer> {
             ? ExitCode.OK
             : ExitCode.SOFTWARE;
       }
-      List<List<BatchFiles>> stages = splitStages(batches, catalog);
-      ResumePlanner planner =
-          new ResumePlanner(
-              catalog, stages.stream().flatMap(List::stream).toList(), duplicateAction, upsert);
-      boolean succeeded =
-          new LoadScheduler(coordinators, planner, sender, upsert, progress)
-              .loadStages(stages, jobCount);
-      return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
+      Predicate<List<BatchFiles>> loader =
+          namedBatches -> {
+            List<List<BatchFiles>> stages = splitStages(namedBatches, catalog);
+            ResumePlanner planner =
+                new ResumePlanner(
+                    catalog,
+                    stages.stream().flatMap(List::stream).toList(),
+                    duplicateAction,
+                    upsert);
+            return new LoadScheduler(coordinators, planner, sender, upsert, progress)
+                .loadStages(stages, jobCount);
+          };
+      BatchFiles batch = batches.getFirst();
+      if (batchId != null || batch.identifiedByContent()) {
+        return loader.test(batches) ? ExitCode.OK : ExitCode.SOFTWARE;
+      }
+      long clusterId = coordinators.runWithRetries("catalog", TargetCatalog::readClusterId);
+      try (PendingBatchId pendingId = storeBatchId(clusterId, catalog, batch, progress)) {
+        boolean succeeded =
+            loader.test(List.of(new BatchFiles(pendingId.getBatchId(), null, batch.files())));
+        if (succeeded || (!pendingId.isReused() && sender.hasCommittedNothing())) {
+          pendingId.deleteState();
+        }
+        return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
+      }
+    }
+  }
+
+  private PendingBatchId storeBatchId(
+      long clusterId, TargetCatalog catalog, BatchFiles batch, Progress progress) {
+    try {
+      PendingBatchId pendingId = new PendingBatchId(stateDirectory, clusterId, catalog, batch);
+      if (pendingId.isReused()) {
+        progress.printWarning(
+            "%s: reusing the id of an earlier command that may have committed these files. To load them regardless, pass a new --batch-id."
+                .formatted(pendingId.getBatchId()));
+      }
+      return pendingId;
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "the batch id cannot be stored in %s: %s".formatted(stateDirectory, e),
+          "Pass a writable --state-directory, or a --batch-id.");
     }
   }
 

@@ -1,17 +1,9 @@
 package dev.cohash.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.format.TextFormat;
-import dev.cohash.common.type.DataType;
-import dev.cohash.common.type.TypeKind;
 import dev.hardwood.HardwoodContext;
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -19,25 +11,15 @@ import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.SchemaNode;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoField;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file. Ignored columns are not read, so they may have any type. */
@@ -61,15 +43,17 @@ final class ParquetSource implements RowSource {
   private final HardwoodContext context =
       HadoopLz4Decompressor.installDecompressor(HardwoodContext.create(DECODER_THREAD_COUNT));
   private final ParquetFileReader file;
-  private final List<String> fieldNames;
+  private final WriterSchemas schemas;
+  private final List<String> storedFieldNames;
 
-  /** Of the fields, from the start of {@link #readRows}. */
-  private List<ColumnSchema> columns = List.of();
+  /** The last field, if the table has a column of its name. */
+  private final WriterSchemas.@Nullable RangeIndex rangeIndex;
 
-  /** Read only if a timestamp or date column would drop the offset of an instant. */
-  private final Supplier<Map<String, ZoneId>> zonesByName;
+  /** Of the stored fields, from the start of {@link #readRows}. */
+  private List<ParquetColumn> columns = List.of();
 
-  ParquetSource(Path path, FileOptions options, LongConsumer positionListener) throws IOException {
+  ParquetSource(Path path, Table table, FileOptions options, LongConsumer positionListener)
+      throws IOException {
     this.byteCount = Files.size(path);
     this.positionListener = positionListener;
     try {
@@ -78,19 +62,32 @@ final class ParquetSource implements RowSource {
       context.close();
       throw createReadError(e);
     }
-    fieldNames =
+    try {
+      schemas = new WriterSchemas(file.getFileMetaData().keyValueMetadata());
+    } catch (RuntimeException e) {
+      close();
+      throw createReadError(e);
+    }
+    storedFieldNames =
         file.getFileSchema().getRootNode().children().stream()
             .map(SchemaNode::name)
             .filter(name -> !options.isIgnored(name))
             .toList();
-    zonesByName =
-        Suppliers.memoize(
-            () -> ArrowTimeZones.readZones(file.getFileMetaData().keyValueMetadata()));
+    rangeIndex =
+        schemas
+            .findRangeIndex(file.getFileMetaData().numRows())
+            .filter(
+                index ->
+                    !options.isIgnored(index.name()) && !storedFieldNames.contains(index.name()))
+            .filter(index -> TargetCatalog.findColumn(table.columns(), index.name()).isPresent())
+            .orElse(null);
   }
 
   @Override
   public List<String> getFieldNames() {
-    return fieldNames;
+    return rangeIndex == null
+        ? storedFieldNames
+        : Stream.concat(storedFieldNames.stream(), Stream.of(rangeIndex.name())).toList();
   }
 
   @Override
@@ -100,19 +97,23 @@ final class ParquetSource implements RowSource {
 
   @Override
   public boolean isTextField(int fieldIndex) {
-    return isText(columns.get(fieldIndex));
-  }
-
-  private static boolean isText(ColumnSchema column) {
-    return column.type() == PhysicalType.BYTE_ARRAY
-        && (column.logicalType() == null || column.logicalType() instanceof LogicalType.StringType);
+    return fieldIndex < columns.size() && columns.get(fieldIndex).isText();
   }
 
   @Override
   public void readRows(Table layout, RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
-    columns = fieldNames.stream().map(this::getFlatColumn).toList();
-    @Nullable String[] fields = new String[columns.size()];
+    columns =
+        IntStream.range(0, storedFieldNames.size())
+            .mapToObj(
+                index ->
+                    new ParquetColumn(
+                        getFlatColumn(storedFieldNames.get(index)),
+                        layout.columns().get(index).type(),
+                        file.getFileMetaData(),
+                        schemas))
+            .toList();
+    @Nullable String[] fields = new String[layout.columns().size()];
     long rowCount = file.getFileMetaData().numRows();
     long rowNumber = 0;
     // A reader buffers many rows whatever their size, so each gets one row group.
@@ -121,7 +122,11 @@ final class ParquetSource implements RowSource {
         continue;
       }
       try (RowReader rows = openRows(rowNumber, group.numRows())) {
-        while (readRow(rows, layout, fields)) {
+        while (readRow(rows, fields)) {
+          if (rangeIndex != null) {
+            fields[columns.size()] =
+                Long.toString(rangeIndex.start() + rowNumber * rangeIndex.step());
+          }
           listener.acceptRow(++rowNumber, fields);
         }
       }
@@ -152,13 +157,13 @@ final class ParquetSource implements RowSource {
         return column;
       }
     }
-    throw createTypeError(name, "a list, map or struct");
+    throw ParquetColumn.createTypeError(name, "a list, map or struct");
   }
 
   private RowReader openRows(long firstRowIndex, long rowCount) {
     try {
       return file.buildRowReader()
-          .projection(ColumnProjection.columns(fieldNames.toArray(String[]::new)))
+          .projection(ColumnProjection.columns(storedFieldNames.toArray(String[]::new)))
           .skip(firstRowIndex)
           .head(rowCount)
           .build();
@@ -168,17 +173,14 @@ final class ParquetSource implements RowSource {
   }
 
   /** Fills {@code fields}; returns false at the end of the file. */
-  private boolean readRow(RowReader rows, Table layout, @Nullable String[] fields) {
+  private boolean readRow(RowReader rows, @Nullable String[] fields) {
     try {
       if (!rows.hasNext()) {
         return false;
       }
       rows.next();
-      for (int index = 0; index < fields.length; index++) {
-        fields[index] =
-            rows.isNull(index)
-                ? null
-                : formatValue(rows, index, columns.get(index), layout.columns().get(index).type());
+      for (int index = 0; index < columns.size(); index++) {
+        fields[index] = rows.isNull(index) ? null : columns.get(index).formatValue(rows, index);
       }
       return true;
     } catch (SqlException e) {
@@ -186,77 +188,6 @@ final class ParquetSource implements RowSource {
     } catch (IOException | RuntimeException e) {
       throw createReadError(e);
     }
-  }
-
-  private String formatValue(RowReader rows, int index, ColumnSchema column, DataType targetType) {
-    if (column.logicalType() instanceof LogicalType.IntType type && !type.isSigned()) {
-      return column.type() == PhysicalType.INT64
-          ? Long.toUnsignedString(rows.getLong(index))
-          : Integer.toUnsignedString(rows.getInt(index));
-    }
-    if (isText(column)) {
-      return decodeText(column, rows.getBinary(index));
-    }
-    Object value =
-        column.type() == PhysicalType.INT96 ? rows.getTimestamp(index) : rows.getValue(index);
-    return switch (value) {
-      case BigDecimal decimal -> decimal.toPlainString();
-      case Float number -> formatFloat(DataType.REAL, number, targetType);
-      case Double number -> formatFloat(DataType.DOUBLE, number, targetType);
-      // The server's format has only microseconds.
-      case LocalDateTime timestamp when timestamp.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
-          timestamp.toString();
-      case Instant instant when instant.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
-          instant.atZone(getZone(column, targetType)).toOffsetDateTime().toString();
-      case String _, Number _, Boolean _, UUID _ -> value.toString();
-      case LocalDate _ -> TextFormat.formatValue(DataType.DATE, value, ZoneOffset.UTC);
-      case LocalDateTime _ -> TextFormat.formatValue(DataType.TIMESTAMP, value, ZoneOffset.UTC);
-      case Instant _ ->
-          TextFormat.formatValue(DataType.TIMESTAMPTZ, value, getZone(column, targetType));
-      case byte[] _ -> throw createTypeError(column.name(), "binary data");
-      default -> throw createTypeError(column.name(), "of type " + column.logicalType());
-    };
-  }
-
-  private ZoneId getZone(ColumnSchema column, DataType targetType) {
-    return targetType.kind() == TypeKind.TIMESTAMP || targetType.kind() == TypeKind.DATE
-        ? zonesByName.get().getOrDefault(column.name(), ZoneOffset.UTC)
-        : ZoneOffset.UTC;
-  }
-
-  /**
-   * Returns the exact value if {@code targetType} can hold it. The shortest digits that identify a
-   * float may be those of another number: 123456792 is written 1.2345679e+08.
-   */
-  private static String formatFloat(DataType sourceType, double value, DataType targetType) {
-    if (targetType.kind() == TypeKind.DOUBLE) {
-      return Double.toString(value);
-    }
-    if (targetType.kind().isNumber() && Double.isFinite(value) && value != 0) {
-      BigDecimal exactValue = new BigDecimal(value);
-      if (exactValue.scale() <= targetType.scale() && targetType.kind() != TypeKind.REAL) {
-        return exactValue.toPlainString();
-      }
-      if ((float) value == value && targetType.kind() == TypeKind.REAL) {
-        return Float.toString((float) value);
-      }
-    }
-    return TextFormat.formatValue(sourceType, value, ZoneOffset.UTC);
-  }
-
-  /** Fails on malformed UTF-8, which the library would replace. */
-  private static String decodeText(ColumnSchema column, byte[] bytes) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException _) {
-      throw createTypeError(column.name(), "binary data");
-    }
-  }
-
-  private static SqlException createTypeError(String columnName, String description) {
-    return BadRows.createFormatError(
-        "column \"%s\" is %s, which no table column can hold".formatted(columnName, description),
-        "Convert it, or pass --ignore-column.");
   }
 
   private static SqlException createReadError(Exception cause) {

@@ -1,6 +1,5 @@
 package dev.cohash.cli.load;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -24,9 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +59,7 @@ final class ResumePlanner {
   }
 
   /** Reads the files when a hash is first needed. */
-  private record Directory(
-      BatchFiles batch, Supplier<DirectoryBatchId> id, Supplier<String> legacyHash) {}
+  private record Directory(BatchFiles batch, Supplier<DirectoryBatchId> id) {}
 
   private final TargetCatalog catalog;
   private final long lastKnownVersion;
@@ -75,9 +71,6 @@ final class ResumePlanner {
 
   /** In the order of their commits. */
   private final SetMultimap<String, CommittedId> idsByLocation = LinkedHashMultimap.create();
-
-  /** The names of the ids {@code NAME@HASH}, which releases up to 0.2.0 gave to directories. */
-  private final Set<String> legacyNames = new HashSet<>();
 
   /** For each name, the directories of each fingerprint in load order. */
   private final Map<String, Supplier<Map<String, List<Directory>>>> duplicates = new HashMap<>();
@@ -118,30 +111,20 @@ final class ResumePlanner {
     }
     DirectoryBatchId id = directory.id().get();
     String location = id.location();
-    // A later upsert of the directory has superseded what an earlier release loaded.
-    Optional<String> legacyId =
-        upsert && !listLoadedIds(batch, id).isEmpty() ? Optional.empty() : findLegacyId(directory);
     List<CommittedId> relevantIds = listMatchingIds(id);
     if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
-        && (legacyId.isPresent() || !relevantIds.isEmpty())) {
+        && !relevantIds.isEmpty()) {
       // Each earlier load that no duplicate of this command accounts for stands for one of them.
       List<String> ownLocations = listDuplicateLocations(directory);
       List<String> loadedLocations =
           relevantIds.stream().map(committed -> committed.id().location()).distinct().toList();
       List<String> foreignLocations = subtractLocations(loadedLocations, ownLocations);
       int index = subtractLocations(ownLocations, loadedLocations).indexOf(location);
-      if (legacyId.isPresent() && index-- == 0) {
-        return new Plan(legacyId.get(), batch.selectFiles(_ -> false));
-      }
-      // The earlier release omitted this upsert, and may have applied later ones.
-      boolean isLateUpsert = upsert && legacyId.isPresent();
-      if (duplicateAction == null && (isLateUpsert || !foreignLocations.isEmpty())) {
+      if (duplicateAction == null && !foreignLocations.isEmpty()) {
         throw createDuplicateError(batch);
       }
       if (duplicateAction == DuplicateAction.SKIP && index < foreignLocations.size()) {
         location = foreignLocations.get(index);
-      } else if (duplicateAction == DuplicateAction.SKIP && isLateUpsert) {
-        return new Plan(legacyId.orElseThrow(), batch.selectFiles(_ -> false));
       }
     }
     Plan plan =
@@ -244,37 +227,17 @@ final class ResumePlanner {
     return locations.stream().filter(location -> !excludedSet.contains(location)).toList();
   }
 
-  /** Without a UTF-8 locale, the earlier releases decoded the name as ASCII. */
-  private Optional<String> findLegacyId(Directory directory) {
-    String name = directory.batch().name();
-    return Stream.of(name, new String(name.getBytes(UTF_8), US_ASCII))
-        .filter(legacyNames::contains)
-        .map(legacyName -> legacyName + "@" + directory.legacyHash().get())
-        .filter(catalog.committedVersions()::containsKey)
-        .findFirst();
-  }
-
   private void addCommittedId(String text) {
     Optional<DirectoryBatchId> id = DirectoryBatchId.parseId(text);
     if (id.isPresent()) {
       idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));
-    } else if (text.contains("@")) {
-      legacyNames.add(text.substring(0, text.lastIndexOf('@')));
     }
   }
 
   private Directory addDirectory(BatchFiles batch) {
-    Directory directory =
-        new Directory(
-            batch,
-            Suppliers.memoize(() -> computeId(batch)),
-            Suppliers.memoize(
-                () ->
-                    hashFiles(
-                        batch.files(),
-                        (file, hasher) -> hasher.putInt(catalog.getTable(file).id()))));
+    Directory directory = new Directory(batch, Suppliers.memoize(() -> computeId(batch)));
     directories.put(batch, directory);
     return directory;
   }
@@ -284,7 +247,7 @@ final class ResumePlanner {
     Hasher oidHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0oid\0", UTF_8);
     Map<BatchFiles.TableFile, String> contentHashes = new HashMap<>();
     for (BatchFiles.TableFile file : batch.files()) {
-      String contentHash = hashFiles(List.of(file), (_, _) -> {});
+      String contentHash = hashFile(file);
       contentHashes.put(file, contentHash);
       nameHasher.putString(catalog.getTable(file).name() + '\0' + contentHash, UTF_8);
     }
@@ -303,17 +266,12 @@ final class ResumePlanner {
         batch.files().stream().map(file -> catalog.getTable(file).id()).toList());
   }
 
-  private static String hashFiles(
-      List<BatchFiles.TableFile> files, BiConsumer<BatchFiles.TableFile, Hasher> prefixWriter) {
-    Hasher hasher = Hashing.sha256().newHasher();
-    for (BatchFiles.TableFile file : files) {
-      prefixWriter.accept(file, hasher);
-      hasher.putLong(file.byteCount());
-      try {
-        MoreFiles.asByteSource(file.path()).copyTo(Funnels.asOutputStream(hasher));
-      } catch (IOException e) {
-        throw BadRows.addFile(file, new SqlException(SqlState.IO_ERROR, "reading failed: " + e));
-      }
+  static String hashFile(BatchFiles.TableFile file) {
+    Hasher hasher = Hashing.sha256().newHasher().putLong(file.byteCount());
+    try {
+      MoreFiles.asByteSource(file.path()).copyTo(Funnels.asOutputStream(hasher));
+    } catch (IOException e) {
+      throw BadRows.addFile(file, new SqlException(SqlState.IO_ERROR, "reading failed: " + e));
     }
     return formatHash(hasher);
   }

@@ -41,7 +41,7 @@ interface RowSource extends Closeable {
     }
     return switch (signature) {
       case "" -> throw BadRows.createFormatError("the file is empty", null);
-      case "PAR1" -> new ParquetSource(path, options, positionListener);
+      case "PAR1" -> new ParquetSource(path, table, options, positionListener);
       case "PK\u0003\u0004", "\u00D0\u00CF\u0011\u00E0" ->
           throw BadRows.createFormatError(
               "the file is a workbook or a ZIP archive", "Save it as \"CSV UTF-8\", or unpack it.");

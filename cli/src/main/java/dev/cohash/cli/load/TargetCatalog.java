@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -25,6 +26,7 @@ import java.util.TreeMap;
  * @param committedVersions the load version of each recent batch id
  */
 record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersions) {
+  private static final String SET_DEADLINE = "SET cohash.deadline = '1min'";
   private static final String COLUMNS_QUERY =
       """
       SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull AND NOT atthasdef
@@ -38,7 +40,7 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
   static TargetCatalog readCatalog(Connection connection) throws SQLException {
     TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());
     try (Statement statement = connection.createStatement()) {
-      statement.execute("SET cohash.deadline = '1min'");
+      statement.execute(SET_DEADLINE);
       Map<String, Integer> oids = new HashMap<>();
       ListMultimap<String, Column> columns = ArrayListMultimap.create();
       for (ResultSet row = statement.executeQuery(COLUMNS_QUERY); row.next(); ) {
@@ -59,8 +61,29 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
     return catalog;
   }
 
+  static long readClusterId(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(SET_DEADLINE);
+      ResultSet row = statement.executeQuery("SELECT cluster_id FROM cohash.identity");
+      row.next();
+      return row.getLong(1);
+    }
+  }
+
   static Table createTable(int id, String name, List<Column> columns) {
     return new Table(id, name, columns, List.of(), List.of(), new Distribution.Replicated());
+  }
+
+  /** Returns the column of that name, or the only one that differs just in case and punctuation. */
+  static Optional<Column> findColumn(List<Column> columns, String name) {
+    String normalizedName = FileHeader.normalizeName(name);
+    List<Column> matches =
+        columns.stream()
+            .filter(column -> FileHeader.normalizeName(column.name()).equals(normalizedName))
+            .toList();
+    return matches.stream()
+        .filter(column -> matches.size() == 1 || column.name().equals(name))
+        .findFirst();
   }
 
   Table getTable(BatchFiles.TableFile file) {

@@ -84,7 +84,7 @@ final class TotalRowDetector {
     firstRow = firstRow == null ? row : firstRow;
     lastRow = row;
     rowCount++;
-    for (int index = 0; index < values.length; index++) {
+    for (int index = 0; index < sums.length; index++) {
       nullCounts[index] += values[index] == null ? 1 : 0;
     }
     boolean hasSum = false;

@@ -13,12 +13,16 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,8 @@ final class ValueReader {
 
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");
+  private static final Pattern YEAR_LAST_DATE =
+      Pattern.compile("(\\d\\d?)[-/. ](\\d\\d?)[-/. ]\\d{4}");
   private static final DateTimeFormatter ZONE_ABBREVIATION =
       DateTimeFormatter.ofPattern("z", Locale.US);
 
@@ -46,6 +52,9 @@ final class ValueReader {
   private final boolean rounds;
   private final boolean hasExplicitTimeZone;
   private final boolean isTyped;
+
+  /** The first date that is valid only in each order, if {@code --date-order} is not given. */
+  private final Map<DateOrder, String> datesByOrder = new EnumMap<>(DateOrder.class);
 
   ValueReader(FileOptions options, RowSource.NumberStyle numberStyle) {
     numberReader = new NumberReader(options, numberStyle);
@@ -72,6 +81,9 @@ final class ValueReader {
       text = numberReader.readNumber(type, text);
     }
     Object value = parseValue(type, text);
+    if (type.kind().isTemporal() && dateOrder == DateOrder.UNSPECIFIED) {
+      checkDateOrder(text);
+    }
     if (type.kind().isTemporal() && text.length() > ISO_TIMESTAMP_CHARS && !rounds) {
       checkMicroseconds(text);
     }
@@ -113,6 +125,27 @@ final class ValueReader {
     return text.matches("\\d{5}([.,]\\d+)?")
         ? "This looks like a spreadsheet's day number. Format the column as YYYY-MM-DD."
         : "Write dates as YYYY-MM-DD. For 01/02/2024, pass --date-order dmy or mdy.";
+  }
+
+  /** Refuses a date whose order of day and month differs from that of an earlier one. */
+  private void checkDateOrder(String text) {
+    Matcher date = YEAR_LAST_DATE.matcher(text);
+    if (!date.lookingAt()) {
+      return;
+    }
+    if (Integer.parseInt(date.group(1)) > Month.DECEMBER.getValue()) {
+      datesByOrder.putIfAbsent(DateOrder.DMY, date.group());
+    } else if (Integer.parseInt(date.group(2)) > Month.DECEMBER.getValue()) {
+      datesByOrder.putIfAbsent(DateOrder.MDY, date.group());
+    }
+    if (datesByOrder.size() > 1) {
+      String message =
+          "the file mixes date orders: %s has the day first, and %s the month"
+              .formatted(datesByOrder.get(DateOrder.DMY), datesByOrder.get(DateOrder.MDY));
+      datesByOrder.values().remove(date.group());
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT, message, "Write dates as YYYY-MM-DD.");
+    }
   }
 
   private static void checkMicroseconds(String text) {

@@ -60,6 +60,10 @@ final class ClusterViews {
             createCount("unavailable_partition_count"),
             new Column("decommissioned_node_ids", DataType.createArray(DataType.BIGINT), false)),
         createView(
+            "identity",
+            () -> List.of(List.of(metadata.getClusterId())),
+            new Column("cluster_id", DataType.BIGINT, false)),
+        createView(
             "nodes",
             views::listNodes,
             createCount("node_id"),

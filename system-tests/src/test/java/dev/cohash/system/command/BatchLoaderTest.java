@@ -2,15 +2,16 @@ package dev.cohash.system.command;
 
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.hash.Hashing;
+import dev.cohash.cli.Main;
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.system.ProcessCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -218,27 +219,67 @@ class BatchLoaderTest {
     assertThat(countOrders()).isEqualTo(ORDERS_PER_BATCH);
   }
 
-  /** Version 0.2.0 hashed the OID, size and bytes of each file, and omitted duplicates. */
   @Test
-  void resumesUnderTheIdsOfTheEarlierRelease() throws Exception {
-    String oid =
-        queryColumn(connection, "SELECT oid FROM pg_class WHERE relname = 'orders'").getFirst();
-    String hash =
-        Hashing.sha256()
-            .newHasher()
-            .putInt(Integer.parseInt(oid))
-            .putLong(ORDER_TEXT.length())
-            .putString(ORDER_TEXT, UTF_8)
-            .hash()
-            .toString();
-    runLoad("--batch-id=day@" + hash.substring(0, 24), writeFile("1/day/orders.csv", ORDER_TEXT));
+  void commitsFilesOnceIfTheCommandEndsBeforeItReportsTheCommit() throws Exception {
+    Path file = writeFile("orders.csv", ORDER_TEXT);
+    String stateOption = "--state-directory=" + directory.resolve("state");
+    failAfterCommit(file, stateOption);
+    failAfterCommit(file, stateOption);
 
-    assertThat(runLoad(directory).output()).contains("skipped");
+    CommandResult repetition = runLoad(file, stateOption);
+
+    assertThat(repetition.exitCode()).as(repetition.errorOutput()).isZero();
+    assertThat(repetition.output()).contains("already committed");
     assertThat(countOrders()).isEqualTo(1);
-    writeFile("2/day/orders.csv", ORDER_TEXT);
-    assertThat(runLoad(directory).exitCode()).isZero();
-    assertThat(runLoad(directory).exitCode()).isZero();
+    assertThat(runLoad(file, stateOption).exitCode()).isZero();
     assertThat(countOrders()).isEqualTo(2);
+    assertThat(directory.resolve("state")).isEmptyDirectory();
+  }
+
+  @Test
+  void reusesNoIdForOtherContentOrARecreatedTable() throws Exception {
+    Path file = writeFile("orders.csv", ORDER_TEXT);
+    String stateOption = "--state-directory=" + directory.resolve("state");
+    failAfterCommit(file, stateOption);
+    writeFile("orders.csv", ORDER_TEXT.replace('x', 'y'));
+    failAfterCommit(file, stateOption);
+    assertThat(countOrders()).isEqualTo(2);
+
+    createTables();
+
+    assertThat(runLoad(file, stateOption).exitCode()).isZero();
+    assertThat(countOrders()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsNoIdOfARejectedBatch() throws Exception {
+    Path file = writeFile("orders.csv", "customer_id,note\n404,x\n");
+
+    assertThat(runLoad(file, "--state-directory", directory.resolve("state")).exitCode()).isOne();
+    assertThat(directory.resolve("state")).isEmptyDirectory();
+    assertThat(runLoad(file, "--state-directory", file).errorOutput())
+        .contains("cannot be stored", "--batch-id");
+  }
+
+  /** Runs a command whose first output, which is the outcome of its commit, fails. */
+  private static void failAfterCommit(Path file, String stateOption) {
+    PrintWriter failingOutput =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void println(String line) {
+            throw new IllegalStateException("injected failure");
+          }
+        };
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(failingOutput)
+            .setErr(new PrintWriter(Writer.nullWriter()))
+            .execute(
+                "load",
+                "--directory=" + cluster.processes().getDirectory(),
+                stateOption,
+                file.toString());
+    assertThat(exitCode).isOne();
   }
 
   @ParameterizedTest

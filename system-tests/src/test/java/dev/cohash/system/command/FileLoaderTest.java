@@ -139,6 +139,8 @@ class FileLoaderTest {
         arguments("id,name,price\n1,a,1\n9,Total,3\n2,z,2\n", "line 3 looks like the total"),
         arguments("id,weight\n1,9007199254740993\n", "would round the value"),
         arguments("id,changed_at\n1,2024-02-01 18:00:00.1234567\n", "below a microsecond"),
+        arguments("id,day\n1,13/02/2024\n2,01/13/2024\n", "mixes date orders"),
+        arguments("id,day,changed_at\n1,2-13-2024,13.02.2024 09:00\n", "mixes date orders"),
         arguments(ROW, "no line near the top names the columns"),
         arguments("PK\u0003\u0004", "workbook"),
         arguments("PAR1 and no footer", "Parquet data is unreadable"));
@@ -406,6 +408,68 @@ class FileLoaderTest {
     assertThat(listRows()).containsExactly("[1, a, 2.00, null, null, null]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "| id | name |\n|---|---|\n",
+        "|id|name|\n|-|-|\n",
+        "id|name\n:-|--:\n",
+        "id,name\n--,----\n"
+      })
+  void refusesASeparatorBelowTheHeader(String text) throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text, name text)");
+
+    assertThat(loadText(text, "").errorOutput()).contains("line 2 has only dashes");
+    assertLoaded(loadText("id,name\n-,--\n---,---\n", ""));
+    assertThat(listRows()).containsExactly("[-, --]", "[---, ---]");
+  }
+
+  @Test
+  void readsAbsentColumnsFromPartitionDirectories() throws Exception {
+    writeText("set/run=7/day=2024-02-01/Name=a%2Fb+%C3%A9 5%/part-0.csv", "id\n1\n");
+    writeText("set/day=__HIVE_DEFAULT_PARTITION__/name=path/part-0.csv", "id,name\n2,file\n");
+
+    assertLoaded(runLoad("prices=" + directory.resolve("set")));
+    assertLoaded(runLoad(writeText("id=3/prices.csv", "price\n1.5\n")));
+    assertThat(listRows())
+        .containsExactly(
+            "[1, a/b+é 5%, null, null, 2024-02-01, null]",
+            "[2, file, null, null, null, null]", "[3, null, 1.50, null, null, null]");
+  }
+
+  @Test
+  void loadsAPartitionedParquetDataSetOnce() throws Exception {
+    try (Connection writer = DriverManager.getConnection("jdbc:duckdb:")) {
+      execute(
+          writer,
+          "COPY (FROM (VALUES (1, 'a b'), (2, 'c=d')) t(id, name)) TO '%s' (FORMAT parquet, PARTITION_BY name)"
+              .formatted(directory));
+    }
+
+    assertLoaded(runLoad("prices=" + directory));
+    assertLoaded(runLoad("prices=" + directory));
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly("a b", "c=d");
+    Files.createDirectory(directory.resolve("_delta_log"));
+    assertThat(runLoad("prices=" + directory).errorOutput())
+        .contains("deleted or uncommitted rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "day=soon, YYYY-MM-DD",
+    "price=1.234, --round",
+    "name=NULL, ambiguous",
+    "name=%E9, UTF-8",
+    "name=a/name=b, another value"
+  })
+  void refusesABadPartitionValue(String directoryName, String expectedMessage) throws Exception {
+    Path file = writeText(directoryName + "/prices.csv", "id\n1\n");
+
+    assertThat(runLoad(file).errorOutput()).contains("directory \"", expectedMessage);
+    assertThat(listRows()).isEmpty();
+  }
+
   @Test
   void keepsTextUnchanged() throws Exception {
     assertLoaded(
@@ -496,6 +560,11 @@ class FileLoaderTest {
     assertThat(loadText("id,price\n1,5\n", "--upsert").exitCode()).isEqualTo(1);
     assertLoaded(loadText(HEADER + ROW, "--upsert"));
     assertThat(listRows()).containsExactly(EXPECTED_ROW);
+  }
+
+  private Path writeText(String relativePath, String text) throws IOException {
+    Files.createDirectories(directory.resolve(relativePath).getParent());
+    return Files.writeString(directory.resolve(relativePath), text);
   }
 
   private CommandResult loadText(String text, String options) throws IOException {

@@ -1,0 +1,80 @@
+package dev.cohash.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.error.SqlException;
+import java.net.URLDecoder;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the partition columns that Hive and other writers store as directories {@code NAME=VALUE}.
+ */
+final class PathColumns {
+  private static final Pattern PARTITION_DIRECTORY = Pattern.compile("([^/=]+)=([^/]*)(?=/)");
+  private static final Pattern ESCAPED_BYTES = Pattern.compile("(%\\p{XDigit}{2})++");
+  private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
+
+  private PathColumns() {}
+
+  /**
+   * Returns the checked value of each of {@code columns} that a directory of {@code path} names.
+   */
+  static Map<Column, @Nullable String> readValues(
+      Path path, List<Column> columns, FileOptions options) {
+    ValueReader reader = new ValueReader(options, RowSource.NumberStyle.DECIMAL_POINT);
+    Map<Column, @Nullable String> values = new LinkedHashMap<>();
+    // Unlike a path's string, its URI does not depend on the locale.
+    Matcher directory = PARTITION_DIRECTORY.matcher(path.toUri().normalize().getPath());
+    while (directory.find()) {
+      String name = unescapeText(directory.group(1));
+      Column column = TargetCatalog.findColumn(columns, name).orElse(null);
+      if (column == null || options.isIgnored(name)) {
+        continue;
+      }
+      try {
+        String value = reader.readValue(column, decodeValue(directory.group(2), options));
+        if (values.containsKey(column) && !Objects.equals(values.get(column), value)) {
+          throw BadRows.createFormatError("a directory above it has another value", null);
+        }
+        values.put(column, value);
+      } catch (SqlException e) {
+        throw new SqlException(
+            e.getSqlState(),
+            "directory \"%s\": %s".formatted(directory.group(), e.getMessage()),
+            e.getHint());
+      }
+    }
+    return values;
+  }
+
+  private static @Nullable String decodeValue(String text, FileOptions options) {
+    if (text.equals(NULL_PARTITION) || (!text.isEmpty() && text.equals(options.nullString))) {
+      return null;
+    }
+    if (text.equals("NULL")) {
+      throw BadRows.createFormatError(
+          "the value is ambiguous: some writers mean NULL, and others the text",
+          "Pass --null NULL, or write the text as %4EULL.");
+    }
+    String value = unescapeText(text);
+    if (value.contains("\uFFFD")) {
+      throw BadRows.createFormatError("the value is not valid UTF-8", "Rename the directory.");
+    }
+    return value;
+  }
+
+  /** Unlike in a URL, a plus sign and a percent sign without two digits stand for themselves. */
+  private static String unescapeText(String text) {
+    return ESCAPED_BYTES
+        .matcher(text)
+        .replaceAll(bytes -> Matcher.quoteReplacement(URLDecoder.decode(bytes.group(), UTF_8)));
+  }
+}
