@@ -14,6 +14,7 @@
     <module>estimation</module>
     <module>sql</module>
     <module>planner</module>
+    <module>execution</module>
     <module>rpc</module>
     <module>simulation</module>
     <module>dispatch</module>

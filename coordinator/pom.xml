@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>dev.cohash</groupId>
-      <artifactId>cohash-estimation</artifactId>
+      <artifactId>cohash-execution</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>cohash-estimation</artifactId>
-  <description>Runs a distributed plan in rounds and bounds its result when partitions are missing.</description>
+  <description>Turns the results of stages into intervals when partitions are missing.</description>
 
   <dependencies>
     <dependency>
@@ -22,6 +22,12 @@
     <dependency>
       <groupId>org.junit.platform</groupId>
       <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-planner</artifactId>
+      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

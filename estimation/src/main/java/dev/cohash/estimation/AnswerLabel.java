@@ -11,7 +11,9 @@ import java.util.stream.Stream;
  *
  * @param includedPartitionCount the partitions with a counted bucket, in the fragment with the
  *     fewest
- * @param countedBucketCount the buckets of all partitions, in the fragment that counted the fewest
+ * @param countedBucketCount the buckets of all partitions, in the fragment that contributes the
+ *     least data
+ * @param resultSample the part of that fragment's result that the answer uses
  * @param missingPartitionCounts the partitions of which that fragment lacks a bucket, each under
  *     one reason; no count is zero
  * @param groupsPossiblyMissing false only if the true result provably has no further rows
@@ -20,6 +22,7 @@ public record AnswerLabel(
     int includedPartitionCount,
     int totalPartitionCount,
     int countedBucketCount,
+    ResultSample resultSample,
     Map<MissingReason, Integer> missingPartitionCounts,
     long loadVersion,
     VersionStatus versionStatus,
@@ -29,9 +32,27 @@ public record AnswerLabel(
     return versionStatus.isComplete() && getIncludedPercent() == 100;
   }
 
-  /** Returns the share of all buckets that were counted, rounded down. */
+  /** Returns the share of all data that the answer uses, rounded down; under 100 for any sample. */
   public int getIncludedPercent() {
-    return (int) (100L * countedBucketCount / ((long) totalPartitionCount * Buckets.COUNT));
+    int percent =
+        (int)
+            (100L
+                * countedBucketCount
+                * resultSample.share()
+                / ((long) totalPartitionCount * Buckets.COUNT));
+    return resultSample.isComplete() ? percent : Math.min(percent, 99);
+  }
+
+  AnswerLabel flagMissingGroups() {
+    return new AnswerLabel(
+        includedPartitionCount,
+        totalPartitionCount,
+        countedBucketCount,
+        resultSample,
+        missingPartitionCounts,
+        loadVersion,
+        versionStatus,
+        true);
   }
 
   /** Returns the value of the {@code _answer} column. */

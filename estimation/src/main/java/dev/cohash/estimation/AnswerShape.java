@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * @param allowsApproximation whether the columns carry a label, without which only an exact answer
  *     may be returned
  */
-record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation) {
+public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation) {
   private static final Set<String> LABEL_NAMES =
       Stream.of(ColumnRole.values())
           .filter(role -> role.getLabelType() != null)
@@ -30,7 +30,7 @@ record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation
   /** A column that holds {@code role} of the plan's output at {@code outputIndex}. */
   record Column(ResultColumn description, ColumnRole role, int outputIndex) {}
 
-  static AnswerShape deriveShape(QueryPlan plan, AnswerMode mode) {
+  public static AnswerShape deriveShape(QueryPlan plan, AnswerMode mode) {
     List<Variable> outputs = plan.root().getOutputs();
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < outputs.size(); index++) {
@@ -82,7 +82,7 @@ record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation
     return type.kind().isNumber() || type.kind().isTemporal() || type.kind() == TypeKind.INTERVAL;
   }
 
-  List<ResultColumn> getDescriptions() {
+  public List<ResultColumn> getDescriptions() {
     return columns.stream().map(Column::description).toList();
   }
 

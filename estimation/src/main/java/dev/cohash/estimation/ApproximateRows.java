@@ -19,7 +19,7 @@ import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
-import dev.cohash.estimation.round.Stage;
+import dev.cohash.estimation.round.StageEstimator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -57,10 +57,15 @@ final class ApproximateRows {
   private final ImmutableDoubleArray.Builder rowErrors = ImmutableDoubleArray.builder();
 
   /**
-   * {@code hasHardBounds} tells whether {@code result} is that of {@link Stage#computeHardBounds}.
+   * {@code hasHardBounds} tells whether {@code result} is that of {@link
+   * StageEstimator#computeHardBounds}.
    */
   ApproximateRows(
-      QueryPlan plan, AnswerShape shape, Stage stage, BoundedPlan result, boolean hasHardBounds) {
+      QueryPlan plan,
+      AnswerShape shape,
+      StageEstimator stage,
+      BoundedPlan result,
+      boolean hasHardBounds) {
     this.plan = plan;
     this.outputs = plan.root().getOutputs();
     this.context = stage.createContext(BoundingContext.ERROR_RATE);

@@ -21,6 +21,7 @@ public record RoundStatistics(
     int requestedPartitionCount,
     int includedPartitionCount,
     int countedBucketCount,
+    ResultSample resultSample,
     Map<MissingReason, Integer> missingPartitionCounts,
     int executionCount,
     int hedgeCount,

@@ -95,6 +95,8 @@ final class AnswerShapeTest {
   }
 
   private static List<String> getNames(QueryPlan plan, AnswerMode mode) {
-    return QueryExecutor.describeColumns(plan, mode).stream().map(ResultColumn::name).toList();
+    return AnswerShape.deriveShape(plan, mode).getDescriptions().stream()
+        .map(ResultColumn::name)
+        .toList();
   }
 }

@@ -1,5 +1,8 @@
 package dev.cohash.common.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
 import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -353,5 +356,30 @@ public final class Plans {
           expand.projections().stream().map(row -> row.get(outputIndex)).toList();
       default -> List.of();
     };
+  }
+
+  /**
+   * Returns the first of {@code rows}, in the order of {@code limit}, up to its offset plus count.
+   */
+  public static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {
+    return new PlanNode.Limit(
+        limit.input() instanceof PlanNode.Sort sort ? new PlanNode.Sort(rows, sort.keys()) : rows,
+        0,
+        LongMath.saturatedAdd(limit.offset(), requireNonNull(limit.count())));
+  }
+
+  /** Returns whether the results of {@code aggregate} on several ranges can be merged. */
+  public static boolean isMergeable(PlanNode.Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .allMatch(
+            call ->
+                call.orderBy().isEmpty()
+                    && switch (call.function()) {
+                      case COUNT, SUM -> !call.distinct();
+                      case MIN, MAX, BIT_OR, COUNTER_SUM -> true;
+                      // A range without a matching row would offer NULL.
+                      case ANY_VALUE -> call.filter() == null && !aggregate.keys().isEmpty();
+                      default -> false;
+                    });
   }
 }

@@ -9,7 +9,7 @@ import dev.cohash.common.query.QueryBudget;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
-import dev.cohash.estimation.ErrorTarget;
+import dev.cohash.execution.ErrorTarget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +65,9 @@ final class PilotRun {
     }
   }
 
-  private static int countBuckets(Answer answer) {
-    return requireNonNull(answer.label()).countedBucketCount();
+  private static double countBuckets(Answer answer) {
+    AnswerLabel label = requireNonNull(answer.label());
+    return label.countedBucketCount() * label.resultSample().share();
   }
 
   private static @Nullable Answer runPilot(int partitionCount, long deadlineNanos, Runner runner) {
@@ -90,10 +91,7 @@ final class PilotRun {
     }
     AnswerLabel label = requireNonNull(pilot.label());
     double percent =
-        100.0
-            * Math.max(1, label.countedBucketCount())
-            / Buckets.COUNT
-            / label.totalPartitionCount();
+        100.0 * Math.max(1, countBuckets(pilot)) / Buckets.COUNT / label.totalPartitionCount();
     return pilot.medianError() == 0
         ? 0
         : ErrorTarget.predictPercent(percent, pilot.medianError(), USEFUL_ERROR) / 100;

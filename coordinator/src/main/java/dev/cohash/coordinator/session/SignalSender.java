@@ -7,7 +7,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.estimation.AnswerMode;
-import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.execution.QueryExecutor;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.statement.Statement;

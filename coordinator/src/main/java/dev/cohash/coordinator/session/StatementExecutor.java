@@ -21,7 +21,7 @@ import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
-import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.execution.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
 import dev.cohash.load.ValueLengthCheck;

@@ -10,6 +10,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
+import dev.cohash.estimation.ResultSample;
 import dev.cohash.estimation.VersionStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,7 @@ class PilotRunTest {
             PARTITION_COUNT,
             PARTITION_COUNT,
             bucketCount,
+            ResultSample.COMPLETE,
             Map.of(),
             1,
             new VersionStatus(true, 0),

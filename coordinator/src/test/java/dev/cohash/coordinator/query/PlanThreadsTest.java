@@ -9,7 +9,7 @@ import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.coordinator.query.OverloadDetector.Load;
-import dev.cohash.estimation.ExecutionPhase;
+import dev.cohash.execution.ExecutionPhase;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

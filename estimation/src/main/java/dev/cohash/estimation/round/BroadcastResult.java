@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The relation of a {@link PlanNode.Broadcast}, on the coordinator. Not thread-safe. */
-final class BroadcastResult {
+public final class BroadcastResult {
   record GroupSizes(long groupCount, long maxRowCount) {}
 
   private final BoundedPlan rows;
@@ -40,7 +40,8 @@ final class BroadcastResult {
    * @param completePartitions present if the rows are those of one round that lacks sampling units
    * @param context runs plans over {@code rows}
    */
-  BroadcastResult(BoundedPlan rows, Optional<BitSet> completePartitions, BoundingContext context) {
+  public BroadcastResult(
+      BoundedPlan rows, Optional<BitSet> completePartitions, BoundingContext context) {
     this.rows = rows;
     this.completePartitions = completePartitions;
     this.context = context;

@@ -3,6 +3,7 @@ package dev.cohash.estimation.round;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.source.Source;
@@ -10,10 +11,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Builds the fragment of one {@link GatherSite}, and interprets its result. */
-sealed interface GatherTask permits RowGather, GroupGather {
+/** Builds the fragment of one {@link GatherExchange}, and interprets its result. */
+public sealed interface GatherTask permits RowGather, GroupGather {
   static GatherTask createTask(
-      GatherSite site,
+      GatherExchange site,
       NodePlan plan,
       QueryScope scope,
       RowSample rowSample,

@@ -13,6 +13,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
@@ -28,8 +29,8 @@ import java.util.stream.IntStream;
  * @param groupDivisor selects one in this many groups, each with all its rows
  * @param valueDivisor selects one in this many values of {@code distinctCounts}
  */
-record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, int valueDivisor) {
-  static final GroupFilter NONE = new GroupFilter(1, List.of(), 1);
+public record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, int valueDivisor) {
+  public static final GroupFilter NONE = new GroupFilter(1, List.of(), 1);
 
   /** The manifest overestimates the groups, so a weaker filter is not worth a repeated round. */
   private static final int MIN_GROUP_DIVISOR = 16;
@@ -58,8 +59,8 @@ record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, int val
    * Returns the filters to try in turn, if a smallest sample may have far more than {@code
    * targetCount} groups, or many distinct values.
    */
-  static List<GroupFilter> listFilters(
-      GatherSite site, NodePlan plan, QueryScope scope, long targetCount) {
+  public static List<GroupFilter> listFilters(
+      GatherExchange site, NodePlan plan, QueryScope scope, long targetCount) {
     if (!(site.root() instanceof PlanNode.Aggregate aggregate)
         || !site.isPartitioned()
         || !plan.rows().isCertain()
@@ -123,7 +124,7 @@ record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, int val
   }
 
   /** Returns whether the filter has left enough of {@code aggregate} for estimates. */
-  boolean isSufficient(PlanNode.Aggregate aggregate, List<Batch> results, long targetCount) {
+  public boolean isSufficient(PlanNode.Aggregate aggregate, List<Batch> results, long targetCount) {
     long rowCount = results.stream().mapToLong(Batch::rowCount).sum();
     if (valueDivisor > 1) {
       // Each group has a row of totals, and for each call one for the values that were left out.

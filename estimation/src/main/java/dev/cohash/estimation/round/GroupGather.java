@@ -15,6 +15,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.aggregate.AggregateBounder;
@@ -52,7 +53,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an Aggregate on the nodes, and estimates its result if partitions are missing. */
-final class GroupGather implements GatherTask {
+public final class GroupGather implements GatherTask {
   private final PlanNode.Aggregate aggregate;
   private final QueryScope scope;
   private final GroupFilter filter;
@@ -70,8 +71,8 @@ final class GroupGather implements GatherTask {
    * @param filter is {@link GroupFilter#NONE} unless the input rows are certain
    * @param hasCoarseBins whether percentiles get fewer bins, for a smallest sample
    */
-  GroupGather(
-      GatherSite site,
+  public GroupGather(
+      GatherExchange site,
       PlanNode.Aggregate aggregate,
       NodePlan plan,
       QueryScope scope,
@@ -275,7 +276,7 @@ final class GroupGather implements GatherTask {
     };
   }
 
-  static boolean hasPercentile(PlanNode.Aggregate aggregate) {
+  public static boolean hasPercentile(PlanNode.Aggregate aggregate) {
     return aggregate.calls().stream()
         .map(AggregateCall::function)
         .anyMatch(
@@ -285,7 +286,7 @@ final class GroupGather implements GatherTask {
   }
 
   /** Refines the histograms of {@code mergedRows}, which must count every bucket. */
-  Source selectPercentiles(
+  public Source selectPercentiles(
       PlanNode mergedRows, BoundingContext context, PercentileSelector.RoundRunner runner) {
     return interpretSelection(
         new PercentileSelector(decomposition, mergedRows, fragment.inputs(), context, runner)
@@ -304,7 +305,7 @@ final class GroupGather implements GatherTask {
    * Returns the partitions with outlying values. Their totals are never scaled, so including them
    * on purpose biases nothing and removes their allowance (journal/outlier-rows.md).
    */
-  BitSet getPreferredPartitions() {
+  public BitSet getPreferredPartitions() {
     if (design == null || decomposition.hasValueSets()) {
       return new BitSet();
     }
@@ -317,7 +318,7 @@ final class GroupGather implements GatherTask {
   /**
    * Returns each output as an expression over the merged rows, if it is an estimate of that form.
    */
-  Optional<Map<Expression, Expression>> findPointEstimates(FragmentResult result) {
+  public Optional<Map<Expression, Expression>> findPointEstimates(FragmentResult result) {
     if (design == null
         || bounder != null
         || decomposition.hasValueSets()

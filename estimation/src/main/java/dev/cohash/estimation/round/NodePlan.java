@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
@@ -21,15 +22,15 @@ import java.util.Map;
  * @param rows reads {@code inputs}, and carries their uncertainty
  * @param ranges the ranges of the broadcast variables
  */
-record NodePlan(
+public record NodePlan(
     BoundedPlan rows,
     List<Batch> inputs,
     Map<Expression, Range> ranges,
     Map<PlanNode, BroadcastSource> broadcasts) {
 
   /** {@code results} holds the materialized relation of each Broadcast. */
-  static NodePlan createPlan(
-      GatherSite site,
+  public static NodePlan createPlan(
+      GatherExchange site,
       Map<PlanNode, BroadcastResult> results,
       Map<Expression, Range> ranges,
       QueryScope scope) {
@@ -47,12 +48,12 @@ record NodePlan(
     return new NodePlan(bounder.boundPlan(site.gather().input()), inputs, ranges, sources);
   }
 
-  RowSource createSource(GatherSite site, QueryScope scope) {
+  public RowSource createSource(GatherExchange site, QueryScope scope) {
     return new RowSource(site.gather().input(), scope.catalog(), scope.manifest(), ranges);
   }
 
   /** Returns a source with tighter bounds, which may cost a pass over each broadcast. */
-  RowSource createMeasuredSource(GatherSite site, QueryScope scope) {
+  RowSource createMeasuredSource(GatherExchange site, QueryScope scope) {
     return new RowSource(
         site.gather().input(),
         scope.catalog(),

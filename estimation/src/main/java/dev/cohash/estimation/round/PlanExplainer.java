@@ -8,6 +8,9 @@ import dev.cohash.common.plan.PlanPrinter;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.stage.Exchange;
+import dev.cohash.common.stage.GatherExchange;
+import dev.cohash.common.stage.Stage;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import java.util.ArrayList;
@@ -29,9 +32,9 @@ public final class PlanExplainer {
     this.properties = scope.createPropertyDeriver();
   }
 
-  public static List<String> explainQuery(QueryPlan plan, QueryScope scope) {
+  public static List<String> explainQuery(QueryPlan plan, Stage finalStage, QueryScope scope) {
     PlanExplainer explainer = new PlanExplainer(scope);
-    explainer.explainStage(plan.root());
+    explainer.explainStage(finalStage);
     List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan.root(), scope.catalog()));
     lines.add("Rounds: " + explainer.linesByRound.size());
     explainer.linesByRound.values().forEach(lines::addAll);
@@ -52,23 +55,22 @@ public final class PlanExplainer {
     return lines;
   }
 
-  private void explainStage(PlanNode plan) {
-    Map<PlanNode, GatherSite> sites = new HashMap<>();
-    GatherSite.findSites(plan, properties).forEach(site -> sites.put(site.getReplacedNode(), site));
-    describeNode(plan, sites);
+  private void explainStage(Stage stage) {
+    Map<PlanNode, Exchange> exchanges = new HashMap<>();
+    stage.inputs().forEach(input -> exchanges.put(input.getReplacedNode(), input));
+    describeNode(stage.plan(), exchanges);
   }
 
-  private void describeNode(PlanNode node, Map<PlanNode, GatherSite> sites) {
-    GatherSite site = sites.get(node);
-    if (site != null) {
-      describeSite(site);
+  private void describeNode(PlanNode node, Map<PlanNode, Exchange> exchanges) {
+    Exchange exchange = exchanges.get(node);
+    if (exchange != null) {
+      explainStage(exchange.producer());
+      if (exchange instanceof GatherExchange gather) {
+        describeSite(gather);
+      }
       return;
     }
-    if (node instanceof PlanNode.Broadcast broadcast) {
-      explainStage(broadcast.input());
-      return;
-    }
-    node.getInputs().forEach(input -> describeNode(input, sites));
+    node.getInputs().forEach(input -> describeNode(input, exchanges));
     boolean readsGather =
         Plans.containsMatch(node, PlanNode.Gather.class::isInstance)
             && !properties.getProperties(node).isPartitioned();
@@ -109,8 +111,8 @@ public final class PlanExplainer {
     }
   }
 
-  private void describeSite(GatherSite site) {
-    describeNode(site.gather().input(), Map.of());
+  private void describeSite(GatherExchange site) {
+
     Map<PlanNode, BroadcastResult> inputs = new HashMap<>();
     for (PlanNode.Broadcast broadcast : site.getBroadcasts()) {
       inputs.put(
@@ -123,7 +125,7 @@ public final class PlanExplainer {
     GatherTask task =
         GatherTask.createTask(
             site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope, RowSample.ALL, false);
-    int roundNumber = site.getRoundNumber(properties);
+    int roundNumber = site.producer().countRounds();
     List<String> lines = linesByRound.computeIfAbsent(roundNumber, _ -> new ArrayList<>());
     lines.add(
         "Round %d, on %s:"

@@ -35,12 +35,13 @@ public record QueryScope(
     boolean needsEstimates)
     implements BoundingContext.QueryFacts {
 
-  PropertyDeriver createPropertyDeriver() {
+  public PropertyDeriver createPropertyDeriver() {
     return new PropertyDeriver(catalog, manifest);
   }
 
   /** See the constructor of {@link BoundingContext}. */
-  BoundingContext createContext(@Nullable Function<PlanNode, Batch> executor, double errorRate) {
+  public BoundingContext createContext(
+      @Nullable Function<PlanNode, Batch> executor, double errorRate) {
     return new BoundingContext(variables, createPropertyDeriver(), this, executor, errorRate);
   }
 
@@ -70,7 +71,7 @@ public record QueryScope(
     return maxCount;
   }
 
-  Fragment createFragment(PlanNode plan, @Nullable PlanNode mergePlan, List<Batch> inputs) {
+  public Fragment createFragment(PlanNode plan, @Nullable PlanNode mergePlan, List<Batch> inputs) {
     return new Fragment(
         BucketLoops.insertLoops(plan, createPropertyDeriver()),
         mergePlan,

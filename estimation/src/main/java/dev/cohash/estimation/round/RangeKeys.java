@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Chooses the keys by whose hash the large result of an Aggregate is divided among its owners. */
-final class RangeKeys {
+public final class RangeKeys {
   /** Fewer values would give some owners many times their share of the groups. */
   private static final double MIN_VALUE_COUNT = 256;
 
@@ -48,7 +48,7 @@ final class RangeKeys {
     return indexes;
   }
 
-  static boolean hasManyValues(Variable key, RowSource source) {
+  public static boolean hasManyValues(Variable key, RowSource source) {
     return key.type().kind().isInteger() && source.getDomainSize(key) >= MIN_VALUE_COUNT;
   }
 
@@ -56,8 +56,7 @@ final class RangeKeys {
   private static List<Variable> findIndivisibleKeys(PlanNode node) {
     return switch (node) {
       case PlanNode.Window window -> window.partitionBy();
-      case PlanNode.Aggregate aggregate when !RangePushdown.isMergeable(aggregate) ->
-          aggregate.keys();
+      case PlanNode.Aggregate aggregate when !Plans.isMergeable(aggregate) -> aggregate.keys();
       default -> List.of();
     };
   }

@@ -1,14 +1,12 @@
 package dev.cohash.estimation.round;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.math.LongMath;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
@@ -22,14 +20,14 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** Gathers rows. Under a Limit, the nodes and every merge keep only the first ones. */
-final class RowGather implements GatherTask {
-  private final GatherSite site;
+public final class RowGather implements GatherTask {
+  private final GatherExchange site;
   private final NodePlan plan;
   private final QueryScope scope;
   private final RowSample rowSample;
   private final Fragment fragment;
 
-  RowGather(GatherSite site, NodePlan plan, QueryScope scope, RowSample rowSample) {
+  public RowGather(GatherExchange site, NodePlan plan, QueryScope scope, RowSample rowSample) {
     this.rowSample = rowSample;
     this.site = site;
     this.plan = plan;
@@ -39,8 +37,8 @@ final class RowGather implements GatherTask {
     if (site.isPartitioned()) {
       rows = new PlanNode.ForEachPartition(rows, List.of());
       if (site.root() instanceof PlanNode.Limit limit && plan.rows().hasCertainRows()) {
-        rows = keepFirstRows(limit, rows);
-        mergePlan = keepFirstRows(limit, new PlanNode.Input(0, rows.getOutputs()));
+        rows = Plans.keepFirstRows(limit, rows);
+        mergePlan = Plans.keepFirstRows(limit, new PlanNode.Input(0, rows.getOutputs()));
       }
     }
     fragment = scope.createFragment(rows, mergePlan, plan.inputs());
@@ -90,12 +88,5 @@ final class RowGather implements GatherTask {
         return Optional.of(result.getCompletePartitions()).filter(_ -> seen.isCertain());
       }
     };
-  }
-
-  static PlanNode keepFirstRows(PlanNode.Limit limit, PlanNode rows) {
-    return new PlanNode.Limit(
-        limit.input() instanceof PlanNode.Sort sort ? new PlanNode.Sort(rows, sort.keys()) : rows,
-        0,
-        LongMath.saturatedAdd(limit.offset(), requireNonNull(limit.count())));
   }
 }

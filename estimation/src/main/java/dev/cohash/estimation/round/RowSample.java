@@ -9,6 +9,6 @@ import dev.cohash.common.plan.Literal;
  * @param share the probability that a row satisfies {@code isSelected}
  * @param skippedDataShare the other rows, as a share of their table
  */
-record RowSample(Expression isSelected, double share, double skippedDataShare) {
-  static final RowSample ALL = new RowSample(Literal.TRUE, 1, 0);
+public record RowSample(Expression isSelected, double share, double skippedDataShare) {
+  public static final RowSample ALL = new RowSample(Literal.TRUE, 1, 0);
 }

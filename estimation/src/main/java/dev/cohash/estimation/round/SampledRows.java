@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  * @param groupDivisor the rows have one in this many groups
  * @param valueDivisor each of those has its totals, and one in this many of its distinct values
  */
-record SampledRows(Batch rows, int groupDivisor, int valueDivisor) {
-  static SampledRows fromSample(GroupSample sample) {
+public record SampledRows(Batch rows, int groupDivisor, int valueDivisor) {
+  public static SampledRows fromSample(GroupSample sample) {
     return new SampledRows(Batch.fromBytes(sample.rows()), sample.divisor(), 1);
   }
 

@@ -1,4 +1,4 @@
-/** Cuts a plan into fragments at its Gather nodes, and runs them in rounds within the deadline. */
+/** Adds to a stage the statistics that intervals need, and turns its result into bounded rows. */
 @NullMarked
 package dev.cohash.estimation.round;
 

@@ -122,18 +122,6 @@ public final class AggregateDecomposition {
     fragmentPlan = createFragmentPlan();
   }
 
-  /** Returns whether the partial results of {@code aggregate} can be merged. */
-  public static boolean isDecomposable(PlanNode.Aggregate aggregate) {
-    return aggregate.calls().stream()
-        .allMatch(
-            call ->
-                switch (call.function()) {
-                  case COUNT, SUM, MIN, MAX, ANY_VALUE -> true;
-                  case PERCENTILE_CONT, PERCENTILE_DISC -> call.arguments().size() == 2;
-                  case SINGLE_VALUE, ARRAY_AGG, REPRODUCIBLE_SUM, BIT_OR, COUNTER_SUM -> false;
-                });
-  }
-
   public boolean hasValueSets() {
     return !valueSets.isEmpty();
   }

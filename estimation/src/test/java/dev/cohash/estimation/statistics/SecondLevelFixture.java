@@ -14,16 +14,13 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
-import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
-import dev.cohash.estimation.round.QueryScope;
-import dev.cohash.estimation.round.RoundScheduler;
-import dev.cohash.estimation.round.Stage;
+import dev.cohash.estimation.round.StageEstimator;
 import dev.cohash.estimation.statistics.SimulatedQuery.Interval;
 import dev.cohash.estimation.statistics.SimulatedQuery.Intervals;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
@@ -31,8 +28,6 @@ import dev.cohash.estimation.statistics.SimulatedSales.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -130,15 +125,7 @@ abstract class SecondLevelFixture {
 
   /** Returns the estimate and the two bounds of the only value of {@code query}. */
   double[] executeQuery(PlanNode query, SimulatedSales table, List<Unit> units) {
-    Stage stage =
-        new RoundScheduler(
-                new QueryScope(query, variables, table.getCatalog(), table.getManifest(), true),
-                (fragment, _) ->
-                    CompletableFuture.completedFuture(
-                        table.runFragment(fragment.plan(), units, MissingReason.DOWN)),
-                SimulatedSales.EXECUTION,
-                System.nanoTime() + TimeUnit.HOURS.toNanos(1))
-            .runRounds();
+    StageEstimator stage = table.runGathers(query, variables, units);
     BoundingContext context = stage.createContext(BoundingContext.ERROR_RATE);
     BoundedPlan rows = stage.computeEstimates();
     BoundedValue value = rows.getValue(query.getOutputs().getFirst());

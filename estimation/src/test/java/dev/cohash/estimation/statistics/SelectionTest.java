@@ -1,7 +1,6 @@
 package dev.cohash.estimation.statistics;
 
 import static dev.cohash.estimation.statistics.SimulatedSales.AMOUNT;
-import static dev.cohash.estimation.statistics.SimulatedSales.EXECUTION;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
 import static dev.cohash.estimation.statistics.SimulatedSales.SCAN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,20 +13,15 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
-import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
-import dev.cohash.estimation.round.QueryScope;
-import dev.cohash.estimation.round.RoundScheduler;
-import dev.cohash.estimation.round.Stage;
+import dev.cohash.estimation.round.StageEstimator;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,15 +77,7 @@ final class SelectionTest {
     long missCount = 0;
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
       List<Unit> units = sales.drawPartitions(50, random);
-      Stage stage =
-          new RoundScheduler(
-                  new QueryScope(query, variables, sales.getCatalog(), sales.getManifest(), true),
-                  (fragment, _) ->
-                      CompletableFuture.completedFuture(
-                          sales.runFragment(fragment.plan(), units, MissingReason.DOWN)),
-                  EXECUTION,
-                  System.nanoTime() + TimeUnit.HOURS.toNanos(1))
-              .runRounds();
+      StageEstimator stage = sales.runGathers(query, variables, units);
       BoundedPlan rows = stage.computeEstimates();
       BoundingContext context = stage.createContext(BoundingContext.ERROR_RATE);
       missCount += Math.min(1, context.countRows(rows.node(), isWrong.apply(rows)));

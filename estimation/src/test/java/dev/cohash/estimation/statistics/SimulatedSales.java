@@ -10,13 +10,17 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PartitionAttribute;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.common.stage.Exchange;
+import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
@@ -24,13 +28,22 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.estimation.bounds.source.Source;
+import dev.cohash.estimation.round.GatherTask;
+import dev.cohash.estimation.round.NodePlan;
+import dev.cohash.estimation.round.QueryScope;
+import dev.cohash.estimation.round.RowSample;
+import dev.cohash.estimation.round.StageEstimator;
+import dev.cohash.planner.stage.StagePlanner;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -247,5 +260,36 @@ final class SimulatedSales {
 
   private static <T> List<T> concatenate(List<T> first, List<? extends T> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  /** Runs the node stages of {@code query}, which has no broadcast, and returns its final stage. */
+  StageEstimator runGathers(PlanNode query, VariableAllocator variables, List<Unit> units) {
+    QueryScope scope = new QueryScope(query, variables, getCatalog(), getManifest(), true);
+    Map<PlanNode, Source> sources = new HashMap<>();
+    boolean isExact = true;
+    for (Exchange exchange :
+        StagePlanner.planStages(query, scope.createPropertyDeriver()).inputs()) {
+      GatherExchange gather = (GatherExchange) exchange;
+      GatherTask task =
+          GatherTask.createTask(
+              gather,
+              NodePlan.createPlan(gather, Map.of(), Map.of(), scope),
+              scope,
+              RowSample.ALL,
+              false);
+      Fragment fragment = task.getFragment();
+      FragmentResult result = runFragment(fragment.plan(), units, MissingReason.DOWN);
+      PlanNode rows =
+          new PlanNode.Values(
+              fragment.plan().getOutputs(),
+              Engine.mergeResults(fragment, result.partialResults(), EXECUTION));
+      sources.put(
+          gather.getReplacedNode(),
+          task.interpretResult(
+              result, rows, plan -> Optional.of(Engine.executePlan(plan, List.of(), EXECUTION))));
+      isExact &= result.getCompletePartitions().cardinality() == getCatalog().partitionCount();
+    }
+    return new StageEstimator(
+        query, sources, isExact, scope, plan -> Engine.executePlan(plan, List.of(), EXECUTION));
   }
 }

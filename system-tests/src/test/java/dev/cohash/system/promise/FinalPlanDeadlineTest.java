@@ -7,7 +7,7 @@ import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.cohash.estimation.QueryExecutor;
+import dev.cohash.execution.QueryExecutor;
 import dev.cohash.system.SalesFixture;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;

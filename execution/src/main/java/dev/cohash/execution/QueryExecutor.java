@@ -1,0 +1,257 @@
+package dev.cohash.execution;
+
+import com.google.common.base.Suppliers;
+import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ResultLostException;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.AnswerBuilder;
+import dev.cohash.estimation.AnswerLabel;
+import dev.cohash.estimation.AnswerMode;
+import dev.cohash.estimation.AnswerShape;
+import dev.cohash.estimation.ResultSample;
+import dev.cohash.estimation.RoundStatistics;
+import dev.cohash.estimation.VersionStatus;
+import dev.cohash.estimation.round.PlanExplainer;
+import dev.cohash.estimation.round.QueryScope;
+import dev.cohash.estimation.round.SelfJoins;
+import dev.cohash.estimation.round.StageEstimator;
+import dev.cohash.execution.stage.RoundResult;
+import dev.cohash.execution.stage.StageScheduler;
+import dev.cohash.planner.stage.StagePlanner;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Runs planned queries and labels their answers. */
+public final class QueryExecutor {
+  /** A final plan over fewer rows would gain nothing from a sample. */
+  private static final int MIN_LARGE_ROW_COUNT = 256;
+
+  private final QueryPlan plan;
+  private final QueryEnvironment environment;
+  private final AnswerShape shape;
+  private final Supplier<StageScheduler> scheduler = Suppliers.memoize(this::createScheduler);
+  private volatile ExecutionPhase phase;
+
+  /** Prepares one execution of a planned query. */
+  public QueryExecutor(QueryPlan plan, QueryEnvironment environment) {
+    this.plan = plan;
+    this.environment = environment;
+    this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
+    if (!shape.allowsApproximation() || !readsPartitions(plan.root())) {
+      phase = ExecutionPhase.IRREDUCIBLE;
+    } else if (Plans.containsMatch(
+        plan.root(), node -> node instanceof PlanNode.Broadcast && readsPartitions(node))) {
+      phase = ExecutionPhase.BROADCASTING;
+    } else {
+      phase = ExecutionPhase.GATHERING;
+    }
+  }
+
+  /** Returns the phase of {@link #computeAnswer}. Any thread may call it. */
+  public ExecutionPhase getPhase() {
+    return phase;
+  }
+
+  /** Returns the columns of the answer to {@code plan}, which need not have been planned. */
+  public static List<ResultColumn> describeColumns(QueryPlan plan, AnswerMode mode) {
+    return AnswerShape.deriveShape(plan, mode).getDescriptions();
+  }
+
+  /** Returns whether the answer to {@code plan} may come from a part of the data. */
+  public static boolean allowsApproximation(QueryPlan plan, AnswerMode mode) {
+    return plan.readsUserTable() && AnswerShape.deriveShape(plan, mode).allowsApproximation();
+  }
+
+  /**
+   * Runs the query, blocking until its answer is ready. A plan without a Gather runs locally.
+   *
+   * @throws SqlException with SQLSTATE 53000 if fewer than 1% of the partitions answer, or if the
+   *     answer mode requires an exact answer and there is none
+   */
+  public Answer computeAnswer() {
+    if (plan.readsUserTable() && !shape.allowsApproximation()) {
+      checkVersionComplete();
+    }
+    while (true) {
+      try {
+        StageEstimator stage = scheduler.get().runRounds();
+        List<RoundResult> rounds = scheduler.get().getRounds();
+        phase =
+            shape.allowsApproximation() && rounds.stream().anyMatch(QueryExecutor::isLarge)
+                ? ExecutionPhase.LARGE_FINAL_PLAN
+                : ExecutionPhase.IRREDUCIBLE;
+        return createAnswer(stage, rounds, false);
+      } catch (ResultLostException _) {
+        // The next pass reads the replacement. Closing the query ends this loop with an error.
+      }
+    }
+  }
+
+  /**
+   * Answers from a sample of each large grouping, in case {@link #computeAnswer}, whose rounds it
+   * shares, cannot merge and bound all groups in time. Returns empty if the query has no large
+   * grouping, or must be exact. See journal/fallback-answer.md.
+   */
+  public Optional<Answer> computeFallback(long maxSampleBytes) {
+    if (!plan.readsUserTable() || !shape.allowsApproximation()) {
+      return Optional.empty();
+    }
+    StageScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes, false);
+    StageEstimator stage = sampling.runRounds();
+    List<RoundResult> rounds = sampling.getRounds();
+    return rounds.stream().anyMatch(round -> round.isGroupSample() && round.rowCount() > 0)
+        ? Optional.of(createAnswer(stage, rounds, false))
+        : Optional.empty();
+  }
+
+  /**
+   * As {@link #computeAnswer}, for a query that may be approximate and reads few partitions. Of a
+   * grouping with over {@code maxSampleBytes}, it reads a sample, which the nodes may select.
+   *
+   * @param prefersHardBounds whether an answer from such a sample has only the bounds that hold for
+   *     certain, which take one pass of the final plan instead of several
+   */
+  public Answer computeSmallestAnswer(long maxSampleBytes, boolean prefersHardBounds) {
+    StageScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes, true);
+    try {
+      StageEstimator stage = sampling.runRounds();
+      List<RoundResult> rounds = sampling.getRounds();
+      List<RoundResult> sampled = rounds.stream().filter(RoundResult::isGroupSample).toList();
+      if (sampled.isEmpty() || sampled.stream().anyMatch(round -> round.rowCount() > 0)) {
+        return createAnswer(stage, rounds, prefersHardBounds && !sampled.isEmpty());
+      }
+    } catch (ResultLostException _) {
+      // computeAnswer reads the replacement.
+    }
+    return computeAnswer();
+  }
+
+  /** Returns whether the query has a percentile, which {@link #computeFallback} cannot estimate. */
+  public boolean hasPercentile() {
+    return Plans.containsMatch(
+        plan.root(),
+        node ->
+            node instanceof PlanNode.Aggregate aggregate
+                && aggregate.calls().stream()
+                    .map(AggregateCall::function)
+                    .anyMatch(
+                        function ->
+                            function == AggregateFunction.PERCENTILE_CONT
+                                || function == AggregateFunction.PERCENTILE_DISC));
+  }
+
+  /** Returns the lines of EXPLAIN for a planned query: its plan, rounds and bounds. */
+  public static List<String> explainQuery(
+      QueryPlan plan, Catalog catalog, Manifest manifest, AnswerMode mode) {
+    boolean needsEstimates = AnswerShape.deriveShape(plan, mode).allowsApproximation();
+    QueryScope scope =
+        new QueryScope(plan.root(), plan.variables(), catalog, manifest, needsEstimates);
+    return PlanExplainer.explainQuery(
+        plan, StagePlanner.planStages(plan.root(), scope.createPropertyDeriver()), scope);
+  }
+
+  private StageScheduler createScheduler() {
+    PlanNode root =
+        shape.allowsApproximation()
+            ? new SelfJoins(environment.catalog(), environment.manifest(), plan.variables())
+                .addFamilyHashes(plan.root())
+            : plan.root();
+    QueryScope scope =
+        new QueryScope(
+            root,
+            plan.variables(),
+            environment.catalog(),
+            environment.manifest(),
+            shape.allowsApproximation());
+    return new StageScheduler(
+        scope, environment.runner(), environment.executionContext(), environment.deadlineNanos());
+  }
+
+  private boolean readsPartitions(PlanNode root) {
+    return Plans.containsMatch(
+        root,
+        node ->
+            node instanceof PlanNode.Scan scan
+                && !environment.catalog().getTable(scan.tableId()).isReplicated());
+  }
+
+  private static boolean isLarge(RoundResult round) {
+    return round.isPartitioned()
+        && (round.rowCount() >= MIN_LARGE_ROW_COUNT || round.result().heldRows() != null);
+  }
+
+  private void checkVersionComplete() {
+    VersionStatus status = environment.versionStatus();
+    if (!status.hasQuorum()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "no quorum confirms that load version %d is the latest; an exact answer needs one"
+              .formatted(environment.manifest().loadVersion()),
+          "Retry, connect to another coordinator, or SET cohash.answer_mode = 'best_effort'.");
+    }
+    if (status.incompletePartitionCount() > 0) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "%d partitions have lost rows; an exact answer needs all"
+              .formatted(status.incompletePartitionCount()),
+          "An administrator can reload them and run ACCEPT PARTITIONS; see docs/operations.md.");
+    }
+  }
+
+  private Answer createAnswer(
+      StageEstimator stage, List<RoundResult> rounds, boolean hasHardBounds) {
+    return new AnswerBuilder(
+            plan,
+            environment.answerMode(),
+            shape,
+            environment.maxMissingGroups(),
+            environment.executionContext())
+        .createAnswer(
+            stage,
+            createLabel(rounds),
+            rounds.stream().map(RoundResult::toStatistics).toList(),
+            hasHardBounds);
+  }
+
+  /**
+   * The label describes the fragment that contributes the least data. Each fragment is estimated
+   * from its own partitions, so it does not matter how many of them the fragments have in common.
+   */
+  private AnswerLabel createLabel(List<RoundResult> rounds) {
+    int partitionCount = environment.catalog().partitionCount();
+    List<RoundStatistics> partitioned =
+        rounds.stream().filter(RoundResult::isPartitioned).map(RoundResult::toStatistics).toList();
+    Optional<RoundStatistics> smallest =
+        partitioned.stream()
+            .min(
+                Comparator.comparingDouble(
+                        (RoundStatistics round) ->
+                            round.countedBucketCount() * round.resultSample().share())
+                    .thenComparing(round -> round.resultSample().isComplete()));
+    return new AnswerLabel(
+        partitioned.stream()
+            .mapToInt(RoundStatistics::includedPartitionCount)
+            .min()
+            .orElse(partitionCount),
+        partitionCount,
+        smallest.map(RoundStatistics::countedBucketCount).orElse(partitionCount * Buckets.COUNT),
+        smallest.map(RoundStatistics::resultSample).orElse(ResultSample.COMPLETE),
+        smallest.map(RoundStatistics::missingPartitionCounts).orElse(Map.of()),
+        environment.manifest().loadVersion(),
+        environment.versionStatus(),
+        environment.versionStatus().incompletePartitionCount() > 0);
+  }
+}
