@@ -31,7 +31,20 @@ starts, when the JDK's elliptic-curve code would still be interpreted; the JDK p
 measured. Certificates come from the JDK's `keytool` and not from Bouncy Castle, because Netty loads that
 provider in every process once it is on the class path.
 
-`bin/cohash bench --plaintext` measures the cost of TLS; docs/performance.md has the figure.
+## Servers started by hand
+
+"Everywhere" had an exception at first: `cohash node` and `cohash coordinator` on loopback spoke plaintext unless
+they were given `--credentials`, so any local user could read rows or append to the Raft log.
+
+| Option | Assessment |
+|---|---|
+| Make `--credentials` mandatory | Safe, but breaks every loopback command that worked. |
+| A key beside the data directory | Processes whose directories have different parents get different keys, and the parent may be `/tmp`, where another user can create the key first. |
+| Unix domain sockets with peer credentials | A second transport and a second address syntax. |
+| **One key per operating system user, in the home directory** | Chosen. Commands keep working, and the boundary is the one that protects the data directories. |
+
+Processes that start together create the key under a file lock. `bench --plaintext`, which measured the cost of TLS
+([performance-of-0.1.0.md](performance-of-0.1.0.md)), depended on the exception and was removed with it.
 
 ## Malformed frames
 

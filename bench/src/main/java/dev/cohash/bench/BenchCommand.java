@@ -1,5 +1,6 @@
 package dev.cohash.bench;
 
+import dev.cohash.launcher.CredentialsGenerator;
 import dev.cohash.bench.coverage.CoverageCommand;
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.depth.ScaleCommand;
@@ -68,11 +69,6 @@ public final class BenchCommand implements Subcommand {
   private @Nullable Path directory;
 
   @Option(
-      names = "--plaintext",
-      description = "Turns off TLS between processes, to measure its cost.")
-  private boolean plaintext;
-
-  @Option(
       names = "--url",
       paramLabel = "URL",
       description =
@@ -82,7 +78,7 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--credentials",
       paramLabel = "DIRECTORY",
-      description = "The keys of that cluster.")
+      description = "The keys of that cluster. Default: ~/.cohash/credentials")
   private @Nullable Path credentialsDirectory;
 
   @Option(
@@ -105,21 +101,18 @@ public final class BenchCommand implements Subcommand {
     PrintWriter progress = commandSpec.commandLine().getErr();
     RetailGenerator generator = data.createGenerator();
     if (!sqlUrls.isEmpty()) {
-      ChannelSecurity security =
-          credentialsDirectory == null
-              ? ChannelSecurity.PLAINTEXT
-              : new Credentials(credentialsDirectory).createChannelSecurity();
+      Credentials credentials = credentialsDirectory == null ? CredentialsGenerator.createUserCredentials() : new Credentials(credentialsDirectory);
       return runScenario(
           new RemoteTarget(
               sqlUrls,
-              security,
+              credentials.createChannelSecurity(),
               directory == null ? Path.of(System.getProperty("java.io.tmpdir")) : directory),
           generator);
     }
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
             directory,
-            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, !plaintext, null),
+            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, null),
             progress)) {
       cluster.loadHistory(generator, data.getBatchCount());
       cluster.getCluster().awaitReplication(Duration.ofMinutes(5));

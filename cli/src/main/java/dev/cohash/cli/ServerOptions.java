@@ -1,5 +1,6 @@
 package dev.cohash.cli;
 
+import dev.cohash.launcher.CredentialsGenerator;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.Credentials;
@@ -48,7 +49,7 @@ final class ServerOptions {
   @Option(
       names = "--credentials",
       paramLabel = "DIRECTORY",
-      description = "The keys for TLS. Required on any address but loopback.")
+      description = "The keys for TLS. Default, on loopback only: a cluster key that is created in ~/.cohash/credentials.")
   private @Nullable Path credentialsDirectory;
 
   List<Address> getCoordinatorAddresses() {
@@ -60,7 +61,7 @@ final class ServerOptions {
       return new Credentials(credentialsDirectory).createChannelSecurity();
     }
     checkLoopback(host, "--credentials");
-    return ChannelSecurity.PLAINTEXT;
+    return CredentialsGenerator.createUserCredentials().createChannelSecurity();
   }
 
   /** Returns null if clients connect without TLS, which is allowed only on loopback. */

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCount includes removed nodes, whose ids are never used again
  * @param faultInjection whether nodes accept requests to delay their replicas
- * @param mutualTls false lets any user of the machine read and change the data; it exists to
- *     measure the cost of TLS (journal/security.md)
  * @param repairGraceSeconds null for the coordinators' default
  */
 public record ClusterSpec(
@@ -19,7 +17,6 @@ public record ClusterSpec(
     int coordinatorCount,
     int replicationFactor,
     boolean faultInjection,
-    boolean mutualTls,
     @Nullable Integer repairGraceSeconds) {
   public static final int MAX_PARTITION_COUNT = 1 << 16;
 
@@ -43,7 +40,7 @@ public record ClusterSpec(
         replicationFactor);
   }
 
-  /** Uses TLS. */
+  /** Uses the coordinators' default repair grace period. */
   public ClusterSpec(
       int nodeCount,
       int partitionCount,
@@ -51,10 +48,10 @@ public record ClusterSpec(
       int replicationFactor,
       boolean faultInjection) {
     this(
-        nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, true, null);
+        nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, null);
   }
 
-  /** Uses two replicas, TLS and no fault injection. */
+  /** Uses two replicas and no fault injection. */
   public ClusterSpec(int nodeCount, int partitionCount, int coordinatorCount) {
     this(nodeCount, partitionCount, coordinatorCount, 2, false);
   }
@@ -66,7 +63,6 @@ public record ClusterSpec(
         coordinatorCount,
         replicationFactor,
         faultInjection,
-        mutualTls,
         repairGraceSeconds);
   }
 }

@@ -1,5 +1,9 @@
 package dev.cohash.launcher;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import java.nio.channels.FileLock;
+import java.nio.channels.FileChannel;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -39,26 +43,55 @@ public final class CredentialsGenerator {
       throws IOException {
     String alternativeNames =
         serverHosts.stream().map(CredentialsGenerator::formatAlternativeName).collect(joining(","));
-    Files.createDirectories(
-        credentials.directory(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    createPrivateDirectory(credentials.directory());
     if (!Files.exists(getPasswordFile(credentials))) {
       byte[] secret = new byte[16];
       new SecureRandom().nextBytes(secret);
       ClusterFile.writePrivateFile(
           getPasswordFile(credentials), HexFormat.of().formatHex(secret) + "\n");
     }
-    // Valid from long ago to far ahead, so that no wrong clock can cut a process off.
-    createCertificate(
-        credentials,
-        Credentials.CLUSTER_NAME,
-        List.of("-startdate", "1970/01/02", "-validity", "73000"));
+    createClusterCertificate(credentials);
     if (!serverHosts.isEmpty()) {
       createCertificate(
           credentials,
           Credentials.SERVER_NAME,
           List.of("-startdate", "-1d", "-validity", "3650", "-ext", "SAN=" + alternativeNames));
     }
+  }
+
+  /**
+   * Returns {@code ~/.cohash/credentials}, with the cluster key that this user's loopback servers
+   * share if they are given no credentials. The first of any number of processes creates the key.
+   */
+  public static synchronized Credentials createUserCredentials() throws IOException {
+    Path directory = Path.of(System.getProperty("user.home"), ".cohash", "credentials");
+    Credentials credentials = new Credentials(directory);
+    try {
+      createPrivateDirectory(directory);
+      try (FileChannel lockFile = FileChannel.open(directory.resolve("creation.lock"), CREATE, WRITE);
+          FileLock _ = lockFile.lock()) {
+        createClusterCertificate(credentials);
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot create a cluster key in %s (%s); pass --credentials, and see \"cohash credentials\""
+              .formatted(directory, e),
+          e);
+    }
+    return credentials;
+  }
+
+  private static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(
+        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  private static void createClusterCertificate(Credentials credentials) throws IOException {
+    // Valid from long ago to far ahead, so that no wrong clock can cut a process off.
+    createCertificate(
+        credentials,
+        Credentials.CLUSTER_NAME,
+        List.of("-startdate", "1970/01/02", "-validity", "73000"));
   }
 
   private static String formatAlternativeName(String host) {

@@ -112,9 +112,7 @@ public final class LocalCluster {
 
   /** Returns the security that a connection to the internal port of a process requires. */
   public ChannelSecurity createChannelSecurity() throws IOException {
-    return getSpec().mutualTls()
-        ? ProcessLauncher.getCredentials(directory).createChannelSecurity()
-        : ChannelSecurity.PLAINTEXT;
+    return ProcessLauncher.getCredentials(directory).createChannelSecurity();
   }
 
   /** Returns the URL of each coordinator. */

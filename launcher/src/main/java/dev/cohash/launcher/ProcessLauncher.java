@@ -45,10 +45,8 @@ final class ProcessLauncher {
             process.role().getCommandName(),
             process.getDataDirectoryOption(),
             "--id=" + process.getIndex(),
-            "--coordinators=" + getCoordinatorAddresses()));
-    if (cluster.spec().mutualTls()) {
-      command.add("--credentials=" + getCredentials(directory).directory());
-    }
+            "--coordinators=" + getCoordinatorAddresses(),
+"--credentials=" + getCredentials(directory).directory()));
     command.addAll(getRoleOptions(process));
     if (process.role() == ProcessEntry.Role.COORDINATOR
         && cluster.spec().repairGraceSeconds() != null) {

@@ -27,8 +27,7 @@ final class ProcessPlanner {
     }
     CredentialsGenerator.createCredentials(credentials, List.of());
     String password = Files.readString(CredentialsGenerator.getPasswordFile(credentials)).strip();
-    // Without mutual TLS, the processes are not given the credentials.
-    String scheme = spec.mutualTls() && credentials.hasServerCertificate() ? "https" : "http";
+    String scheme = credentials.hasServerCertificate() ? "https" : "http";
     FreePorts ports = new FreePorts();
     List<ProcessEntry> processes = new ArrayList<>();
     for (int index = 0; index < spec.coordinatorCount(); index++) {
