@@ -1,6 +1,5 @@
 package dev.cohash.bench;
 
-import dev.cohash.launcher.CredentialsGenerator;
 import dev.cohash.bench.coverage.CoverageCommand;
 import dev.cohash.bench.depth.DepthCommand;
 import dev.cohash.bench.depth.ScaleCommand;
@@ -20,7 +19,7 @@ import dev.cohash.demo.TemporaryCluster;
 import dev.cohash.demo.retail.RetailGenerator;
 import dev.cohash.demo.retail.RetailOptions;
 import dev.cohash.launcher.ClusterSpec;
-import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.launcher.CredentialsGenerator;
 import dev.cohash.rpc.Credentials;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -101,7 +100,10 @@ public final class BenchCommand implements Subcommand {
     PrintWriter progress = commandSpec.commandLine().getErr();
     RetailGenerator generator = data.createGenerator();
     if (!sqlUrls.isEmpty()) {
-      Credentials credentials = credentialsDirectory == null ? CredentialsGenerator.createUserCredentials() : new Credentials(credentialsDirectory);
+      Credentials credentials =
+          credentialsDirectory == null
+              ? CredentialsGenerator.createUserCredentials()
+              : new Credentials(credentialsDirectory);
       return runScenario(
           new RemoteTarget(
               sqlUrls,

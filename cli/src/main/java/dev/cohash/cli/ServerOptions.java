@@ -49,7 +49,8 @@ final class ServerOptions {
   @Option(
       names = "--credentials",
       paramLabel = "DIRECTORY",
-      description = "The keys for TLS. Default, on loopback only: a cluster key that is created in ~/.cohash/credentials.")
+      description =
+          "The keys for TLS. Default, on loopback only: a cluster key that is created in ~/.cohash/credentials.")
   private @Nullable Path credentialsDirectory;
 
   List<Address> getCoordinatorAddresses() {

@@ -47,8 +47,7 @@ public record ClusterSpec(
       int coordinatorCount,
       int replicationFactor,
       boolean faultInjection) {
-    this(
-        nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, null);
+    this(nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, null);
   }
 
   /** Uses two replicas and no fault injection. */

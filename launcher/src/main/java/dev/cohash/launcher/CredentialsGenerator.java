@@ -1,17 +1,17 @@
 package dev.cohash.launcher;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import java.nio.channels.FileLock;
-import java.nio.channels.FileChannel;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import dev.cohash.rpc.Credentials;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -68,7 +68,8 @@ public final class CredentialsGenerator {
     Credentials credentials = new Credentials(directory);
     try {
       createPrivateDirectory(directory);
-      try (FileChannel lockFile = FileChannel.open(directory.resolve("creation.lock"), CREATE, WRITE);
+      try (FileChannel lockFile =
+              FileChannel.open(directory.resolve("creation.lock"), CREATE, WRITE);
           FileLock _ = lockFile.lock()) {
         createClusterCertificate(credentials);
       }
@@ -83,7 +84,8 @@ public final class CredentialsGenerator {
 
   private static void createPrivateDirectory(Path directory) throws IOException {
     Files.createDirectories(
-        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
   private static void createClusterCertificate(Credentials credentials) throws IOException {

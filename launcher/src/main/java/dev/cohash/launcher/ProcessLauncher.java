@@ -46,7 +46,7 @@ final class ProcessLauncher {
             process.getDataDirectoryOption(),
             "--id=" + process.getIndex(),
             "--coordinators=" + getCoordinatorAddresses(),
-"--credentials=" + getCredentials(directory).directory()));
+            "--credentials=" + getCredentials(directory).directory()));
     command.addAll(getRoleOptions(process));
     if (process.role() == ProcessEntry.Role.COORDINATOR
         && cluster.spec().repairGraceSeconds() != null) {

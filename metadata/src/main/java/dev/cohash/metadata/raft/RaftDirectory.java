@@ -29,17 +29,20 @@ final class RaftDirectory {
 
   private final Path root;
   private final Path logDirectory;
+  private final Path termFile;
   private final Path snapshotDirectory;
 
   /** Has a durable link to each received snapshot until its installation is durable too. */
   private final Path receivedDirectory;
 
   private List<Path> syncedLogFiles = List.of();
+  private String syncedTermAndVote = "";
 
   /** {@code root} is the directory of the Raft group. */
   RaftDirectory(Path root) {
     this.root = root;
     logDirectory = root.resolve("current");
+    termFile = logDirectory.resolve("raft-meta");
     snapshotDirectory = root.resolve("sm");
     receivedDirectory = root.resolve("received");
   }
@@ -117,8 +120,7 @@ final class RaftDirectory {
 
   /** Keeps the log. {@link RecoveryGuard} covers the forgotten votes, as for an empty disk. */
   private void repairTermFile() throws IOException {
-    Path file = logDirectory.resolve("raft-meta");
-    if (!TermFileRepair.isTruncated(file)) {
+    if (!TermFileRepair.isTruncated(termFile)) {
       return;
     }
     long term =
@@ -130,11 +132,11 @@ final class RaftDirectory {
       term = Math.max(term, TornTailRepair.readLastTerm(segment));
     }
     LoggerFactory.getLogger(RaftDirectory.class)
-        .warn("Replacing the truncated {} with term {}", file, term);
+        .warn("Replacing the truncated {} with term {}", termFile, term);
     syncPaths(Files.write(root.resolve(RecoveryGuard.LOST_VOTE_MARKER), new byte[0]), root);
     // An interrupted write leaves the file truncated, so the next start repeats it.
-    Files.writeString(file, TermFileRepair.formatTerm(term));
-    syncPaths(file);
+    Files.writeString(termFile, TermFileRepair.formatTerm(term));
+    syncPaths(termFile);
   }
 
   /** Returns the log's segments by their first index. */
@@ -183,12 +185,17 @@ final class RaftDirectory {
     }
   }
 
-  /** Makes the names of new log segments durable, before an entry in them is acknowledged. */
+  /**
+   * Makes the names of new log segments durable, and the rename by which Ratis replaces the term
+   * and the vote. Syncs nothing if neither has changed.
+   */
   synchronized void syncLogDirectory() throws IOException {
     List<Path> logFiles = listEntries(logDirectory);
-    if (!logFiles.equals(syncedLogFiles)) {
+    String termAndVote = Files.exists(termFile) ? Files.readString(termFile) : "";
+    if (!logFiles.equals(syncedLogFiles) || !termAndVote.equals(syncedTermAndVote)) {
       syncPaths(logDirectory, root, root.resolve(".."), root.resolve("../.."));
       syncedLogFiles = logFiles;
+      syncedTermAndVote = termAndVote;
     }
   }
 

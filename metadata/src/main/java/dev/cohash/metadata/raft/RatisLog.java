@@ -15,6 +15,7 @@ import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -83,7 +84,9 @@ final class RatisLog implements AutoCloseable {
                             transport,
                             config.coordinatorAddresses(),
                             recoveryGuard,
-                            historyGuard)))
+                            historyGuard,
+                            stateMachine.getDirectory(),
+                            new ReentrantLock(true))))
             .build();
     try {
       server.start();
@@ -117,7 +120,7 @@ final class RatisLog implements AutoCloseable {
 
   OptionalInt findLeaderIndex() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return leaderId == null
+    return leaderId == null || !division.getInfo().isAlive()
         ? OptionalInt.empty()
         : OptionalInt.of(TransportRpc.getCoordinatorIndex(leaderId));
   }
@@ -144,7 +147,7 @@ final class RatisLog implements AutoCloseable {
     }
   }
 
-  private LogStatus readStatus() {
+  LogStatus readStatus() {
     try {
       RaftLog log = division.getRaftLog();
       long currentTerm = division.getInfo().getCurrentTerm();

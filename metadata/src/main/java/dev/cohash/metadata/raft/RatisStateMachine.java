@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -27,14 +28,20 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adapts a {@link MetadataStore} to Ratis. A log entry is a {@link LogEntry} in CBOR. */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final RaftDirectory directory;
   private final MetadataStore store;
   private final LongConsumer appliedIndexListener;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final AtomicBoolean hasLogFailed = new AtomicBoolean();
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
   private int lastFormatVersion = StorageFormat.VERSION;
 
@@ -47,6 +54,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
   static byte[] encodeEntry(Command command) {
     return LogEntry.encodeCommand(command);
+  }
+
+  RaftDirectory getDirectory() {
+    return directory;
   }
 
   long getBytesSinceSnapshot() {
@@ -85,7 +96,7 @@ final class RatisStateMachine extends BaseStateMachine {
     lifeCycleState = LifeCycle.State.PAUSED;
   }
 
-  /** Ratis calls this before each sync of the log, and stops if it fails. */
+  /** Ratis calls this before each sync of the log. A failure fails the log. */
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
     try {
@@ -93,6 +104,29 @@ final class RatisStateMachine extends BaseStateMachine {
       return CompletableFuture.completedFuture(null);
     } catch (IOException exception) {
       return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  /**
+   * Closes the Ratis server. Ratis fails every write after the first failure, but a leader would go
+   * on sending heartbeats, which prevents an election.
+   */
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    if (hasLogFailed.compareAndSet(false, true)) {
+      LOGGER.error(
+          "Cannot write the metadata log. This coordinator neither leads nor votes until it is restarted; repair its disk first",
+          cause);
+      // Closing waits for the log's thread, which is the caller.
+      Thread.startVirtualThread(this::closeServer);
+    }
+  }
+
+  private void closeServer() {
+    try {
+      getServer().join().close();
+    } catch (IOException exception) {
+      LOGGER.error("Cannot close the Raft server", exception);
     }
   }
 

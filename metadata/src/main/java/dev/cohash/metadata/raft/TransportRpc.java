@@ -1,5 +1,6 @@
 package dev.cohash.metadata.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -32,13 +34,18 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
  * Carries Raft's messages over the cluster's transport, through the {@link RecoveryGuard} and the
  * {@link HistoryGuard}. A peer's id is its index in {@code addresses}, so the log contains no
  * address.
+ *
+ * @param callLock serializes incoming calls. Ratis acknowledges entries without storing them if an
+ *     append of any term is in progress at the same index, and appends outside its own lock.
  */
 record TransportRpc(
     RaftServer server,
     Transport transport,
     List<Address> addresses,
     RecoveryGuard guard,
-    HistoryGuard historyGuard)
+    HistoryGuard historyGuard,
+    RaftDirectory directory,
+    Lock callLock)
     implements RaftServerRpc {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -63,6 +70,8 @@ record TransportRpc(
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkCandidate(request);
+    // The candidate has voted for itself.
+    directory.syncLogDirectory();
     return RequestVoteReplyProto.parseFrom(
         sendCall(Op.REQUEST_VOTE, request.getServerRequest(), request));
   }
@@ -104,10 +113,21 @@ record TransportRpc(
   }
 
   private RaftReply handleCall(RaftCall call) {
+    // The timeout bounds the calls that queue behind a stalled sync.
+    if (!Uninterruptibles.tryLockUninterruptibly(callLock, CALL_TIMEOUT)) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "%s waited %d ms for earlier calls".formatted(call.operation(), CALL_TIMEOUT.toMillis()));
+    }
     try {
-      return new RaftReply(executeCall(call).toByteArray());
+      MessageLite reply = executeCall(call);
+      // Any call may have changed the term or the vote.
+      directory.syncLogDirectory();
+      return new RaftReply(reply.toByteArray());
     } catch (IOException exception) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    } finally {
+      callLock.unlock();
     }
   }
 

@@ -77,7 +77,7 @@ class LoopbackCredentialsTest {
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx256m",
-"--add-modules=jdk.incubator.vector",
+                "--add-modules=jdk.incubator.vector",
                 "-XX:TieredStopAtLevel=1",
                 "-Duser.home=" + homeDirectory,
                 "--class-path=" + System.getProperty("java.class.path"),
