@@ -2,6 +2,7 @@ package dev.cohash.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -12,14 +13,14 @@ import java.util.function.BooleanSupplier;
  * @param cancellation polled once per chunk of rows, and while waiting for memory; true fails the
  *     execution with SQLSTATE 57014
  * @param memory is charged for hash tables and buffered rows: by a plan or a merge until it
- *     returns, and by a prepared fragment until the caller closes the reservation. A result is not
+ *     returns, and by a prepared fragment until the caller closes the account. A result is not
  *     charged once it is returned.
  * @param executor runs the additional workers of a merge
  * @param parallelism the maximum number of workers of one merge
  */
 public record ExecutionContext(
     BooleanSupplier cancellation,
-    MemoryPool.Reservation memory,
+    MemoryAccount memory,
     Executor executor,
     int parallelism) {
 
@@ -29,12 +30,12 @@ public record ExecutionContext(
 
   /** Returns a context that uses only the calling thread. */
   public static ExecutionContext createSerial(
-      BooleanSupplier cancellation, MemoryPool.Reservation memory) {
+      BooleanSupplier cancellation, MemoryAccount memory) {
     return new ExecutionContext(cancellation, memory, Runnable::run, 1);
   }
 
   /** Returns a context that uses only the calling thread, and a pool of its own. */
   public static ExecutionContext createSerial(BooleanSupplier cancellation, long memoryLimitBytes) {
-    return createSerial(cancellation, new MemoryPool(memoryLimitBytes).openReservation());
+    return createSerial(cancellation, new MemoryPool(memoryLimitBytes).openAccount());
   }
 }

@@ -5,6 +5,7 @@ import static dev.cohash.common.plan.Expressions.createBigint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
@@ -175,7 +176,7 @@ class QueryMemoryTest {
   }
 
   private Batch executePlan(PlanNode plan) {
-    try (MemoryPool.Reservation memory = pool.openReservation()) {
+    try (MemoryAccount memory = pool.openAccount()) {
       return Engine.executePlan(
           plan, List.of(), ExecutionContext.createSerial(() -> false, memory));
     }
@@ -183,7 +184,7 @@ class QueryMemoryTest {
 
   private Object runQuery(Supplier<Object> computation) {
     try {
-      return QueryComputation.runComputation(pool.openReservation(), computation);
+      return QueryComputation.runComputation(pool.openAccount(), computation);
     } finally {
       assertThat(pool.getAvailableBytes()).isEqualTo(POOL_BYTES);
     }

@@ -12,7 +12,7 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;
@@ -119,7 +119,7 @@ public final class LoadBatch implements AutoCloseable {
   /** Adds the data of a COPY statement, and returns the count of the rows that it does not skip. */
   public long copyRows(
       InputStream input,
-      MemoryAccount memory,
+      SessionMemory memory,
       Table table,
       List<Integer> columnIndexes,
       ColumnDefaults defaults,

@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.load.context.LoadContext;
@@ -112,16 +113,16 @@ public final class LoadService implements AutoCloseable {
   private void submitTask(Runnable task) {
     cpuExecutor.execute(
         () -> {
-          try (MemoryPool.Reservation _ = reserveTaskMemory()) {
+          try (MemoryAccount _ = reserveTaskMemory()) {
             task.run();
           }
         });
   }
 
-  private static MemoryPool.Reservation reserveTaskMemory() {
+  private static MemoryAccount reserveTaskMemory() {
     MemoryPool pool = MemoryPool.getProcessPool();
     while (true) {
-      MemoryPool.Reservation reservation = pool.openReservation();
+      MemoryAccount reservation = pool.openAccount();
       try {
         reservation.reserveBytes(
             Math.min(RESERVED_BYTES_PER_TASK, pool.getCapacityBytes()), () -> {});

@@ -13,7 +13,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.type.DataType;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.context.LoadContext;
@@ -113,7 +113,7 @@ final class LoadWarmUp {
     try {
       batch.copyRows(
           new ByteArrayInputStream(csv),
-          MemoryAccount.UNLIMITED,
+          SessionMemory.UNLIMITED,
           table,
           IntStream.range(0, COLUMNS.size()).boxed().toList(),
           ColumnDefaults.NONE,

@@ -19,7 +19,7 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.MetadataService;
@@ -145,7 +145,7 @@ class LoadBatchTest {
     try (LoadBatch batch = cluster.openBatch(() -> false)) {
       batch.copyRows(
           new ByteArrayInputStream(("id,value\n" + csv).getBytes(UTF_8)),
-          MemoryAccount.UNLIMITED,
+          SessionMemory.UNLIMITED,
           customers,
           List.of(0, 1),
           ColumnDefaults.NONE,

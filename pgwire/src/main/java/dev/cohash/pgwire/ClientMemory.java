@@ -1,8 +1,9 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.vector.Batch;
 import java.util.HashMap;
@@ -59,15 +60,15 @@ public final class ClientMemory {
   }
 
   /** The memory of one connection or HTTP request. Used by one thread at a time. */
-  public final class Account implements MemoryAccount, AutoCloseable {
+  public final class Account implements SessionMemory, AutoCloseable {
     private final String user;
-    private final MemoryPool.Reservation reservation;
+    private final MemoryAccount pooledMemory;
     private long heldBytes;
 
     private Account(String user, Consumer<SqlException> disconnector) {
       this.user = user;
-      reservation =
-          pool.openReservation(
+      pooledMemory =
+          pool.openAccount(user,
               () ->
                   disconnector.accept(
                       new SqlException(
@@ -86,7 +87,7 @@ public final class ClientMemory {
       if (addedBytes > 0) {
         changeRoleBytes(addedBytes);
         try {
-          reservation.reserveAllocatedBytes(addedBytes, () -> {});
+          pooledMemory.reserveAllocatedBytes(addedBytes, () -> {});
         } catch (SqlException e) {
           changeRoleBytes(-addedBytes);
           throw e;
@@ -130,7 +131,7 @@ public final class ClientMemory {
       long removedBytes = getPooledBytes(heldBytes) - getPooledBytes(heldBytes - byteCount);
       heldBytes -= byteCount;
       if (removedBytes > 0) {
-        reservation.releaseBytes(removedBytes);
+        pooledMemory.releaseBytes(removedBytes);
         changeRoleBytes(-removedBytes);
       }
     }
@@ -138,7 +139,7 @@ public final class ClientMemory {
     @Override
     public void close() {
       releaseBytes(heldBytes);
-      reservation.close();
+      pooledMemory.close();
     }
 
     private void changeRoleBytes(long addedBytes) {

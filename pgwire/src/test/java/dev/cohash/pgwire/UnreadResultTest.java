@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -59,7 +60,7 @@ class UnreadResultTest {
   @Test
   void refusesALargeResultWithoutWaitingForMemory() throws IOException {
     AtomicBoolean isRevoked = new AtomicBoolean();
-    try (MemoryPool.Reservation query = database.pool.openReservation(() -> isRevoked.set(true))) {
+    try (MemoryAccount query = database.pool.openAccount(null, () -> isRevoked.set(true))) {
       query.reserveBytes(60_000_000, () -> {});
 
       assertThat(sendQuery("maria", "large", LONG_TIMEOUT).replyType()).isEqualTo('E');
@@ -70,8 +71,8 @@ class UnreadResultTest {
   @Test
   void endsTheConnectionWhoseMemoryAQueryNeeds() throws Exception {
     Exchange first = sendQuery("maria", "large", LONG_TIMEOUT);
-    try (MemoryPool.Reservation other = database.pool.openReservation();
-        MemoryPool.Reservation query = database.pool.openReservation()) {
+    try (MemoryAccount other = database.pool.openAccount();
+        MemoryAccount query = database.pool.openAccount()) {
       other.reserveBytes(25_000_000, () -> {});
 
       query.reserveBytes(28_000_000, () -> {});

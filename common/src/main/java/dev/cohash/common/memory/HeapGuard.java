@@ -57,7 +57,7 @@ final class HeapGuard {
   private volatile long nextInspectionNanos = System.nanoTime();
   private volatile boolean hasReserve;
   private volatile boolean isProbing;
-  private volatile MemoryPool.@Nullable Reservation stoppingQuery;
+  private volatile @Nullable MemoryAccount stoppingQuery;
 
   // Guarded by the lock.
   private long fullCollectionCount;
@@ -105,7 +105,7 @@ final class HeapGuard {
 
   /** Requires the lock, or a single thread. */
   void inspectHeap(Collection<QueryComputation> running, long nowNanos) {
-    MemoryPool.Reservation stopping = stoppingQuery;
+    MemoryAccount stopping = stoppingQuery;
     if (stopping != null) {
       if (nowNanos - stopDeadlineNanos < 0 && holdsMemory(stopping, running)) {
         return;
@@ -153,7 +153,7 @@ final class HeapGuard {
   }
 
   /** Waits for {@code query}, which is failing because of an allocation, before revoking others. */
-  void announceStop(MemoryPool.Reservation query) {
+  void announceStop(MemoryAccount query) {
     lock.lock();
     try {
       stopDeadlineNanos = System.nanoTime() + MAX_STOP_TIME.toNanos();
@@ -165,13 +165,13 @@ final class HeapGuard {
 
   /** The size of a query is its reservation, plus what its running threads have allocated. */
   private boolean revokeLargest(Collection<QueryComputation> running) {
-    Map<MemoryPool.Reservation, Long> allocatedBytes = new HashMap<>();
+    Map<MemoryAccount, Long> allocatedBytes = new HashMap<>();
     for (QueryComputation computation : running) {
       allocatedBytes.merge(computation.getMemory(), computation.getAllocatedBytes(), Long::sum);
     }
-    MemoryPool.Reservation largest = null;
+    MemoryAccount largest = null;
     long largestBytes = maxBytes / MIN_QUERY_DIVISOR;
-    for (Map.Entry<MemoryPool.Reservation, Long> query : allocatedBytes.entrySet()) {
+    for (Map.Entry<MemoryAccount, Long> query : allocatedBytes.entrySet()) {
       long byteCount =
           query.getKey().getReservedBytes()
               + Math.min(query.getValue(), maxBytes / MAX_ALLOCATION_DIVISOR);
@@ -193,7 +193,7 @@ final class HeapGuard {
   }
 
   private static boolean holdsMemory(
-      MemoryPool.Reservation query, Collection<QueryComputation> running) {
+      MemoryAccount query, Collection<QueryComputation> running) {
     for (QueryComputation computation : running) {
       if (computation.getMemory().equals(query)) {
         return true;

@@ -1,19 +1,210 @@
 package dev.cohash.common.memory;
 
-/** Is charged for the memory that one thread allocates on behalf of a client. */
-public interface MemoryAccount {
-  /** For memory that is small, or charged in another way. */
-  MemoryAccount UNLIMITED =
-      new MemoryAccount() {
-        @Override
-        public void reserveBytes(long byteCount) {}
+import static dev.cohash.common.memory.MemoryPool.createLimitError;
 
-        @Override
-        public void releaseBytes(long byteCount) {}
-      };
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-  /** Throws a {@code SqlException} if the bytes are not available. */
-  void reserveBytes(long byteCount);
+/**
+ * The bytes that one owner holds in a {@link MemoryPool}. Accounts form trees. A root belongs to a
+ * query, a connection or a load, and is revoked as a whole. Its descendants belong to executions
+ * and operators. A charge counts in every ancestor, and closing an account releases its subtree.
+ *
+ * <p>An owner that has an alternative, such as withholding credit from a sender, calls {@link
+ * #tryReserveBytes}, which never blocks. Any other calls {@link #reserveBytes}. Thread-safe.
+ */
+public final class MemoryAccount implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-  void releaseBytes(long byteCount);
+  /** A request revokes an account after this many polls, about a quarter second. */
+  private static final int MAX_POLL_COUNT = 125;
+
+  private static final int MAX_WAITING_SHARE_DIVISOR = 64;
+
+  private final MemoryPool pool;
+  private final @Nullable MemoryAccount parent;
+  private final MemoryAccount root;
+  private final @Nullable String roleName;
+  private final Runnable revocationListener;
+
+  // Written under the pool's lock. The first two are used only in a root.
+  private volatile boolean isRevoked;
+  private boolean isClosing;
+  private volatile boolean isClosed;
+  private volatile long heldBytes;
+
+  MemoryAccount(
+      MemoryPool pool,
+      @Nullable MemoryAccount parent,
+      @Nullable String roleName,
+      Runnable revocationListener) {
+    this.pool = pool;
+    this.parent = parent;
+    this.roleName = roleName;
+    this.revocationListener = revocationListener;
+    root = parent == null ? this : parent.root;
+  }
+
+  /** Returns an empty account for a part of this one's work. It need not be closed by itself. */
+  public MemoryAccount openChild() {
+    return new MemoryAccount(pool, this, roleName, revocationListener);
+  }
+
+  public MemoryPool getPool() {
+    return pool;
+  }
+
+  /** Returns the bytes of this account and its descendants. */
+  public long getReservedBytes() {
+    return isOpen() ? heldBytes : 0;
+  }
+
+  /**
+   * Reserves {@code byteCount} bytes if they are available now. A closed account records none, so a
+   * worker that outlives its query leaks nothing.
+   */
+  public boolean tryReserveBytes(long byteCount) {
+    synchronized (pool.lock) {
+      if (byteCount > pool.getAvailableBytes()) {
+        return false;
+      }
+      if (isOpen()) {
+        // First, since it allocates and so may fail.
+        pool.chargedAccounts.add(root);
+        addBytes(byteCount);
+      }
+      return true;
+    }
+  }
+
+  /**
+   * Reserves {@code byteCount} bytes, waiting for them if need be. Fails with SQLSTATE 54000 if
+   * they can never fit, or if the root is revoked.
+   *
+   * @param checkpoint runs repeatedly while waiting, and throws to stop
+   */
+  public void reserveBytes(long byteCount, Runnable checkpoint) {
+    for (int pollCount = 1; !tryReserveBytes(byteCount); pollCount++) {
+      if (byteCount > pool.getCapacityBytes() - root.heldBytes) {
+        throw createLimitError(
+            "query needs at least %d bytes of memory in one process; the limit is %d bytes"
+                .formatted(root.heldBytes + byteCount, pool.getCapacityBytes()));
+      }
+      if (pollCount % MAX_POLL_COUNT == 0) {
+        OutOfMemoryHandler.runSharedAction(revokeLargest(byteCount));
+      }
+      checkRevocation();
+      checkpoint.run();
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * As {@link #reserveBytes}, for data that is already on the heap. A large request fails instead
+   * of waiting, because the data of many waiting requests would exhaust the heap.
+   */
+  public void reserveAllocatedBytes(long byteCount, Runnable checkpoint) {
+    if (byteCount <= pool.getCapacityBytes() / MAX_WAITING_SHARE_DIVISOR) {
+      reserveBytes(byteCount, checkpoint);
+    } else if (!tryReserveBytes(byteCount)) {
+      throw createLimitError(
+          "a result of %d bytes does not fit into the %d free bytes of query memory of a process"
+              .formatted(byteCount, pool.getAvailableBytes()));
+    }
+  }
+
+  /** Releases {@code byteCount} bytes that were reserved from this account. */
+  public void releaseBytes(long byteCount) {
+    synchronized (pool.lock) {
+      long releasedBytes = byteCount;
+      // A closed ancestor holds nothing, and has already released these bytes.
+      for (MemoryAccount account = this; account != null; account = account.parent) {
+        releasedBytes = Math.min(releasedBytes, account.heldBytes);
+      }
+      addBytes(-releasedBytes);
+    }
+  }
+
+  /** Fails with SQLSTATE 54000 if the pool has revoked the root. */
+  public void checkRevocation() {
+    if (root.isRevoked) {
+      throw createLimitError(
+          "the %d bytes of query memory of a process are exhausted, and this query used the most%s"
+              .formatted(
+                  pool.getCapacityBytes(),
+                  roleName == null ? "" : " among those of role \"%s\"".formatted(roleName)));
+    }
+  }
+
+  /** Declares that the root's owner is stopping, so others wait for its bytes and revoke none. */
+  public void announceClose() {
+    synchronized (pool.lock) {
+      root.isClosing = true;
+    }
+  }
+
+  /** Releases all bytes of this account and its descendants. */
+  @Override
+  public void close() {
+    synchronized (pool.lock) {
+      isClosed = true;
+      releaseBytes(heldBytes);
+    }
+  }
+
+  MemoryAccount getRoot() {
+    return root;
+  }
+
+  /** Returns a key that is equal for the accounts of one role. */
+  Object getRoleKey() {
+    return roleName == null ? root : roleName;
+  }
+
+  boolean isRevoked() {
+    return root.isRevoked;
+  }
+
+  boolean isClosing() {
+    return root.isClosing;
+  }
+
+  /** Fails the owner at its next check, whatever it holds. */
+  void revokeMemory() {
+    OutOfMemoryHandler.runSharedAction(markRevoked());
+  }
+
+  private boolean isOpen() {
+    return !isClosed && (parent == null || parent.isOpen());
+  }
+
+  private void addBytes(long byteCount) {
+    synchronized (pool.lock) {
+      for (MemoryAccount account = this; account != null; account = account.parent) {
+        account.heldBytes += byteCount;
+      }
+      pool.addBytes(byteCount);
+      if (root.heldBytes == 0) {
+        pool.chargedAccounts.remove(root);
+      }
+    }
+  }
+
+  /** Returns the listener to run. */
+  private Runnable revokeLargest(long requestedBytes) {
+    synchronized (pool.lock) {
+      MemoryAccount largest = pool.selectAccountToRevoke(root, requestedBytes);
+      return largest == null ? () -> {} : largest.markRevoked();
+    }
+  }
+
+  /** Returns the listener to run. */
+  private Runnable markRevoked() {
+    synchronized (pool.lock) {
+      boolean wasRevoked = root.isRevoked;
+      root.isRevoked = true;
+      return wasRevoked ? () -> {} : revocationListener;
+    }
+  }
 }

@@ -2,18 +2,21 @@ package dev.cohash.common.memory;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A budget of heap bytes, from which every large allocation is reserved beforehand. A request that
- * does not fit waits for others to release memory. If none do, the largest reservation is revoked,
- * so one oversized query fails instead of its neighbors or the process. Thread-safe.
+ * The top of the memory hierarchy: process, role, query and operator. Every large allocation is
+ * reserved beforehand from a {@link MemoryAccount} of this pool. If the pool stays full, the
+ * largest query of the role that holds the most is revoked. So an oversized query fails instead of
+ * its neighbors, and many queries of one role fail instead of another role's. Thread-safe.
  */
 public final class MemoryPool {
   /** The hint of every error from {@link #createLimitError}. */
@@ -24,15 +27,13 @@ public final class MemoryPool {
   private static final MemoryPool PROCESS_POOL =
       new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
+  /** Guards all changes to this pool and its accounts. */
+  final Object lock = new Object();
 
-  /** A request revokes the largest reservation after this many polls, about a quarter second. */
-  private static final int MAX_POLL_COUNT = 125;
-
-  private static final int MAX_WAITING_SHARE_DIVISOR = 64;
+  /** The root accounts that hold any bytes. */
+  final Set<MemoryAccount> chargedAccounts = new LinkedHashSet<>();
 
   private final long capacityBytes;
-  private final Set<Reservation> holders = new HashSet<>();
   private volatile long reservedBytes;
 
   public MemoryPool(long capacityBytes) {
@@ -45,6 +46,11 @@ public final class MemoryPool {
     return PROCESS_POOL;
   }
 
+  /** Returns the error of a query that needs too much memory. */
+  public static SqlException createLimitError(String message) {
+    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, LIMIT_HINT);
+  }
+
   public long getCapacityBytes() {
     return capacityBytes;
   }
@@ -53,164 +59,56 @@ public final class MemoryPool {
     return capacityBytes - reservedBytes;
   }
 
-  /** Returns an empty reservation whose owner polls {@link Reservation#checkRevocation}. */
-  public Reservation openReservation() {
-    return openReservation(() -> {});
+  /** Returns a root account of no role, whose owner polls {@link MemoryAccount#checkRevocation}. */
+  public MemoryAccount openAccount() {
+    return openAccount(null, () -> {});
   }
 
   /**
-   * Returns an empty reservation. If it is revoked, {@code revocationListener} runs once, on
-   * another thread, and must cause the reservation to be closed soon without blocking.
+   * Returns the empty root account of a query, a connection or a load.
+   *
+   * @param roleName null if no role owns the work; the account then competes like a role by itself
+   * @param revocationListener runs once, on any thread, if the account is revoked. It must not
+   *     block, and must cause the account to be closed soon.
    */
-  public Reservation openReservation(Runnable revocationListener) {
-    return new Reservation(revocationListener);
+  public MemoryAccount openAccount(@Nullable String roleName, Runnable revocationListener) {
+    return new MemoryAccount(this, null, roleName, revocationListener);
   }
 
-  /** The bytes that one query, result or load holds. Thread-safe. */
-  public final class Reservation implements AutoCloseable {
-    private final Runnable revocationListener;
-    private volatile long heldBytes;
-    private volatile boolean isRevoked;
-    private boolean isClosing;
-    private boolean isClosed;
-
-    private Reservation(Runnable revocationListener) {
-      this.revocationListener = revocationListener;
-    }
-
-    public MemoryPool getPool() {
-      return MemoryPool.this;
-    }
-
-    public long getReservedBytes() {
-      return heldBytes;
-    }
-
-    /** Reserves {@code byteCount} bytes if they are available now. A closed one accounts none. */
-    public boolean tryReserveBytes(long byteCount) {
-      synchronized (holders) {
-        if (byteCount > getAvailableBytes()) {
-          return false;
-        }
-        if (!isClosed) {
-          // First, since it allocates and so may fail.
-          holders.add(this);
-          heldBytes += byteCount;
-          reservedBytes += byteCount;
-        }
-        return true;
-      }
-    }
-
-    /**
-     * Reserves {@code byteCount} bytes, waiting for them if need be. Fails with SQLSTATE 54000 if
-     * they can never fit, or if this reservation is revoked.
-     *
-     * @param checkpoint runs repeatedly while waiting, and throws to stop
-     */
-    public void reserveBytes(long byteCount, Runnable checkpoint) {
-      for (int pollCount = 1; !tryReserveBytes(byteCount); pollCount++) {
-        if (byteCount > capacityBytes - heldBytes) {
-          throw createLimitError(
-              "query needs at least %d bytes of memory in one process; the limit is %d bytes"
-                  .formatted(heldBytes + byteCount, capacityBytes));
-        }
-        if (pollCount % MAX_POLL_COUNT == 0) {
-          OutOfMemoryHandler.runSharedAction(revokeLargest(byteCount));
-        }
-        checkRevocation();
-        checkpoint.run();
-        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      }
-    }
-
-    /**
-     * As {@link #reserveBytes}, for data that is already on the heap. A large request fails instead
-     * of waiting, because the data of many waiting requests would exhaust the heap.
-     */
-    public void reserveAllocatedBytes(long byteCount, Runnable checkpoint) {
-      if (byteCount <= capacityBytes / MAX_WAITING_SHARE_DIVISOR) {
-        reserveBytes(byteCount, checkpoint);
-      } else if (!tryReserveBytes(byteCount)) {
-        throw createLimitError(
-            "a result of %d bytes does not fit into the %d free bytes of query memory of a process"
-                .formatted(byteCount, getAvailableBytes()));
-      }
-    }
-
-    public void releaseBytes(long byteCount) {
-      synchronized (holders) {
-        long releasedBytes = Math.min(byteCount, heldBytes);
-        heldBytes -= releasedBytes;
-        reservedBytes -= releasedBytes;
-        if (heldBytes == 0) {
-          holders.remove(this);
-        }
-      }
-    }
-
-    /** Fails with SQLSTATE 54000 if the pool has asked for these bytes back. */
-    public void checkRevocation() {
-      if (isRevoked) {
-        throw createLimitError(
-            "the %d bytes of query memory of a process are exhausted, and this query used the most"
-                .formatted(capacityBytes));
-      }
-    }
-
-    /** Declares that the owner is stopping, so that others wait for its bytes, and revoke none. */
-    public void announceClose() {
-      synchronized (holders) {
-        isClosing = true;
-      }
-    }
-
-    /** Releases all bytes. */
-    @Override
-    public void close() {
-      synchronized (holders) {
-        isClosed = true;
-        releaseBytes(heldBytes);
-      }
-    }
-
-    /** Counts {@code requestedBytes} as held by this one. Returns the listener to run. */
-    private Runnable revokeLargest(long requestedBytes) {
-      synchronized (holders) {
-        long closingBytes =
-            holders.stream()
-                .filter(other -> other.isClosing)
-                .mapToLong(Reservation::getReservedBytes)
-                .sum();
-        if (!isClosing && requestedBytes <= getAvailableBytes() + closingBytes) {
-          return () -> {};
-        }
-        Reservation largest =
-            holders.stream()
-                .filter(other -> !other.isRevoked && other.heldBytes > heldBytes + requestedBytes)
-                .max(Comparator.comparingLong(Reservation::getReservedBytes))
-                .orElse(this);
-        return largest.markRevoked();
-      }
-    }
-
-    /** Fails the owner at its next check, whatever it holds. */
-    void revokeMemory() {
-      OutOfMemoryHandler.runSharedAction(markRevoked());
-    }
-
-    /** Returns the listener to run. */
-    private Runnable markRevoked() {
-      synchronized (holders) {
-        boolean wasRevoked = isRevoked;
-        isRevoked = true;
-        return wasRevoked ? () -> {} : revocationListener;
-      }
+  void addBytes(long byteCount) {
+    synchronized (lock) {
+      reservedBytes += byteCount;
     }
   }
 
-  /** Returns the error of a query that needs too much memory. */
-  public static SqlException createLimitError(String message) {
-    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, LIMIT_HINT);
+  /**
+   * Returns the root account to revoke for a request that does not fit, or null if closing accounts
+   * will free enough. The request counts as held by {@code requester}, which loses a tie. Requires
+   * the lock.
+   */
+  @Nullable MemoryAccount selectAccountToRevoke(MemoryAccount requester, long requestedBytes) {
+    long closingBytes = 0;
+    Set<MemoryAccount> candidates = new LinkedHashSet<>(Set.of(requester));
+    for (MemoryAccount account : chargedAccounts) {
+      closingBytes += account.isClosing() ? account.getReservedBytes() : 0;
+      if (!account.isRevoked()) {
+        candidates.add(account);
+      }
+    }
+    if (!requester.isClosing() && requestedBytes <= getAvailableBytes() + closingBytes) {
+      return null;
+    }
+    ToLongFunction<MemoryAccount> ownBytes =
+        account -> account.getReservedBytes() + (account.equals(requester) ? requestedBytes : 0);
+    Map<Object, Long> bytesByRole = new HashMap<>();
+    for (MemoryAccount account : candidates) {
+      bytesByRole.merge(account.getRoleKey(), ownBytes.applyAsLong(account), Long::sum);
+    }
+    Comparator<MemoryAccount> sizeOrder =
+        Comparator.<MemoryAccount>comparingLong(
+                account -> bytesByRole.getOrDefault(account.getRoleKey(), 0L))
+            .thenComparingLong(ownBytes)
+            .thenComparing(requester::equals);
+    return candidates.stream().max(sizeOrder).orElseThrow();
   }
 }

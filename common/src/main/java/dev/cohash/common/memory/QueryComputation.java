@@ -29,11 +29,11 @@ public final class QueryComputation {
 
   private static volatile boolean hasFailedAllocation;
 
-  private final MemoryPool.Reservation memory;
+  private final MemoryAccount memory;
   private final LongSupplier allocatedBytes;
   private boolean isCopying;
 
-  QueryComputation(MemoryPool.Reservation memory, LongSupplier allocatedBytes) {
+  QueryComputation(MemoryAccount memory, LongSupplier allocatedBytes) {
     this.memory = memory;
     this.allocatedBytes = allocatedBytes;
   }
@@ -42,9 +42,10 @@ public final class QueryComputation {
     guard = heapGuard;
   }
 
-  /** Runs {@code computation} for the query that holds {@code memory}. Calls may be nested. */
+  /** Runs {@code computation} for the query that owns {@code account}. Calls may be nested. */
   public static <T extends @Nullable Object> T runComputation(
-      MemoryPool.Reservation memory, Supplier<T> computation) {
+      MemoryAccount account, Supplier<T> computation) {
+    MemoryAccount memory = account.getRoot();
     Thread thread = Thread.currentThread();
     QueryComputation outer = RUNNING.get(thread);
     try {
@@ -73,7 +74,7 @@ public final class QueryComputation {
 
   /** Runs work that precedes the execution of a statement, or follows it, and reserves nothing. */
   public static <T extends @Nullable Object> T runComputation(Supplier<T> computation) {
-    try (MemoryPool.Reservation memory = MemoryPool.getProcessPool().openReservation()) {
+    try (MemoryAccount memory = MemoryPool.getProcessPool().openAccount()) {
       return runComputation(memory, computation);
     }
   }
@@ -138,7 +139,7 @@ public final class QueryComputation {
     return isInQuery;
   }
 
-  MemoryPool.Reservation getMemory() {
+  MemoryAccount getMemory() {
     return memory;
   }
 
@@ -154,7 +155,7 @@ public final class QueryComputation {
 
   /** Caches and futures wrap the errors of the code that they run. */
   private static @Nullable SqlException translateFailure(
-      Throwable failure, MemoryPool.Reservation memory) {
+      Throwable failure, MemoryAccount memory) {
     if (failure instanceof NoClassDefFoundError && hasFailedAllocation) {
       // An allocation failed in a class initializer, and the class is unusable for good.
       OutOfMemoryHandler.exitProcess();

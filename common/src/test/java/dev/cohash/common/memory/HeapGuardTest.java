@@ -20,7 +20,7 @@ final class HeapGuardTest {
 
   @Test
   void ignoresGarbage() {
-    MemoryPool.Reservation query = startQuery(100, 5000);
+    MemoryAccount query = startQuery(100, 5000);
     heap.usedBytes = 1020 * MIB;
     inspectHeap();
     collectFully(850);
@@ -31,8 +31,8 @@ final class HeapGuardTest {
 
   @Test
   void revokesOnlyTheLargestQueryUntilItHasStopped() {
-    MemoryPool.Reservation allocating = startQuery(1, 100_000);
-    MemoryPool.Reservation largest = startQuery(100, 600);
+    MemoryAccount allocating = startQuery(1, 100_000);
+    MemoryAccount largest = startQuery(100, 600);
     collectFully(950);
     collectFully(990);
     assertThat(isRevoked(largest)).isTrue();
@@ -50,7 +50,7 @@ final class HeapGuardTest {
 
   @Test
   void revokesAtALowerOccupancyIfTheHeapIsFragmented() {
-    MemoryPool.Reservation query = startQuery(0, 700);
+    MemoryAccount query = startQuery(0, 700);
     collectFully(600);
     heap.hasReserve = false;
     collectFully(700);
@@ -65,7 +65,7 @@ final class HeapGuardTest {
 
   @Test
   void sparesSmallQueriesWhenOtherDataFillsTheHeap() {
-    MemoryPool.Reservation query = startQuery(1, 10);
+    MemoryAccount query = startQuery(1, 10);
     heap.freeBytes = 0;
     collectFully(1000);
 
@@ -73,8 +73,8 @@ final class HeapGuardTest {
     assertThat(guard.isUnderPressure()).isFalse();
   }
 
-  private MemoryPool.Reservation startQuery(long reservedMib, long allocatedMib) {
-    MemoryPool.Reservation memory = pool.openReservation();
+  private MemoryAccount startQuery(long reservedMib, long allocatedMib) {
+    MemoryAccount memory = pool.openAccount();
     memory.reserveBytes(reservedMib * MIB, () -> {});
     running.add(new QueryComputation(memory, () -> allocatedMib * MIB));
     return memory;
@@ -90,7 +90,7 @@ final class HeapGuardTest {
     guard.inspectHeap(running, nowNanos);
   }
 
-  private static boolean isRevoked(MemoryPool.Reservation memory) {
+  private static boolean isRevoked(MemoryAccount memory) {
     return catchThrowable(memory::checkRevocation) != null;
   }
 

@@ -11,11 +11,11 @@ import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(100);
-  private final MemoryPool.Reservation first = pool.openReservation();
-  private final MemoryPool.Reservation second = pool.openReservation();
+  private final MemoryAccount first = pool.openAccount();
+  private final MemoryAccount second = pool.openAccount();
 
   @Test
-  void reservationsShareTheCapacity() {
+  void accountsShareTheCapacity() {
     assertThat(first.tryReserveBytes(60)).isTrue();
     assertThat(second.tryReserveBytes(41)).isFalse();
     first.releaseBytes(1);
@@ -55,9 +55,9 @@ class MemoryPoolTest {
   }
 
   @Test
-  void smallRequestRevokesTheLargestReservation() {
+  void smallRequestRevokesTheLargestAccount() {
     AtomicBoolean isRevoked = new AtomicBoolean();
-    MemoryPool.Reservation largest = pool.openReservation(() -> isRevoked.set(true));
+    MemoryAccount largest = pool.openAccount(null, () -> isRevoked.set(true));
     largest.reserveBytes(60, () -> {});
     first.reserveBytes(35, () -> {});
     second.reserveBytes(10, () -> largest.releaseBytes(isRevoked.get() ? 60 : 0));
@@ -67,7 +67,7 @@ class MemoryPoolTest {
   }
 
   @Test
-  void largestRequestWaitsForAReservationThatIsClosing() {
+  void largestRequestWaitsForAnAccountThatIsClosing() {
     first.reserveBytes(40, () -> {});
     first.announceClose();
     AtomicInteger pollCount = new AtomicInteger();
@@ -83,5 +83,69 @@ class MemoryPoolTest {
     assertThatThrownBy(() -> second.reserveBytes(35, () -> {}))
         .hasMessageContaining("used the most");
     first.checkRevocation();
+  }
+
+  @Test
+  void chargeCountsInEveryAncestor() {
+    MemoryAccount execution = first.openChild();
+    MemoryAccount operator = execution.openChild();
+    execution.reserveBytes(10, () -> {});
+    operator.reserveBytes(30, () -> {});
+    assertThat(first.getReservedBytes()).isEqualTo(40);
+
+    operator.close();
+
+    assertThat(first.getReservedBytes()).isEqualTo(10);
+    assertThat(pool.getAvailableBytes()).isEqualTo(90);
+  }
+
+  @Test
+  void descendantOfAClosedAccountChangesNoBalance() {
+    first.reserveBytes(20, () -> {});
+    MemoryAccount execution = first.openChild();
+    MemoryAccount operator = execution.openChild();
+    operator.reserveBytes(30, () -> {});
+    execution.close();
+
+    operator.reserveBytes(5, () -> {});
+    assertThat(operator.getReservedBytes()).isZero();
+    assertThat(pool.getAvailableBytes()).isEqualTo(80);
+    operator.close();
+    assertThat(pool.getAvailableBytes()).isEqualTo(80);
+  }
+
+  @Test
+  void limitAppliesToTheWholeTree() {
+    first.openChild().reserveBytes(60, () -> {});
+
+    assertThatThrownBy(() -> first.openChild().reserveBytes(41, () -> {}))
+        .hasMessageContaining("101 bytes");
+  }
+
+  @Test
+  void revocationFailsEveryDescendant() {
+    MemoryAccount join = first.openChild();
+    MemoryAccount sort = first.openChild();
+    join.reserveBytes(30, () -> {});
+    sort.reserveBytes(30, () -> {});
+
+    second.reserveBytes(45, () -> join.releaseBytes(first.isRevoked() ? 30 : 0));
+
+    assertThatThrownBy(sort::checkRevocation).hasMessageContaining("used the most");
+  }
+
+  @Test
+  void largestRoleLosesItsLargestQuery() {
+    MemoryAccount small = pool.openAccount("reports", () -> {});
+    MemoryAccount medium = pool.openAccount("reports", () -> {});
+    MemoryAccount large = pool.openAccount("analyst", () -> {});
+    small.reserveBytes(28, () -> {});
+    medium.reserveBytes(32, () -> {});
+
+    large.reserveBytes(45, () -> medium.releaseBytes(medium.isRevoked() ? 32 : 0));
+
+    assertThatThrownBy(medium::checkRevocation).hasMessageContaining("role \"reports\"");
+    small.checkRevocation();
+    assertThat(large.getReservedBytes()).isEqualTo(45);
   }
 }

@@ -8,7 +8,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
@@ -82,7 +82,7 @@ final class StatementExecutor {
   private final Transaction transaction;
   private final QueryRunner queryRunner;
   private final TemporaryTableWriter temporaryWriter;
-  private final MemoryAccount memory;
+  private final SessionMemory memory;
   private final Consumer<Notice> noticeListener;
 
   StatementExecutor(
@@ -91,7 +91,7 @@ final class StatementExecutor {
       Transaction transaction,
       QueryRunner queryRunner,
       TemporaryTableWriter temporaryWriter,
-      MemoryAccount memory,
+      SessionMemory memory,
       Consumer<Notice> noticeListener) {
     metadata = services.metadata();
     loader = services.loader();

@@ -5,7 +5,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.query.QueryRunner;
 import dev.cohash.coordinator.settings.SessionSettings;
@@ -133,7 +133,7 @@ record TemporaryTableWriter(
               copy.table(),
               copy.columnIndexes(),
               copy.options(),
-              MemoryAccount.UNLIMITED, // readInput charges for the buffers.
+              SessionMemory.UNLIMITED, // readInput charges for the buffers.
               block -> {
                 Batch rows =
                     block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();

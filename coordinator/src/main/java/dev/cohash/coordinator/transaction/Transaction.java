@@ -9,7 +9,7 @@ import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.query.ScannedTables;
@@ -52,7 +52,7 @@ public final class Transaction {
   private static final int MAX_SCHEMA_ENTRY_BYTES = 1 << 20;
 
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final MemoryAccount memory;
+  private final SessionMemory memory;
 
   /** The most that the savepoints of this transaction have retained, which stays reserved. */
   private long savepointBytes;
@@ -107,7 +107,7 @@ public final class Transaction {
       Role loginRole,
       SessionSettings settings,
       TemporaryTables temporaryTables,
-      MemoryAccount memory,
+      SessionMemory memory,
       BooleanSupplier isCancelled,
       Consumer<Notice> noticeListener,
       WriteListener writeListener) {

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.attempt;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.rpc.RemoteError;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ public final class ResultMemory {
   /** Smaller results are not charged, so that a full pool fails no light query. */
   private static final long FREE_BYTES = 256 << 10;
 
-  private final MemoryPool.Reservation reservation;
+  private final MemoryAccount account;
 
   private final String description;
 
@@ -23,19 +24,19 @@ public final class ResultMemory {
   /** For other encoded rows of a task, which errors call {@code description}. */
   public ResultMemory(MemoryPool pool, String description) {
     this.description = description;
-    reservation = pool.openReservation();
+    account = pool.openAccount();
   }
 
   /** Sets the size of the results; returns an error, and changes nothing, if they do not fit. */
   public @Nullable RemoteError setByteCount(long byteCount) {
-    long addedBytes = Math.max(0, byteCount - FREE_BYTES) - reservation.getReservedBytes();
+    long addedBytes = Math.max(0, byteCount - FREE_BYTES) - account.getReservedBytes();
     if (addedBytes < 0) {
-      reservation.releaseBytes(-addedBytes);
-    } else if (addedBytes > 0 && !reservation.tryReserveBytes(addedBytes)) {
+      account.releaseBytes(-addedBytes);
+    } else if (addedBytes > 0 && !account.tryReserveBytes(addedBytes)) {
       return RemoteError.fromThrowable(
           MemoryPool.createLimitError(
               "%s of %d bytes do not fit into the %d bytes of query memory of a process"
-                  .formatted(description, byteCount, reservation.getPool().getCapacityBytes())));
+                  .formatted(description, byteCount, account.getPool().getCapacityBytes())));
     }
     return null;
   }

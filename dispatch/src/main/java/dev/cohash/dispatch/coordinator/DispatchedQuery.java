@@ -79,12 +79,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private volatile boolean isCanceled;
   private volatile boolean hasGatheredPartitions;
   private volatile @Nullable Goal queryGoal;
-  private final ExecutionContext context =
-      new ExecutionContext(
-          () -> isCanceled,
-          MemoryPool.getProcessPool().openReservation(),
-          MERGE_THREADS,
-          MERGE_THREADS.getParallelism());
+  private final ExecutionContext context;
 
   DispatchedQuery(
       Manifest manifest, Demand demand, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
@@ -93,6 +88,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     this.eventLoop = eventLoop;
     this.decoder = decoder;
     this.rounds = rounds;
+    context =
+      new ExecutionContext(
+          () -> isCanceled,
+          MemoryPool.getProcessPool().openAccount(demand.user(), () -> {}),
+          MERGE_THREADS,
+          MERGE_THREADS.getParallelism());
   }
 
   /** Returns the resources of this query's merges and final plan, which end with the query. */

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.node;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.scheduler.Job;
 import dev.cohash.rpc.EventLoop;
@@ -22,7 +23,7 @@ final class HeldQuery {
   final Map<Long, Job> jobs = new HashMap<>();
 
   /** Is charged for the results, and for the rows that wait for a merge. */
-  final MemoryPool.Reservation memory;
+  final MemoryAccount memory;
 
   /** Kept here, because the store may drop that version during a long query. */
   QueryBackend.@Nullable Replica replicated;
@@ -30,8 +31,8 @@ final class HeldQuery {
   @Nullable RemoteError error;
   EventLoop.Timer leaseTimer = () -> {};
 
-  HeldQuery(MemoryPool pool, EventLoop eventLoop) {
-    memory = pool.openReservation(() -> eventLoop.execute(this::failForMemory));
+  HeldQuery(MemoryPool pool, String roleName, EventLoop eventLoop) {
+    memory = pool.openAccount(roleName, () -> eventLoop.execute(this::failForMemory));
   }
 
   /** Charges rows that are on the heap. If they do not fit, sets {@link #error}. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
@@ -211,7 +212,7 @@ final class LocalTask {
   }
 
   private Preparation prepareTask() {
-    MemoryPool.Reservation memory = scheduler.openReservation(job);
+    MemoryAccount memory = scheduler.openAccount(job);
     Replica replicated = findRetainedReplica(getReplicatedContent()).orElseThrow();
     return new Preparation(backend.prepareTask(task, replicated, memory), memory);
   }

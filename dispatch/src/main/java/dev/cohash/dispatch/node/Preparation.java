@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.node;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.node.QueryBackend.PreparedTask;
 import dev.cohash.dispatch.node.QueryBackend.Replica;
@@ -14,12 +15,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Preparation {
   private final PreparedTask prepared;
-  private final MemoryPool.Reservation memory;
+  private final MemoryAccount memory;
 
   /** The running executions, and one more until {@link #releaseMemory}. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  Preparation(PreparedTask prepared, MemoryPool.Reservation memory) {
+  Preparation(PreparedTask prepared, MemoryAccount memory) {
     this.prepared = prepared;
     this.memory = memory;
   }

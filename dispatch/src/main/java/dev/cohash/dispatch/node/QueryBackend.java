@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.node;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.HashRange;
@@ -53,7 +54,7 @@ public interface QueryBackend {
   CompletableFuture<?> awaitVersion(long loadVersion);
 
   /** Prepares a task over the {@code replicated} tables; its executions charge {@code memory}. */
-  PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory);
+  PreparedTask prepareTask(Task task, Replica replicated, MemoryAccount memory);
 
   /** Merges encoded results of disjoint sets of buckets. */
   CompletableFuture<byte[]> mergeResults(

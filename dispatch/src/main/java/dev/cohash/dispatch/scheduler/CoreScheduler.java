@@ -2,6 +2,7 @@ package dev.cohash.dispatch.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -62,9 +63,9 @@ public final class CoreScheduler {
     return new Job(policy, budget, createShare(), coreCount, pool);
   }
 
-  /** Returns a new reservation for the executions of {@code job}, which the caller closes. */
-  public synchronized MemoryPool.Reservation openReservation(Job job) {
-    job.memory = pool.openReservation(() -> resumeWorkers(job));
+  /** Returns a new account for the executions of {@code job}, which the caller closes. */
+  public synchronized MemoryAccount openAccount(Job job) {
+    job.memory = pool.openAccount(job.policy.user(), () -> resumeWorkers(job));
     return job.memory;
   }
 

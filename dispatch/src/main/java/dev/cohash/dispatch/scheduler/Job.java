@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.scheduler;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
@@ -54,7 +55,7 @@ public final class Job {
   private boolean hasProbed;
 
   /** What its executions are charged to. */
-  MemoryPool.Reservation memory;
+  MemoryAccount memory;
 
   private int maxWorkerCount = Integer.MAX_VALUE;
   boolean hasHadSeveralWorkers;
@@ -71,7 +72,7 @@ public final class Job {
       FairShare share,
       int coreCount,
       MemoryPool pool) {
-    memory = pool.openReservation();
+    memory = pool.openAccount(policy.user(), () -> {});
     this.policy = policy;
     this.budget = budget;
     this.share = share;

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
@@ -102,7 +103,7 @@ final class SimulatedBackend implements QueryBackend {
   }
 
   @Override
-  public PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory) {
+  public PreparedTask prepareTask(Task task, Replica replicated, MemoryAccount memory) {
     return (worker, replicas) -> {
       SimulatedExecution execution = new SimulatedExecution(task, worker, replicas);
       runningCount++;

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.GroupSample;
@@ -51,7 +52,7 @@ class LocalAttemptTest {
     long oversizedTaskId = -1;
     int resultBytes;
     int bucketCount;
-    final List<MemoryPool.Reservation> reservations = new ArrayList<>();
+    final List<MemoryAccount> reservations = new ArrayList<>();
     IntPredicate hasPartition = _ -> true;
 
     @Override
@@ -65,7 +66,7 @@ class LocalAttemptTest {
     }
 
     @Override
-    public PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory) {
+    public PreparedTask prepareTask(Task task, Replica replicated, MemoryAccount memory) {
       reservations.add(memory);
       AtomicInteger openCount = new AtomicInteger();
       long workerBytes = task.id() == oversizedTaskId ? 2 * POOL_BYTES : executionBytes;
@@ -82,7 +83,7 @@ class LocalAttemptTest {
     /** Like the engine, waits for memory unless {@code requiredBytes} can never fit. */
     private void startExecution(
         Worker worker,
-        MemoryPool.Reservation memory,
+        MemoryAccount memory,
         long requiredBytes,
         CompletableFuture<byte[]> result) {
       if (memory.tryReserveBytes(Math.max(0, requiredBytes - memory.getReservedBytes()))) {

@@ -66,7 +66,7 @@ class CoreSchedulerTest {
     }
 
     void fillMemory() {
-      scheduler.openReservation(job).tryReserveBytes(POOL_BYTES / 10 * 9);
+      scheduler.openAccount(job).tryReserveBytes(POOL_BYTES / 10 * 9);
     }
 
     private CompletableFuture<byte[]> startWorker(Worker worker) {
@@ -224,7 +224,7 @@ class CoreSchedulerTest {
 
   @Test
   void addsNoWorkerWhileHalfOfTheMemoryIsReserved() {
-    pool.openReservation().tryReserveBytes(POOL_BYTES / 2);
+    pool.openAccount().tryReserveBytes(POOL_BYTES / 2);
     Scan scan = startScan(Goal.ESTIMATE, 4);
     simulation.runFor(ofSeconds(1));
     assertThat(scan.getCountedBucketCount()).isEqualTo(Buckets.COUNT);

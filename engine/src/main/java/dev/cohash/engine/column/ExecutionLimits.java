@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -18,20 +19,17 @@ import java.util.function.Supplier;
  */
 public final class ExecutionLimits extends ArrayAllocator implements AutoCloseable {
   private final BooleanSupplier cancellation;
-  private final MemoryPool.Reservation memory;
-  private final AtomicLong reservedBytes = new AtomicLong();
-  private final Queue<ExecutionLimits> scopes = new ConcurrentLinkedQueue<>();
+  private final MemoryAccount memory;
 
-  public ExecutionLimits(BooleanSupplier cancellation, MemoryPool.Reservation memory) {
+  /** Charges a new child of {@code parent}. */
+  public ExecutionLimits(BooleanSupplier cancellation, MemoryAccount parent) {
     this.cancellation = cancellation;
-    this.memory = memory;
+    memory = parent.openChild();
   }
 
   /** Returns the same limits with a separate account, for memory that is released as a whole. */
   public ExecutionLimits createScope() {
-    ExecutionLimits scope = new ExecutionLimits(cancellation, memory);
-    scopes.add(scope);
-    return scope;
+    return new ExecutionLimits(cancellation, memory);
   }
 
   public void checkCancellation() {
@@ -56,19 +54,16 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
   public void reserveBytes(long byteCount) {
     QueryComputation.checkHeap();
     memory.reserveBytes(byteCount, this::checkCancellation);
-    reservedBytes.addAndGet(byteCount);
   }
 
   /** Refunds the bytes of an array that is no longer referenced. */
   public void releaseBytes(long byteCount) {
-    reservedBytes.addAndGet(-byteCount);
     memory.releaseBytes(byteCount);
   }
 
   /** Refunds all bytes that were charged through this object and its scopes. */
   @Override
   public void close() {
-    scopes.forEach(ExecutionLimits::close);
-    memory.releaseBytes(reservedBytes.getAndSet(0));
+    memory.close();
   }
 }

@@ -16,7 +16,7 @@ class ExactFloatSumsTest {
   void sumsValuesAndProductsExactly(int maxExponent) {
     ExactFloatSums sums =
         new ExactFloatSums(
-            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openReservation()));
+            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
     sums.reserveGroups(2);
     Random random = new Random(maxExponent);
     BigDecimal expectedSum = BigDecimal.ZERO;
@@ -42,7 +42,7 @@ class ExactFloatSumsTest {
   void sumsSlicedChunksExactly(int maxExponent) {
     ExactFloatSums sums =
         new ExactFloatSums(
-            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openReservation()));
+            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
     sums.reserveGroups(2);
     Random random = new Random(maxExponent);
     double[] values =

@@ -139,7 +139,7 @@ class FusedAggregationTest {
         input,
         new PlanNode.Aggregate(new PlanNode.Input(0, LAYOUT), keys, aggregateCalls),
         _ -> null,
-        new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openReservation()));
+        new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openAccount()));
   }
 
   private static Set<List<@Nullable Object>> aggregateRows(

@@ -133,7 +133,7 @@ class SplitDecimalNodeTest {
                     factors))
         .isTrue();
     SplitSums sums =
-        new SplitSums(new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openReservation()));
+        new SplitSums(new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
 
     for (int chunk = 0; chunk < chunkCount; chunk++) {
       sums.addRows(
@@ -179,7 +179,7 @@ class SplitDecimalNodeTest {
     if (actual instanceof ObjectVector objects && objects.findUnboxed() != null) {
       SplitSums sums =
           new SplitSums(
-              new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openReservation()));
+              new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
       sums.addRows(objects, new int[ROW_COUNT], ROW_COUNT, 1);
       assertThat(sums.getSum(0)).isEqualTo(sum);
     }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class GroupTableTest {
   private final ExecutionLimits limits =
-      new ExecutionLimits(() -> false, new MemoryPool(1L << 40).openReservation());
+      new ExecutionLimits(() -> false, new MemoryPool(1L << 40).openAccount());
 
   /** Key ranges widen from chunk to chunk, through every layout and both kinds of index. */
   @Test

@@ -83,7 +83,7 @@ class HashLookupTest {
                 .mapToObj(row -> List.of(MIN_KEY + row * KEY_STEP))
                 .toList());
     ExecutionLimits limits =
-        new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openReservation());
+        new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openAccount());
     JoinTable table = new JoinTable(join, limits);
     table.buildTable(new BatchOperator(types, () -> BatchOperator.Rows.wrapBatch(rows), limits));
     table.enableNarrowColumns();

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class RowSorterTest {
   private final RowSorter sorter =
-      new RowSorter(new ExecutionLimits(() -> false, new MemoryPool(1 << 30).openReservation()));
+      new RowSorter(new ExecutionLimits(() -> false, new MemoryPool(1 << 30).openAccount()));
 
   @Test
   void matchesAStableComparisonSort() {

@@ -1,6 +1,6 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -22,13 +22,13 @@ final class CopyMemory implements AutoCloseable {
 
   private record PendingBlock(long byteCount, CompletableFuture<Boolean> parsed) {}
 
-  private final MemoryAccount account;
+  private final SessionMemory account;
   private final Consumer<CopyBlock> blockConsumer;
   private final Queue<PendingBlock> pendingBlocks = new ArrayDeque<>();
   private long reservedBytes;
 
   /** {@code blockConsumer} must have each block parsed on any thread, or throw. */
-  CopyMemory(MemoryAccount account, Consumer<CopyBlock> blockConsumer) {
+  CopyMemory(SessionMemory account, Consumer<CopyBlock> blockConsumer) {
     this.account = account;
     this.blockConsumer = blockConsumer;
   }

@@ -6,7 +6,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.CopyOptions;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -51,7 +51,7 @@ public final class CopyParser {
       Table table,
       List<Integer> columnIndexes,
       CopyOptions options,
-      MemoryAccount account,
+      SessionMemory account,
       Consumer<CopyBlock> blockConsumer)
       throws IOException {
     try (CopyMemory memory = new CopyMemory(account, blockConsumer)) {

@@ -8,7 +8,7 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.DateOrder;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.ByteArrayInputStream;
@@ -84,7 +84,7 @@ class BinaryCopyTest {
             TABLE,
             List.of(0, 1),
             new CopyMemory(
-                MemoryAccount.UNLIMITED,
+                SessionMemory.UNLIMITED,
                 block -> blocks.add(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED))))
         .cutInput(2);
     return blocks;

@@ -12,7 +12,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.CopyOptions.Format;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.type.DataType;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -36,8 +36,8 @@ class CopyMemoryTest {
 
   private long heldBytes;
 
-  private final MemoryAccount account =
-      new MemoryAccount() {
+  private final SessionMemory account =
+      new SessionMemory() {
         @Override
         public void reserveBytes(long byteCount) {
           if (heldBytes + byteCount > LIMIT_BYTES) {

@@ -14,7 +14,7 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.CopyOptions.Format;
 import dev.cohash.common.load.CopyOptions.Header;
-import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.BufferedReader;
@@ -116,7 +116,7 @@ class CopyParserTest {
               new ByteArrayInputStream(text.getBytes(UTF_8)),
               options,
               1,
-              new CopyMemory(MemoryAccount.UNLIMITED, _ -> {}));
+              new CopyMemory(SessionMemory.UNLIMITED, _ -> {}));
       List<String> actual = new ArrayList<>();
       List<String> expected = splitRecords(text, 1, options);
       try {
@@ -412,7 +412,7 @@ class CopyParserTest {
         table,
         IntStream.range(0, table.columns().size()).boxed().toList(),
         options,
-        MemoryAccount.UNLIMITED,
+        SessionMemory.UNLIMITED,
         block ->
             rows.addAll(block.parseRows(ZoneOffset.UTC, DateOrder.UNSPECIFIED).rows().toRows()));
     return rows;

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.OutOfMemoryHandler;
 import dev.cohash.common.memory.QueryComputation;
@@ -102,7 +103,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   @Override
-  public PreparedTask prepareTask(Task task, Replica replicated, MemoryPool.Reservation memory) {
+  public PreparedTask prepareTask(Task task, Replica replicated, MemoryAccount memory) {
     return new EngineTask(
         task,
         getSnapshot(replicated),
@@ -189,21 +190,21 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   private static <T> CompletableFuture<T> submitComputation(
-      MemoryPool.Reservation memory, Supplier<T> computation, ExecutorService executor) {
+      MemoryAccount memory, Supplier<T> computation, ExecutorService executor) {
     return CompletableFuture.supplyAsync(
         () -> QueryComputation.runComputation(memory, computation), executor);
   }
 
   /** Gives {@code merge} a reservation of its own. */
   private <T> CompletableFuture<T> submitMerge(
-      Function<MemoryPool.Reservation, T> merge, ExecutorService executor) {
-    MemoryPool.Reservation memory = getMemoryPool().openReservation();
+      Function<MemoryAccount, T> merge, ExecutorService executor) {
+    MemoryAccount memory = getMemoryPool().openAccount();
     return submitComputation(memory, () -> merge.apply(memory), executor)
         .whenComplete((_, _) -> memory.close());
   }
 
   private final class EngineTask implements PreparedTask {
-    private final MemoryPool.Reservation memory;
+    private final MemoryAccount memory;
     private final Supplier<OptimizedFragment> fragment;
     private final Supplier<PreparedFragment> prepared;
     private final Supplier<PreparedFragment> deferred;
