@@ -19,18 +19,14 @@ import java.util.function.BooleanSupplier;
  * @param parallelism the maximum number of workers of one merge
  */
 public record ExecutionContext(
-    BooleanSupplier cancellation,
-    MemoryAccount memory,
-    Executor executor,
-    int parallelism) {
+    BooleanSupplier cancellation, MemoryAccount memory, Executor executor, int parallelism) {
 
   public ExecutionContext {
     checkArgument(parallelism > 0, "parallelism is %s", parallelism);
   }
 
   /** Returns a context that uses only the calling thread. */
-  public static ExecutionContext createSerial(
-      BooleanSupplier cancellation, MemoryAccount memory) {
+  public static ExecutionContext createSerial(BooleanSupplier cancellation, MemoryAccount memory) {
     return new ExecutionContext(cancellation, memory, Runnable::run, 1);
   }
 

@@ -1,7 +1,7 @@
 package dev.cohash.load;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.NodeSuspicions;

@@ -1,10 +1,10 @@
 package dev.cohash.pgwire;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.memory.SessionMemory;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.vector.Batch;
 import java.util.HashMap;
 import java.util.Map;
@@ -68,7 +68,8 @@ public final class ClientMemory {
     private Account(String user, Consumer<SqlException> disconnector) {
       this.user = user;
       pooledMemory =
-          pool.openAccount(user,
+          pool.openAccount(
+              user,
               () ->
                   disconnector.accept(
                       new SqlException(

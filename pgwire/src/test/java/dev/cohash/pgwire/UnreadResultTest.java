@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import dev.cohash.common.memory.MemoryAccount;
-import dev.cohash.common.memory.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -192,8 +192,7 @@ final class HeapGuard {
     return true;
   }
 
-  private static boolean holdsMemory(
-      MemoryAccount query, Collection<QueryComputation> running) {
+  private static boolean holdsMemory(MemoryAccount query, Collection<QueryComputation> running) {
     for (QueryComputation computation : running) {
       if (computation.getMemory().equals(query)) {
         return true;

@@ -154,8 +154,7 @@ public final class QueryComputation {
   }
 
   /** Caches and futures wrap the errors of the code that they run. */
-  private static @Nullable SqlException translateFailure(
-      Throwable failure, MemoryAccount memory) {
+  private static @Nullable SqlException translateFailure(Throwable failure, MemoryAccount memory) {
     if (failure instanceof NoClassDefFoundError && hasFailedAllocation) {
       // An allocation failed in a class initializer, and the class is unusable for good.
       OutOfMemoryHandler.exitProcess();

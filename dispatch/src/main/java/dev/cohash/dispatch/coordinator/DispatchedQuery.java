@@ -89,11 +89,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     this.decoder = decoder;
     this.rounds = rounds;
     context =
-      new ExecutionContext(
-          () -> isCanceled,
-          MemoryPool.getProcessPool().openAccount(demand.user(), () -> {}),
-          MERGE_THREADS,
-          MERGE_THREADS.getParallelism());
+        new ExecutionContext(
+            () -> isCanceled,
+            MemoryPool.getProcessPool().openAccount(demand.user(), () -> {}),
+            MERGE_THREADS,
+            MERGE_THREADS.getParallelism());
   }
 
   /** Returns the resources of this query's merges and final plan, which end with the query. */

@@ -85,7 +85,10 @@ final class MergeService implements ResultCombiner {
     long queryId = task.policy().queryId();
     HeldQuery query =
         queries.computeIfAbsent(
-            queryId, _ -> new HeldQuery(backend.getMemoryPool(), task.policy().user(), transport.getEventLoop()));
+            queryId,
+            _ ->
+                new HeldQuery(
+                    backend.getMemoryPool(), task.policy().user(), transport.getEventLoop()));
     renewLease(queryId, query);
     query.reserveBytes(rows.stream().mapToLong(bytes -> bytes.length).sum());
     if (query.error != null) {

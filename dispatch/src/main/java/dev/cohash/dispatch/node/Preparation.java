@@ -1,7 +1,6 @@
 package dev.cohash.dispatch.node;
 
 import dev.cohash.common.memory.MemoryAccount;
-import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.node.QueryBackend.PreparedTask;
 import dev.cohash.dispatch.node.QueryBackend.Replica;
 import dev.cohash.dispatch.scheduler.Worker;

@@ -1,7 +1,7 @@
 package dev.cohash.dispatch.scheduler;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;

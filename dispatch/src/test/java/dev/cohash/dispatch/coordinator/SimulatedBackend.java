@@ -1,8 +1,8 @@
 package dev.cohash.dispatch.coordinator;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.type.DataType;

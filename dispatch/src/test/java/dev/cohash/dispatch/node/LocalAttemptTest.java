@@ -4,8 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
@@ -82,10 +82,7 @@ class LocalAttemptTest {
 
     /** Like the engine, waits for memory unless {@code requiredBytes} can never fit. */
     private void startExecution(
-        Worker worker,
-        MemoryAccount memory,
-        long requiredBytes,
-        CompletableFuture<byte[]> result) {
+        Worker worker, MemoryAccount memory, long requiredBytes, CompletableFuture<byte[]> result) {
       if (memory.tryReserveBytes(Math.max(0, requiredBytes - memory.getReservedBytes()))) {
         runBucket(worker, worker.startUnit() != null, result);
       } else if (requiredBytes > POOL_BYTES) {

@@ -1,15 +1,11 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.ArrayAllocator;
-import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.QueryComputation;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 

@@ -15,8 +15,7 @@ class ExactFloatSumsTest {
   @ValueSource(ints = {1, 40, 1020})
   void sumsValuesAndProductsExactly(int maxExponent) {
     ExactFloatSums sums =
-        new ExactFloatSums(
-            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
+        new ExactFloatSums(new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
     sums.reserveGroups(2);
     Random random = new Random(maxExponent);
     BigDecimal expectedSum = BigDecimal.ZERO;
@@ -41,8 +40,7 @@ class ExactFloatSumsTest {
   @ValueSource(ints = {1, 12, 40, 380})
   void sumsSlicedChunksExactly(int maxExponent) {
     ExactFloatSums sums =
-        new ExactFloatSums(
-            new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
+        new ExactFloatSums(new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
     sums.reserveGroups(2);
     Random random = new Random(maxExponent);
     double[] values =

@@ -178,8 +178,7 @@ class SplitDecimalNodeTest {
     }
     if (actual instanceof ObjectVector objects && objects.findUnboxed() != null) {
       SplitSums sums =
-          new SplitSums(
-              new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
+          new SplitSums(new ExecutionLimits(() -> false, new MemoryPool(1 << 20).openAccount()));
       sums.addRows(objects, new int[ROW_COUNT], ROW_COUNT, 1);
       assertThat(sums.getSum(0)).isEqualTo(sum);
     }

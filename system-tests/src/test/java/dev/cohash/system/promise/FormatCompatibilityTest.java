@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
 import dev.cohash.storage.ReplicaStore;
@@ -38,7 +39,7 @@ class FormatCompatibilityTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip"})
+  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip", "version-3-final.zip"})
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "", directory);
     Path clusterDirectory = directory.resolve("cluster");
@@ -64,6 +65,25 @@ class FormatCompatibilityTest {
       try (Connection connection = openExactConnection(cluster)) {
         assertLoadedRows(connection);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version-2-backup.zip", "version-3-final.zip"})
+  void restoresAndExtendsAReleasedBackup(String archiveName) throws IOException, SQLException {
+    extractArchive(archiveName, "backup/", directory);
+    extractArchive(archiveName, "expected/", directory);
+    try (ProcessCluster cluster =
+            ProcessCluster.start(directory.resolve("restored"), new ClusterSpec(2, 8, 1));
+        Connection connection = openExactConnection(cluster)) {
+      execute(connection, "RESTORE FROM '%s'".formatted(directory.resolve("backup")));
+
+      assertArchivedResults(cluster);
+      assertArchivedRoles(cluster);
+      assertArchivedBatchIds(connection);
+      assertArchivedKeys(connection);
+      loadMoreRows(connection);
+      assertLoadedRows(connection);
     }
   }
 
