@@ -1,4 +1,4 @@
-# Finds the tools that bin/cohash and bin/test need. Sourced with project_directory set.
+# Finds the tools that the scripts in bin/ need. Sourced with project_directory set.
 
 readonly required_java_release=25
 
@@ -25,6 +25,21 @@ find_jdk() {
   echo "Install one (apt install openjdk-25-jdk, dnf install java-25-openjdk-devel or" >&2
   echo "brew install --cask temurin@25), or set JAVA_HOME." >&2
   exit 1
+}
+
+# Prints the directory of the jars, in a checkout or in an unpacked archive.
+get_library_directory() {
+  if [ -f "$project_directory/pom.xml" ]; then
+    echo "$project_directory/bench/target/lib"
+  else
+    echo "$project_directory/lib"
+  fi
+}
+
+# The JVM itself rejects a cache of another JDK, class path or object layout, but not of changed jars.
+has_current_aot_cache() {
+  local cache=$library_directory/default.aot
+  [ -f "$cache" ] && [ -z "$(find -L "$library_directory" -name '*.jar' -cnewer "$cache" -print -quit)" ]
 }
 
 run_maven() {

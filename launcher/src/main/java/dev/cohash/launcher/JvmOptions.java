@@ -81,10 +81,10 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Prints the options for a role, {@code arguments[0]}, and a count, {@code arguments[1]}. */
+  /** Prints the options, one a line, for the role {@code arguments[0]} and the process count {@code arguments[1]}. */
   public static void main(String[] arguments) {
     ProcessEntry.Role role = ProcessEntry.Role.valueOf(arguments[0].toUpperCase(Locale.ROOT));
-    System.out.println(String.join(" ", getOptions(role, Integer.parseInt(arguments[1]))));
+    System.out.println(String.join("\n", getOptions(role, Integer.parseInt(arguments[1]))));
   }
 
   /** Returns the options for one of {@code processCount} processes of a role on this machine. */
@@ -104,7 +104,22 @@ public final class JvmOptions {
           case COORDINATOR -> getCoordinatorOptions(processCount);
           case NODE -> getNodeOptions(processCount);
         });
+    options.addAll(getAotCacheOptions(options.containsAll(VECTOR_OPTIONS)));
     return options;
+  }
+
+  /**
+   * Selects one of the caches of {@code bin/create-aot-cache}, if {@code bin/cohash} found them
+   * current. The JVM starts without a cache that is missing, damaged or made for other options.
+   */
+  private static List<String> getAotCacheOptions(boolean usesVectorApi) {
+    String directory = System.getProperty("cohash.aotCacheDirectory");
+    return directory == null
+        ? List.of()
+        : List.of(
+            "-XX:AOTCache=%s/%s.aot".formatted(directory, usesVectorApi ? "vector" : "default"),
+            "-XX:+VerifySharedSpaces",
+            "-Xlog:aot*=off,cds*=off");
   }
 
   /** A coordinator scans no segments, so it has no use for the Vector API. */
