@@ -81,7 +81,10 @@ public final class JvmOptions {
 
   private JvmOptions() {}
 
-  /** Prints the options, one a line, for the role {@code arguments[0]} and the process count {@code arguments[1]}. */
+  /**
+   * Prints the options, one a line, for the role {@code arguments[0]} and the process count {@code
+   * arguments[1]}.
+   */
   public static void main(String[] arguments) {
     ProcessEntry.Role role = ProcessEntry.Role.valueOf(arguments[0].toUpperCase(Locale.ROOT));
     System.out.println(String.join("\n", getOptions(role, Integer.parseInt(arguments[1]))));
