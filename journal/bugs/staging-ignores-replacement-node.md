@@ -1,7 +1,7 @@
-# A waiting batch ignores a node that has replaced a lost one (open)
+# A waiting batch ignored a node that had replaced a lost one
 
 - **Found by** a model, testing independently.
-- **Symptom.** An `INSERT` right after the lost node of two was decommissioned waits 60 s and gets `40001`, although the new node has its replicas within seconds.
-- **Cause**, from the code. `DeltaStager.awaitCopies` chooses substitutes from the placement that it read at its start. Since 02abce0f a node is placed only after the quorum is back, which makes this order likely.
-- **Not attempted.** There was no time. Reading the state anew must allow for holders that have been removed.
-- **Test.** `staging_ignores_replacement_node.py`, which fails. Waiting for `quorum_available` instead of an exact answer missed the interval.
+- **Symptom.** An `INSERT` right after the lost node of two was decommissioned waited 60 s and got `40001`, although the new node had its replicas within seconds.
+- **Cause.** `DeltaStager.awaitCopies` chose substitutes from the placement that it read at its start. Since 02abce0f a node is placed only after the quorum is back, which makes this order likely.
+- **Fix.** The wait reads the state again whenever the revision has changed. The revision that proves the copies stays the first one, so the commit still rejects a holder that has restarted or left since, and that copy is staged again.
+- **Test.** `staging_ignores_replacement_node.py`. Waiting for `quorum_available` instead of an exact answer missed the interval.

@@ -114,7 +114,7 @@ public final class BenchCommand implements Subcommand {
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
             directory,
-            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, null),
+            new ClusterSpec(nodeCount, partitionCount, coordinatorCount, 2, true, null, null, null),
             progress)) {
       cluster.loadHistory(generator, data.getBatchCount());
       cluster.getCluster().awaitReplication(Duration.ofMinutes(5));

@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -57,6 +58,18 @@ final class ClusterCommand {
               paramLabel = "COUNT",
               description = "2 or 3. Default: 2")
           @Nullable Integer replicationFactor,
+      @Option(
+              names = "--zones",
+              paramLabel = "COUNT",
+              description =
+                  "Spreads the processes over zones. Running ones restart in turn. Default: none")
+          @Nullable Integer zoneCount,
+      @Option(
+              names = "--max-heap",
+              paramLabel = "MIB",
+              description =
+                  "Limits the heap of each process. A coordinator gets at least 1024. Default: 8192")
+          @Nullable Integer maxHeapMib,
       @Option(names = "--fault-injection", description = "Lets the benchmark delay replicas.")
           boolean faultInjection)
       throws IOException {
@@ -69,7 +82,10 @@ final class ClusterCommand {
             chooseCount("--coordinators", coordinatorCount, base.coordinatorCount(), exists),
             chooseCount(
                 "--replication-factor", replicationFactor, base.replicationFactor(), exists),
-            faultInjection);
+            faultInjection,
+            base.repairGraceSeconds(),
+            zoneCount == null ? base.zoneCount() : zoneCount,
+            maxHeapMib == null ? base.maxHeapMib() : maxHeapMib);
     LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
     getOutput()
         .printf(
@@ -96,8 +112,8 @@ final class ClusterCommand {
     } catch (IOException e) {
       summary = "replica health is unknown: " + e.getMessage();
     }
-    String rowFormat = "%-16s %8s  %-13s %s%n";
-    getOutput().printf(rowFormat, "PROCESS", "PID", "STATE", "CURRENT REPLICAS");
+    String rowFormat = "%-16s %8s  %-13s %-17s %s%n";
+    getOutput().printf(rowFormat, "PROCESS", "PID", "STATE", "CURRENT REPLICAS", "ZONE");
     for (ProcessEntry process : cluster.getProcesses()) {
       ClusterStatus.Node node =
           status == null || process.role() != ProcessEntry.Role.NODE
@@ -112,7 +128,8 @@ final class ClusterCommand {
               process.id(),
               running ? process.pid() : "-",
               state,
-              node == null ? "" : node.currentReplicaCount() + " of " + node.replicaCount());
+              node == null ? "" : node.currentReplicaCount() + " of " + node.replicaCount(),
+              Objects.requireNonNullElse(process.zone(), "-"));
     }
     getOutput().println(summary);
   }

@@ -95,6 +95,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             Coordinator.start(
                 new CoordinatorConfig(
                     metadata,
+                    server.getLocation(),
                     new InetSocketAddress(host, sqlPort),
                     new InetSocketAddress(host, httpPort),
                     adminPassword,

@@ -40,6 +40,7 @@ final class NodeCommand implements Callable<Integer> {
             DataNode.start(
                 new NodeConfig(
                     server.id,
+                    server.getLocation(),
                     server.dataDirectory,
                     new Address(host, port),
                     server.getCoordinatorAddresses(),

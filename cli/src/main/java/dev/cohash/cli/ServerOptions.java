@@ -1,9 +1,13 @@
 package dev.cohash.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Strings;
 import dev.cohash.launcher.CredentialsGenerator;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.Credentials;
+import dev.cohash.rpc.cluster.Location;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.channels.FileChannel;
@@ -52,6 +56,29 @@ final class ServerOptions {
       description =
           "The keys for TLS. Default, on loopback only: a cluster key that is created in ~/.cohash/credentials.")
   private @Nullable Path credentialsDirectory;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The zone of this process. A partition's replicas are in different zones.")
+  private @Nullable String zone;
+
+  @Option(names = "--rack", paramLabel = "NAME", description = "The rack, within the zone.")
+  private @Nullable String rack;
+
+  Location getLocation() {
+    return new Location(checkLabel("--zone", zone), checkLabel("--rack", rack));
+  }
+
+  /** An unset shell variable or a stray space must not change the failure domain. */
+  private static String checkLabel(String optionName, @Nullable String label) {
+    checkArgument(
+        label == null || (!label.isEmpty() && label.equals(label.strip())),
+        "%s is \"%s\", but must not be empty, or start or end with white space",
+        optionName,
+        label);
+    return Strings.nullToEmpty(label);
+  }
 
   List<Address> getCoordinatorAddresses() {
     return coordinators.stream().map(Address::parseAddress).toList();

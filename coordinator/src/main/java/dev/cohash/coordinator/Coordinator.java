@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Role;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.console.ConsoleServer;
 import dev.cohash.console.ConsoleWarmUp;
+import dev.cohash.coordinator.monitoring.CoordinatorPoller;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.query.OverloadDetector;
 import dev.cohash.coordinator.role.RoleLookup;
@@ -27,6 +28,7 @@ import dev.cohash.pgwire.ScramVerifier;
 import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
+import dev.cohash.rpc.cluster.Location;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -52,7 +54,8 @@ public final class Coordinator implements AutoCloseable {
   public static Coordinator start(CoordinatorConfig config) throws IOException {
     Closer closer = Closer.create();
     try {
-      SessionServices services = startServices(config.metadata(), config.security(), closer);
+      SessionServices services =
+          startServices(config.metadata(), config.location(), config.security(), closer);
       // The warm-up has no TLS, so it does not use the real password.
       String warmUpPassword = UUID.randomUUID().toString();
       ConsoleWarmUp.sendRequests(
@@ -90,7 +93,8 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private static SessionServices startServices(
-      MetadataConfig config, ChannelSecurity security, Closer closer) throws IOException {
+      MetadataConfig config, Location location, ChannelSecurity security, Closer closer)
+      throws IOException {
     NettyTransport transport =
         new NettyTransport(config.coordinatorAddresses().get(config.coordinatorIndex()), security);
     closer.register(transport::close);
@@ -104,6 +108,7 @@ public final class Coordinator implements AutoCloseable {
     Monitoring monitoring =
         new Monitoring(
             metadata,
+            new CoordinatorPoller(transport, config.coordinatorAddresses(), location),
             transport,
             transport.getTraffic(),
             config.dataDirectory().resolve("query-log"));

@@ -3,6 +3,7 @@ package dev.cohash.coordinator;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.cluster.Location;
 import java.net.InetSocketAddress;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CoordinatorConfig(
     MetadataConfig metadata,
+    Location location,
     InetSocketAddress sqlAddress,
     InetSocketAddress httpAddress,
     String adminPassword,

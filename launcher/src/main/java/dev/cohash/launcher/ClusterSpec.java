@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param nodeCount includes removed nodes, whose ids are never used again
  * @param faultInjection whether nodes accept requests to delay their replicas
  * @param repairGraceSeconds null for the coordinators' default
+ * @param zoneCount null if the processes have no zones
+ * @param maxHeapMib limits the heap of each process; null for the default limit
  */
 public record ClusterSpec(
     int nodeCount,
@@ -17,7 +19,9 @@ public record ClusterSpec(
     int coordinatorCount,
     int replicationFactor,
     boolean faultInjection,
-    @Nullable Integer repairGraceSeconds) {
+    @Nullable Integer repairGraceSeconds,
+    @Nullable Integer zoneCount,
+    @Nullable Integer maxHeapMib) {
   public static final int MAX_PARTITION_COUNT = 1 << 16;
 
   public ClusterSpec {
@@ -38,6 +42,16 @@ public record ClusterSpec(
         replicationFactor == 2 || replicationFactor == 3,
         "the replication factor is %s, not 2 or 3",
         replicationFactor);
+    checkArgument(
+        zoneCount == null || (zoneCount >= 1 && zoneCount <= nodeCount),
+        "the zone count is %s, not 1 to the node count of %s",
+        zoneCount,
+        nodeCount);
+    checkArgument(
+        maxHeapMib == null || maxHeapMib >= JvmOptions.MIN_NODE_HEAP_MIB,
+        "the maximum heap is %s MiB, but a node needs %s MiB",
+        maxHeapMib,
+        JvmOptions.MIN_NODE_HEAP_MIB);
   }
 
   /** Uses the coordinators' default repair grace period. */
@@ -47,7 +61,15 @@ public record ClusterSpec(
       int coordinatorCount,
       int replicationFactor,
       boolean faultInjection) {
-    this(nodeCount, partitionCount, coordinatorCount, replicationFactor, faultInjection, null);
+    this(
+        nodeCount,
+        partitionCount,
+        coordinatorCount,
+        replicationFactor,
+        faultInjection,
+        null,
+        null,
+        null);
   }
 
   /** Uses two replicas and no fault injection. */
@@ -62,6 +84,20 @@ public record ClusterSpec(
         coordinatorCount,
         replicationFactor,
         faultInjection,
-        repairGraceSeconds);
+        repairGraceSeconds,
+        zoneCount,
+        maxHeapMib);
+  }
+
+  public ClusterSpec withZoneCount(int newZoneCount) {
+    return new ClusterSpec(
+        nodeCount,
+        partitionCount,
+        coordinatorCount,
+        replicationFactor,
+        faultInjection,
+        repairGraceSeconds,
+        newZoneCount,
+        maxHeapMib);
   }
 }

@@ -19,6 +19,7 @@ public record ClusterStatus(
     int partitionCount,
     int healthyPartitionCount,
     int unavailablePartitionCount,
+    int misplacedPartitionCount,
     Map<Integer, Node> nodes,
     List<Integer> decommissionedNodeIds) {
   /** A registered node. */
@@ -78,6 +79,7 @@ public record ClusterStatus(
             row.getInt("partition_count"),
             row.getInt("healthy_partition_count"),
             row.getInt("unavailable_partition_count"),
+            row.getInt("misplaced_partition_count"),
             nodes,
             readNodeIds(row, "decommissioned_node_ids"));
       }
@@ -105,7 +107,13 @@ public record ClusterStatus(
   }
 
   public boolean isFullyReplicated() {
-    return quorumAvailable && healthyPartitionCount == partitionCount;
+    return quorumAvailable
+        && healthyPartitionCount == partitionCount
+        && misplacedPartitionCount == 0;
+  }
+
+  boolean areReachableReplicasCurrent() {
+    return nodes.values().stream().filter(Node::reachable).allMatch(Node::areReplicasCurrent);
   }
 
   public boolean isNodeReachable(int nodeId) {
@@ -119,7 +127,7 @@ public record ClusterStatus(
   }
 
   public String formatSummary() {
-    return "load version %d; %d of %d partitions fully replicated, %d unavailable; %d of %d nodes reachable%s"
+    return "load version %d; %d of %d partitions fully replicated, %d unavailable; %d of %d nodes reachable%s%s"
         .formatted(
             loadVersion,
             healthyPartitionCount,
@@ -127,6 +135,9 @@ public record ClusterStatus(
             unavailablePartitionCount,
             nodes.values().stream().filter(Node::reachable).count(),
             nodes.size(),
+            misplacedPartitionCount == 0
+                ? ""
+                : "; %d partitions in one zone".formatted(misplacedPartitionCount),
             quorumAvailable ? "" : "; no quorum of coordinators");
   }
 }

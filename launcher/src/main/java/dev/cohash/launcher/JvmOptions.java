@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JVM options of the servers, which depend on how many of them share the machine. Both the
@@ -27,7 +28,7 @@ public final class JvmOptions {
   private static final List<String> FORWARDED_PROPERTIES =
       List.of("cohash.minBucketedRowCount", "cohash.minSplitBytes");
 
-  private static final long MIN_NODE_HEAP_MIB = 256;
+  static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
 
@@ -92,6 +93,23 @@ public final class JvmOptions {
 
   /** Returns the options for one of {@code processCount} processes of a role on this machine. */
   static List<String> getOptions(ProcessEntry.Role role, int processCount) {
+    return getOptions(role, processCount, processCount, null);
+  }
+
+  /**
+   * The same on a machine with {@code totalProcessCount} processes of both roles.
+   *
+   * @param maxHeapMib null for the default limit, which tests lower with {@code cohash.maxHeapMib}
+   */
+  static List<String> getOptions(
+      ProcessEntry.Role role,
+      int processCount,
+      int totalProcessCount,
+      @Nullable Integer maxHeapMib) {
+    long heapLimitMib =
+        maxHeapMib == null
+            ? Long.getLong("cohash.maxHeapMib", MAX_HEAP_MIB)
+            : maxHeapMib.longValue();
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -104,8 +122,8 @@ public final class JvmOptions {
                 "-XX:+UseTransparentHugePages"));
     options.addAll(
         switch (role) {
-          case COORDINATOR -> getCoordinatorOptions(processCount);
-          case NODE -> getNodeOptions(processCount);
+          case COORDINATOR -> getCoordinatorOptions(processCount, heapLimitMib);
+          case NODE -> getNodeOptions(processCount, totalProcessCount, heapLimitMib);
         });
     options.addAll(getAotCacheOptions(options.containsAll(VECTOR_OPTIONS)));
     return options;
@@ -126,16 +144,21 @@ public final class JvmOptions {
   }
 
   /** A coordinator scans no segments, so it has no use for the Vector API. */
-  private static List<String> getCoordinatorOptions(int coordinatorCount) {
+  private static List<String> getCoordinatorOptions(int coordinatorCount, long maxHeapMib) {
     List<String> options = new ArrayList<>(G1_COLLECTOR_OPTIONS);
     options.add("-Xms256m");
-    options.add(formatMaxHeap(chooseHeapMib(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB)));
+    options.add(
+        formatMaxHeap(chooseHeapMib(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB, maxHeapMib)));
     return options;
   }
 
-  private static List<String> getNodeOptions(int nodeCount) {
+  private static List<String> getNodeOptions(
+      int nodeCount, int totalProcessCount, long maxHeapMib) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    long heapMib = chooseHeapMib(2 * nodeCount, MIN_NODE_HEAP_MIB);
+    long heapMib = chooseHeapMib(2 * nodeCount, MIN_NODE_HEAP_MIB, maxHeapMib);
+    // Twice its share, since the processes are rarely all busy. The nodes can always use every
+    // core.
+    int coreShare = Math.max(2 * coreCount / totalProcessCount, Math.ceilDiv(coreCount, nodeCount));
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -147,8 +170,7 @@ public final class JvmOptions {
                 // The default causes a full collection during start-up.
                 "-XX:MetaspaceSize=96m",
                 "-XX:TrimNativeHeapInterval=30000",
-                "-XX:ActiveProcessorCount="
-                    + Math.clamp(2L * coreCount / nodeCount, 2, Math.max(2, coreCount))));
+                "-XX:ActiveProcessorCount=" + Math.clamp(coreShare, 2, Math.max(2, coreCount))));
     // In a larger heap, the serial collector's pauses for large results outlast a deadline.
     boolean hasLargeHeap = heapMib > 4 * MAX_SERIAL_YOUNG_MIB;
     if (coreCount > (hasLargeHeap ? nodeCount : 2 * nodeCount)) {
@@ -177,11 +199,9 @@ public final class JvmOptions {
     return "-Xmx%dm".formatted(heapMib);
   }
 
-  private static long chooseHeapMib(int memoryDivisor, long minHeapMib) {
+  private static long chooseHeapMib(int memoryDivisor, long minHeapMib, long maxHeapMib) {
     long memoryMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-    // A test that fills the heaps lowers their size with this property.
-    long maxHeapMib = Math.max(minHeapMib, Long.getLong("cohash.maxHeapMib", MAX_HEAP_MIB));
-    return Math.clamp(memoryMib / memoryDivisor, minHeapMib, maxHeapMib);
+    return Math.clamp(memoryMib / memoryDivisor, minHeapMib, Math.max(minHeapMib, maxHeapMib));
   }
 }

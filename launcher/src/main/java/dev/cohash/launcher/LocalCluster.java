@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ public final class LocalCluster {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
   public enum Signal {
     STOP,
@@ -58,12 +60,19 @@ public final class LocalCluster {
     return new LocalCluster(directory.toRealPath());
   }
 
-  /** Creates the cluster in {@code directory} unless it exists, and returns when queries work. */
+  /**
+   * Creates the cluster in {@code directory} unless it exists, and returns when queries work. An
+   * existing cluster takes the zone count of {@code spec}.
+   */
   public static LocalCluster startCluster(Path directory, ClusterSpec spec) throws IOException {
     Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     LocalCluster cluster = new LocalCluster(directory.toRealPath());
+    if (containsCluster(directory)
+        && !Objects.equals(cluster.getSpec().zoneCount(), spec.zoneCount())) {
+      cluster.assignZones(spec);
+    }
     List<String> startedIds =
         cluster.withLock(
             () -> {
@@ -77,6 +86,8 @@ public final class LocalCluster {
                 new ProcessPlanner(cluster.directory)
                     .planProcesses(spec, previous.map(ClusterFile::processes).orElse(List.of()))
                     .writeFile(cluster.directory);
+              } else {
+                new ClusterFile(spec, previous.get().processes()).writeFile(cluster.directory);
               }
               return cluster.launchProcesses(
                   cluster.getProcesses().stream().map(ProcessEntry::id).toList());
@@ -146,7 +157,10 @@ public final class LocalCluster {
                   IntStream.range(firstIndex, firstIndex + nodeCount)
                       .mapToObj(Role.NODE::formatId)
                       .toList();
-              ids.forEach(id -> processes.add(new ProcessPlanner(directory).createNodeEntry(id)));
+              for (String id : ids) {
+                String zone = ProcessPlanner.selectZone(getSpec(), Role.NODE, processes);
+                processes.add(new ProcessPlanner(directory).createNodeEntry(id, zone));
+              }
               new ClusterFile(getSpec().withNodeCount(firstIndex + nodeCount), processes)
                   .writeFile(directory);
               return launchProcesses(ids);
@@ -235,7 +249,7 @@ public final class LocalCluster {
             .toList());
   }
 
-  /** Returns when every partition has its full count of current replicas. */
+  /** Returns when every partition has its full count of current replicas, in separate zones. */
   public ClusterStatus awaitReplication(Duration timeout) throws IOException {
     return awaitStatus(this::readStatus, ClusterStatus::isFullyReplicated, List.of(), timeout);
   }
@@ -266,6 +280,39 @@ public final class LocalCluster {
             timeout);
       }
     }
+  }
+
+  /** Restarts one running process at a time, so that the cluster stays available. */
+  private void assignZones(ClusterSpec spec) throws IOException {
+    if (getProcesses().stream().anyMatch(process -> process.findProcess().isPresent())) {
+      List<String> startedIds =
+          startProcesses(getProcesses().stream().map(ProcessEntry::id).toList());
+      awaitStarted(startedIds);
+      stopRemovedNodes(startedIds);
+    }
+    List<ProcessEntry> assigned = new ArrayList<>();
+    for (ProcessEntry process : getProcesses()) {
+      String zone = ProcessPlanner.selectZone(spec, process.role(), assigned);
+      assigned.add(process.withZone(zone));
+      withLock(
+          () -> {
+            List<ProcessEntry> processes = new ArrayList<>(getProcesses());
+            processes.replaceAll(
+                other -> other.id().equals(process.id()) ? other.withZone(zone) : other);
+            new ClusterFile(getSpec(), processes).writeFile(directory);
+            return processes;
+          });
+      if (process.findProcess().isPresent()) {
+        restartProcess(process);
+      }
+    }
+  }
+
+  private void restartProcess(ProcessEntry process) throws IOException {
+    stopProcesses(List.of(process.id()));
+    awaitStarted(startProcesses(List.of(process.id())));
+    awaitStatus(
+        this::readStatus, ClusterStatus::areReachableReplicasCurrent, List.of(), CATCH_UP_TIMEOUT);
   }
 
   /** Stops the nodes that were decommissioned by SQL, which the coordinators refuse. */

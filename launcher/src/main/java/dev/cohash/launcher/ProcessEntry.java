@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One process in {@code cluster.json}.
  *
+ * @param zone null in a cluster without zones
  * @param pid of the most recent start; null before the first
  * @param rpcPort null for a node, which binds any free port and registers it, and for a coordinator
  *     whose directory was copied or moved since its last start
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record ProcessEntry(
     String id,
     Role role,
+    @Nullable String zone,
     @Nullable Long pid,
     String dataDirectory,
     @Nullable Integer rpcPort,
@@ -59,6 +61,7 @@ public record ProcessEntry(
     return new ProcessEntry(
         id,
         role,
+        zone,
         null,
         clusterDirectory.resolve(id).toString(),
         null,
@@ -67,6 +70,10 @@ public record ProcessEntry(
   }
 
   ProcessEntry withPid(long newPid) {
-    return new ProcessEntry(id, role, newPid, dataDirectory, rpcPort, sqlUrl, httpUrl);
+    return new ProcessEntry(id, role, zone, newPid, dataDirectory, rpcPort, sqlUrl, httpUrl);
+  }
+
+  ProcessEntry withZone(@Nullable String newZone) {
+    return new ProcessEntry(id, role, newZone, pid, dataDirectory, rpcPort, sqlUrl, httpUrl);
   }
 }

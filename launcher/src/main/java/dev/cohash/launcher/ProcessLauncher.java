@@ -38,7 +38,12 @@ final class ProcessLauncher {
     List<String> command =
         new ArrayList<>(
             List.of("nohup", Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-    command.addAll(JvmOptions.getOptions(process.role(), countProcesses(process.role())));
+    command.addAll(
+        JvmOptions.getOptions(
+            process.role(),
+            countProcesses(process.role()),
+            cluster.processes().size(),
+            cluster.spec().maxHeapMib()));
     command.addAll(
         List.of(
             MAIN_CLASS,
@@ -48,6 +53,9 @@ final class ProcessLauncher {
             "--coordinators=" + getCoordinatorAddresses(),
             "--credentials=" + getCredentials(directory).directory()));
     command.addAll(getRoleOptions(process));
+    if (process.zone() != null) {
+      command.add("--zone=" + process.zone());
+    }
     if (process.role() == ProcessEntry.Role.COORDINATOR
         && cluster.spec().repairGraceSeconds() != null) {
       command.add("--repair-grace-period=" + cluster.spec().repairGraceSeconds());

@@ -6,10 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Chooses the directories, ports and URLs of a local cluster's processes. */
+/** Chooses the zones, directories, ports and URLs of a local cluster's processes. */
 final class ProcessPlanner {
   private final Path directory;
 
@@ -17,7 +21,7 @@ final class ProcessPlanner {
     this.directory = directory;
   }
 
-  /** A coordinator keeps its previous ports if they are free. */
+  /** A process keeps its previous zone, and a coordinator its previous ports if they are free. */
   ClusterFile planProcesses(ClusterSpec spec, List<ProcessEntry> previous) throws IOException {
     Credentials credentials = ProcessLauncher.getCredentials(directory);
     boolean isCopy = !previous.isEmpty() && previous.getFirst().sqlUrl() == null;
@@ -38,6 +42,7 @@ final class ProcessPlanner {
           new ProcessEntry(
               id,
               Role.COORDINATOR,
+              old.isPresent() ? old.get().zone() : selectZone(spec, Role.COORDINATOR, processes),
               null,
               directory.resolve(id).toString(),
               ports.choosePort(old.map(ProcessEntry::rpcPort).orElse(null)),
@@ -56,15 +61,33 @@ final class ProcessPlanner {
     }
     for (int index = 0; index < spec.nodeCount(); index++) {
       String id = Role.NODE.formatId(index);
-      if (previous.isEmpty() || previous.stream().anyMatch(process -> process.id().equals(id))) {
-        processes.add(createNodeEntry(id));
+      if (previous.isEmpty()) {
+        processes.add(createNodeEntry(id, selectZone(spec, Role.NODE, processes)));
       }
+      previous.stream()
+          .filter(process -> process.id().equals(id))
+          .forEach(old -> processes.add(createNodeEntry(id, old.zone())));
     }
     return new ClusterFile(spec, processes);
   }
 
-  ProcessEntry createNodeEntry(String id) {
+  ProcessEntry createNodeEntry(String id, @Nullable String zone) {
     return new ProcessEntry(
-        id, Role.NODE, null, directory.resolve(id).toString(), null, null, null);
+        id, Role.NODE, zone, null, directory.resolve(id).toString(), null, null, null);
+  }
+
+  /**
+   * Returns the first of the zones that have fewest {@code others} of a role; null without zones.
+   */
+  static @Nullable String selectZone(ClusterSpec spec, Role role, List<ProcessEntry> others) {
+    return IntStream.range(0, Objects.requireNonNullElse(spec.zoneCount(), 0))
+        .mapToObj(index -> "zone-" + index)
+        .min(
+            Comparator.comparingLong(
+                zone ->
+                    others.stream()
+                        .filter(other -> other.role() == role && zone.equals(other.zone()))
+                        .count()))
+        .orElse(null);
   }
 }

@@ -21,4 +21,16 @@ class JvmOptionsTest {
         .contains("-XX:-C1ProfileCalls")
         .doesNotContain("--add-modules=jdk.incubator.vector");
   }
+
+  @Test
+  void limitsTheHeapDownToTheMinimumOfTheRole() {
+    assertThat(JvmOptions.getOptions(Role.NODE, 1, 2, 300)).contains("-Xmx300m");
+    assertThat(JvmOptions.getOptions(Role.COORDINATOR, 1, 2, 300)).contains("-Xmx1024m");
+  }
+
+  @Test
+  void coordinatorsReduceTheCoresOfANode() {
+    assertThat(JvmOptions.getOptions(Role.NODE, 2, 5, null))
+        .contains("-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(CORE_COUNT, 2)));
+  }
 }

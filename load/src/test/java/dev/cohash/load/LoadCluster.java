@@ -19,6 +19,7 @@ import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.cluster.Location;
 import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.TableSnapshot;
@@ -186,6 +187,7 @@ final class LoadCluster implements AutoCloseable {
     ReplicationService replication =
         ReplicationService.start(
             nodeId,
+            Location.NONE,
             List.of(transport.getLocalAddress()),
             nodeDirectory,
             nodeTransport,

@@ -21,6 +21,7 @@ import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
@@ -331,6 +332,11 @@ public final class MetadataService implements AutoCloseable {
   /** Returns the last known revision, for {@link BatchCommit#stagedRevision}. */
   public long getRevision() {
     return store.getState().revision();
+  }
+
+  /** Returns the last known failure domains, in time linear in the node count. */
+  public FailureDomains computeFailureDomains() {
+    return store.getState().membership().computeFailureDomains();
   }
 
   /** Returns whether, as far as is known, a node has all that it stored after {@code revision}. */

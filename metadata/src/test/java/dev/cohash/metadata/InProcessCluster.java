@@ -22,6 +22,7 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.cluster.Location;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,6 +195,7 @@ public final class InProcessCluster implements AutoCloseable {
         ReplicationService.start(
             new ReplicationContext(
                 nodeId,
+                Location.NONE,
                 transport,
                 getDisk(nodeId),
                 Thread::startVirtualThread,

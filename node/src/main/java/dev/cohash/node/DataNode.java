@@ -46,6 +46,7 @@ public final class DataNode implements AutoCloseable {
     ReplicationService replication =
         ReplicationService.start(
             config.id(),
+            config.location(),
             config.coordinators(),
             config.dataDirectory(),
             transport,

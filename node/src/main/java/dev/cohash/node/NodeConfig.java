@@ -2,6 +2,7 @@ package dev.cohash.node;
 
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.cluster.Location;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -17,6 +18,7 @@ import java.util.List;
  */
 public record NodeConfig(
     int id,
+    Location location,
     Path dataDirectory,
     Address address,
     List<Address> coordinators,

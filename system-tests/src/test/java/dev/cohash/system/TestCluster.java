@@ -15,6 +15,7 @@ import dev.cohash.node.DataNode;
 import dev.cohash.node.NodeConfig;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.cluster.Location;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -64,6 +65,7 @@ public final class TestCluster implements AutoCloseable {
                     nodeCount,
                     MetadataConfig.DEFAULT_REPLICATION_FACTOR,
                     repairGracePeriod),
+                Location.NONE,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 PASSWORD,
@@ -149,6 +151,7 @@ public final class TestCluster implements AutoCloseable {
         DataNode.start(
             new NodeConfig(
                 nodeId,
+                Location.NONE,
                 directory.resolve("node-" + nodeId),
                 Address.createLoopback(0),
                 coordinatorAddresses,

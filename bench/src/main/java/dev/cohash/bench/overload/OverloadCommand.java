@@ -85,7 +85,7 @@ public final class OverloadCommand implements Callable<Integer> {
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
             null,
-            new ClusterSpec(nodeCount, partitionCount, 3, 2, true, null),
+            new ClusterSpec(nodeCount, partitionCount, 3, 2, true, null, null, null),
             commandSpec.commandLine().getErr())) {
       cluster.loadHistory(generator, data.getBatchCount());
       cluster.getCluster().awaitReplication(Duration.ofMinutes(5));

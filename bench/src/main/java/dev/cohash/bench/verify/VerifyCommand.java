@@ -85,7 +85,14 @@ public final class VerifyCommand implements Subcommand {
     }
     ClusterSpec spec =
         new ClusterSpec(
-            nodeCount, partitionCount, 3, replicationFactor, false, REPAIR_GRACE_SECONDS);
+            nodeCount,
+            partitionCount,
+            3,
+            replicationFactor,
+            false,
+            REPAIR_GRACE_SECONDS,
+            null,
+            null);
     try (TemporaryCluster cluster =
         TemporaryCluster.start(directory, spec, commandSpec.commandLine().getErr())) {
       return verifyCluster(cluster.getCluster().getSqlUrls(), cluster.getCluster());

@@ -19,9 +19,10 @@ const QUERIES = [
     ORDER BY load_version DESC, started_at DESC`,
   "SELECT * FROM cohash.queries ORDER BY elapsed_ms DESC LIMIT 20",
   "SELECT count(*) AS count FROM cohash.lost_partitions WHERE state = 'incomplete'",
+  "SELECT * FROM cohash.coordinators WHERE NOT reachable ORDER BY coordinator_id",
 ];
 const MAX_LISTED_NODE_COUNT = 200;
-const MAX_NAMED_NODE_COUNT = 20;
+const MAX_NAMED_PROCESS_COUNT = 20;
 const STATE_TONES = {
   exact: "good",
   committed: "good",
@@ -45,6 +46,8 @@ const STATE_COLUMN = {
 const NODE_COLUMNS = [
   { name: "Node", render: (node) => node.node_id },
   { name: "Address", render: (node) => `${node.host}:${node.port}` },
+  { name: "Zone", render: (node) => node.zone },
+  { name: "Rack", render: (node) => node.rack },
   { name: "Cell", render: (node) => node.cell_index },
   {
     name: "State",
@@ -122,7 +125,10 @@ function predictAnswers(cluster, incompleteCount, nodes) {
   const margin = weakCount
     ? `, but ${formatCount(weakCount)} have fewer than their full count`
     : "";
-  const tone = weakCount || nodes.some((node) => node.reachable !== "t") ? "warning" : "good";
+  const isProcessDown =
+    nodes.some((node) => node.reachable !== "t") ||
+    cluster.reachable_coordinator_count !== cluster.coordinator_count;
+  const tone = weakCount || isProcessDown ? "warning" : "good";
   return [tone, "Answers are exact", `Every partition has a reachable replica${margin}.`];
 }
 
@@ -131,18 +137,29 @@ function createSummary(tone, title, cause, details) {
   return createElement("section", { id: "summary", className: "card", role: "status" }, banner);
 }
 
-function describeUnreachableNodes(nodes) {
-  const names = nodes
-    .filter((node) => node.reachable !== "t")
-    .map((node) => `node ${node.node_id} (${node.host})`);
+function describeUnreachableProcesses(unreachableCoordinators, nodes) {
+  const names = [
+    ...unreachableCoordinators.map((row) => `coordinator ${row.coordinator_id} (${row.host})`),
+    ...nodes
+      .filter((node) => node.reachable !== "t")
+      .map((node) => `node ${node.node_id} (${node.host})`),
+  ];
   const rest =
-    names.length > MAX_NAMED_NODE_COUNT
-      ? `, and ${formatCount(names.length - MAX_NAMED_NODE_COUNT)} more`
+    names.length > MAX_NAMED_PROCESS_COUNT
+      ? `, and ${formatCount(names.length - MAX_NAMED_PROCESS_COUNT)} more`
       : "";
   return (
     names.length > 0 &&
-    `Unreachable: ${names.slice(0, MAX_NAMED_NODE_COUNT).join(", ")}${rest}.`
+    `Unreachable: ${names.slice(0, MAX_NAMED_PROCESS_COUNT).join(", ")}${rest}.`
   );
+}
+
+/** Returns the text and the tone of the tile. */
+function describeZoneLoss(cluster) {
+  if (Number(cluster.zone_count) === 0) {
+    return ["No zones", ""];
+  }
+  return cluster.zone_loss_survivable === "t" ? ["Survivable", "good"] : ["At risk", "warning"];
 }
 
 function createTiles(cluster, nodes) {
@@ -162,7 +179,13 @@ function createTiles(cluster, nodes) {
       healthy === total ? "good" : "warning",
     ],
     ["Partitions unavailable", formatCount(unavailable), unavailable ? "bad" : "good"],
+    [
+      "Coordinators up",
+      `${cluster.reachable_coordinator_count} of ${cluster.coordinator_count}`,
+      cluster.reachable_coordinator_count === cluster.coordinator_count ? "good" : "warning",
+    ],
     ["Coordinator quorum", hasQuorum ? "Available" : "Lost", hasQuorum ? "good" : "bad"],
+    ["Loss of a zone", ...describeZoneLoss(cluster)],
     ["Load version", cluster.load_version, ""],
   ].map(([name, value, tone]) =>
     createElement(
@@ -208,7 +231,8 @@ export async function refreshCluster() {
     );
     return;
   }
-  const [[cluster], nodes, partitions, batches, queries, [incomplete]] = tables;
+  const [[cluster], nodes, partitions, batches, queries, [incomplete], unreachableCoordinators] =
+    tables;
   const listedNodes = nodes.slice(0, MAX_LISTED_NODE_COUNT);
   const nodeNote =
     listedNodes.length < nodes.length
@@ -217,7 +241,10 @@ export async function refreshCluster() {
   const scrollOffsets = [...page.children].map((card) => card.lastChild.scrollTop);
   page.replaceChildren(
     createSummary(...predictAnswers(cluster, Number(incomplete.count), nodes), [
-      describeUnreachableNodes(nodes),
+      describeUnreachableProcesses(unreachableCoordinators, nodes),
+      Number(cluster.zone_count) > 0 &&
+        cluster.zone_loss_risk &&
+        `The loss of a zone is not survivable: ${cluster.zone_loss_risk}.`,
       `As of ${new Date().toLocaleTimeString()}. A query that reaches its deadline can still be approximate.`,
     ]),
     createTiles(cluster, nodes),

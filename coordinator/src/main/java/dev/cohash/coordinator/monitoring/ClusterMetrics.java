@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.monitoring;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.ClusterHealth.NodeStatus;
 import dev.cohash.rpc.cluster.NodeMetrics;
@@ -16,21 +15,22 @@ final class ClusterMetrics {
   private static final String NODE_LABEL = "node_id";
 
   private final PrometheusRegistry registry;
-  private final Supplier<ClusterHealth> health;
+  private final Supplier<HealthReport> latestReport;
   private final NodeMetricsPoller poller;
 
   private ClusterMetrics(
-      PrometheusRegistry registry, MetadataService metadata, NodeMetricsPoller poller) {
+      PrometheusRegistry registry, Supplier<HealthReport> reportPoller, NodeMetricsPoller poller) {
     this.registry = registry;
-    health =
-        Suppliers.memoizeWithExpiration(metadata::checkHealth, NodeMetricsPoller.POLL_LIFETIME);
+    latestReport =
+        Suppliers.memoizeWithExpiration(reportPoller::get, NodeMetricsPoller.POLL_LIFETIME);
     this.poller = poller;
   }
 
   static void registerMetrics(
-      PrometheusRegistry registry, MetadataService metadata, NodeMetricsPoller poller) {
-    ClusterMetrics metrics = new ClusterMetrics(registry, metadata, poller);
+      PrometheusRegistry registry, Supplier<HealthReport> reportPoller, NodeMetricsPoller poller) {
+    ClusterMetrics metrics = new ClusterMetrics(registry, reportPoller, poller);
     metrics.addClusterMetrics();
+    metrics.addZoneAndCoordinatorMetrics();
     metrics.addNodeMetrics();
   }
 
@@ -56,11 +56,33 @@ final class ClusterMetrics {
         status -> status.nodes().stream().filter(NodeStatus::reachable).count());
   }
 
+  private void addZoneAndCoordinatorMetrics() {
+    addReportGauge("cohash_zones", "Zones that have data nodes.", HealthReport::countNodeZones);
+    addReportGauge(
+        "cohash_zone_loss_survivable",
+        "1 if exact answers and loads would continue after the loss of any one zone.",
+        report -> report.findZoneLossRisk().isEmpty() ? 1 : 0);
+    addClusterGauge(
+        "cohash_misplaced_partitions",
+        "Partitions that have yet to move to a second zone or rack.",
+        ClusterHealth::misplacedPartitionCount);
+    addReportGauge(
+        "cohash_coordinators", "All coordinators.", report -> report.coordinators().size());
+    addReportGauge(
+        "cohash_reachable_coordinators",
+        "Coordinators that respond.",
+        HealthReport::countReachableCoordinators);
+  }
+
   private void addClusterGauge(String name, String help, ToDoubleFunction<ClusterHealth> reader) {
+    addReportGauge(name, help, report -> reader.applyAsDouble(report.health()));
+  }
+
+  private void addReportGauge(String name, String help, ToDoubleFunction<HealthReport> reader) {
     GaugeWithCallback.builder()
         .name(name)
         .help(help)
-        .callback(callback -> callback.call(reader.applyAsDouble(health.get())))
+        .callback(callback -> callback.call(reader.applyAsDouble(latestReport.get())))
         .register(registry);
   }
 
@@ -101,8 +123,9 @@ final class ClusterMetrics {
         .labelNames(NODE_LABEL)
         .callback(
             callback ->
-                health
+                latestReport
                     .get()
+                    .health()
                     .nodes()
                     .forEach(
                         node ->

@@ -1,7 +1,9 @@
 package dev.cohash.coordinator.monitoring;
 
+import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 import static dev.cohash.coordinator.monitoring.ViewRows.createView;
 
+import com.google.common.base.Strings;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.Manifest;
@@ -10,24 +12,31 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.PartitionLoss;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.sql.context.SystemTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The views in schema {@code cohash} that describe the cluster. */
 final class ClusterViews {
   private final MetadataService metadata;
+  private final CoordinatorPoller coordinators;
 
-  private ClusterViews(MetadataService metadata) {
+  private ClusterViews(MetadataService metadata, CoordinatorPoller coordinators) {
     this.metadata = metadata;
+    this.coordinators = coordinators;
   }
 
-  static List<SystemTable> createViews(MetadataService metadata, QueryTotals totals) {
-    ClusterViews views = new ClusterViews(metadata);
+  static List<SystemTable> createViews(
+      MetadataService metadata, CoordinatorPoller coordinators, QueryTotals totals) {
+    ClusterViews views = new ClusterViews(metadata, coordinators);
     return List.of(
         createView(
             "query_totals",
@@ -58,7 +67,22 @@ final class ClusterViews {
             createCount("partition_count"),
             createCount("healthy_partition_count"),
             createCount("unavailable_partition_count"),
-            new Column("decommissioned_node_ids", DataType.createArray(DataType.BIGINT), false)),
+            new Column("decommissioned_node_ids", DataType.createArray(DataType.BIGINT), false),
+            createCount("coordinator_count"),
+            createCount("reachable_coordinator_count"),
+            createCount("zone_count"),
+            createCount("misplaced_partition_count"),
+            new Column("zone_loss_survivable", DataType.BOOLEAN, false),
+            createColumn("zone_loss_risk", DataType.TEXT)),
+        createView(
+            "coordinators",
+            views::listCoordinators,
+            createCount("coordinator_id"),
+            new Column("host", DataType.TEXT, false),
+            createCount("port"),
+            new Column("reachable", DataType.BOOLEAN, false),
+            createColumn("zone", DataType.TEXT),
+            createColumn("rack", DataType.TEXT)),
         createView(
             "identity",
             () -> List.of(List.of(metadata.getClusterId())),
@@ -72,7 +96,9 @@ final class ClusterViews {
             createCount("cell_index"),
             new Column("reachable", DataType.BOOLEAN, false),
             createCount("replica_count"),
-            createCount("current_replica_count")),
+            createCount("current_replica_count"),
+            createColumn("zone", DataType.TEXT),
+            createColumn("rack", DataType.TEXT)),
         createView(
             "partitions",
             views::listPartitions,
@@ -94,15 +120,39 @@ final class ClusterViews {
   }
 
   private List<List<?>> listCluster() {
-    ClusterHealth health = metadata.checkHealth();
+    HealthReport report = HealthReport.pollProcesses(metadata, coordinators);
+    ClusterHealth health = report.health();
+    Optional<String> zoneLossRisk = report.findZoneLossRisk();
     return List.of(
-        List.of(
+        Arrays.<@Nullable Object>asList(
             health.quorumAvailable(),
             health.loadVersion(),
             (long) health.partitionCount(),
             (long) health.healthyPartitionCount(),
             (long) health.getUnavailablePartitionCount(),
-            health.decommissionedNodeIds().stream().map(Long::valueOf).toList()));
+            health.decommissionedNodeIds().stream().map(Long::valueOf).toList(),
+            (long) report.coordinators().size(),
+            report.countReachableCoordinators(),
+            report.countNodeZones(),
+            (long) health.misplacedPartitionCount(),
+            zoneLossRisk.isEmpty(),
+            zoneLossRisk.orElse(null)));
+  }
+
+  private List<List<?>> listCoordinators() {
+    List<List<?>> rows = new ArrayList<>();
+    for (CoordinatorPoller.CoordinatorStatus status :
+        Futures.awaitResult(coordinators.pollCoordinators())) {
+      rows.add(
+          Arrays.<@Nullable Object>asList(
+              (long) rows.size(),
+              status.address().host(),
+              (long) status.address().port(),
+              status.reachable(),
+              Strings.emptyToNull(status.location().zone()),
+              Strings.emptyToNull(status.location().rack())));
+    }
+    return rows;
   }
 
   private List<List<?>> listNodes() {
@@ -113,14 +163,16 @@ final class ClusterViews {
         .<List<?>>map(
             status -> {
               NodeInfo node = state.getNode(status.nodeId());
-              return List.of(
+              return Arrays.<@Nullable Object>asList(
                   (long) node.id(),
                   node.host(),
                   (long) node.port(),
                   (long) state.placement().findCellIndex(node.id()),
                   status.reachable(),
                   (long) status.replicaCount(),
-                  (long) status.currentReplicaCount());
+                  (long) status.currentReplicaCount(),
+                  Strings.emptyToNull(status.location().zone()),
+                  Strings.emptyToNull(status.location().rack()));
             })
         .toList();
   }

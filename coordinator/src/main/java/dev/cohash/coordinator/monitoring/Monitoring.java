@@ -20,16 +20,21 @@ public final class Monitoring implements AutoCloseable {
   private final NodeMetricsPoller nodeMetrics;
 
   public Monitoring(
-      MetadataService metadata, Transport transport, MessageTraffic traffic, Path logDirectory)
+      MetadataService metadata,
+      CoordinatorPoller coordinators,
+      Transport transport,
+      MessageTraffic traffic,
+      Path logDirectory)
       throws IOException {
     QueryTotals totals = new QueryTotals(traffic);
     Metrics metrics = new Metrics(registry, totals);
     nodeMetrics = new NodeMetricsPoller(metadata, transport);
-    ClusterMetrics.registerMetrics(registry, metadata, nodeMetrics);
+    ClusterMetrics.registerMetrics(
+        registry, () -> HealthReport.pollProcesses(metadata, coordinators), nodeMetrics);
     logFile = new LogFile(logDirectory);
     queryLog = new QueryLog(totals, metrics, logFile);
     batchLog = new BatchLog(metadata, metrics);
-    clusterViews = ClusterViews.createViews(metadata, totals);
+    clusterViews = ClusterViews.createViews(metadata, coordinators, totals);
   }
 
   public PrometheusRegistry getRegistry() {

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A placement and its node addresses, indexed by cell. Immutable. */
@@ -63,22 +65,29 @@ final class Topology {
           new Cell(
               members,
               addresses,
-              orderAggregators(addresses, aggregatorHosts),
+              orderAggregators(members, aggregatorHosts),
               PartitionSet.fromBits(partitions.get(cellIndex))));
     }
   }
 
-  /** Prefers the hosts with fewest aggregators so far, and adds to {@code aggregatorHosts}. */
+  /**
+   * Prefers different zones, and then the hosts with fewest aggregators so far. Adds to {@code
+   * aggregatorHosts}.
+   */
   private static List<Address> orderAggregators(
-      List<Address> addresses, Multiset<String> aggregatorHosts) {
-    List<Address> order = new ArrayList<>(addresses);
+      List<NodeInfo> members, Multiset<String> aggregatorHosts) {
+    List<NodeInfo> order = new ArrayList<>(members);
+    Set<String> zones = new HashSet<>();
     for (int index = 0; index < Math.min(order.size(), HealthMonitor.AGGREGATOR_COUNT); index++) {
       order
           .subList(index, order.size())
-          .sort(Comparator.comparingInt(address -> aggregatorHosts.count(address.host())));
+          .sort(
+              Comparator.comparing((NodeInfo node) -> zones.contains(node.location().zone()))
+                  .thenComparingInt(node -> aggregatorHosts.count(node.host())));
+      zones.add(order.get(index).location().zone());
       aggregatorHosts.add(order.get(index).host());
     }
-    return order;
+    return order.stream().map(NodeInfo::getAddress).toList();
   }
 
   @SuppressWarnings("ReferenceEquality") // ClusterState keeps unchanged components.

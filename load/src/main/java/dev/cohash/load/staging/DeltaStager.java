@@ -3,13 +3,16 @@ package dev.cohash.load.staging;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.StragglerDetector;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.Placement;
 import java.time.Duration;
@@ -26,11 +29,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Puts every delta of a batch on the stable storage of at least two nodes. Each replica that is up
- * receives its deltas; where fewer than two respond in time, substitutes take the missing copies.
+ * Puts every delta of a batch on the stable storage of at least two nodes, in separate {@link
+ * FailureDomains}. Each replica that is up receives its deltas; where fewer than two respond in
+ * time, substitutes take the missing copies.
  */
 public final class DeltaStager {
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -51,7 +56,9 @@ public final class DeltaStager {
   private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
   private final BlockingQueue<DeltaTransfer> completions = new LinkedBlockingQueue<>();
   private final StragglerDetector stragglers = new StragglerDetector();
+  private long stateRevision;
   private ClusterState state;
+  private FailureDomains domains;
   private long stagedRevision;
   private String lastFailure = "too few nodes are up";
 
@@ -61,7 +68,7 @@ public final class DeltaStager {
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas,
       SpoolFile spool) {
     this.context = context;
-    this.state = context.metadata().getLastKnownState();
+    readState();
     this.stagingId = stagingId;
     this.deltas = deltas;
     this.spool = spool;
@@ -81,8 +88,8 @@ public final class DeltaStager {
    */
   public List<PartitionDelta> stageDeltas() {
     // The revision is read first, so that the commit notices whatever the loop below misses.
-    long revision = context.metadata().getRevision();
-    state = context.metadata().getLastKnownState();
+    readState();
+    long revision = stateRevision;
     Map<Integer, List<Integer>> replicas = new HashMap<>();
     holdersByPartition.forEach(
         (partitionIndex, holders) -> {
@@ -117,16 +124,28 @@ public final class DeltaStager {
         .toList();
   }
 
+  private void readState() {
+    stateRevision = context.metadata().getRevision();
+    state = context.metadata().getLastKnownState();
+    domains = context.metadata().computeFailureDomains();
+  }
+
   private void awaitCopies() {
-    int requiredCount = state.placement().getRequiredCopyCount();
     long timeoutNanos = context.availabilityTimeout().toNanos();
     long progressNanos = System.nanoTime();
     while (true) {
+      // The only possible substitute may be a node that has joined during this wait.
+      if (context.metadata().getRevision() != stateRevision) {
+        readState();
+      }
+      int requiredCount = state.placement().getRequiredCopyCount();
       Set<DeltaTransfer> timely =
           transfers.stream().filter(transfer -> !transfer.isSlow(stragglers)).collect(toSet());
       List<Integer> incomplete =
           deltas.keySet().stream()
-              .filter(partitionIndex -> getHolders(partitionIndex).size() < requiredCount)
+              .filter(
+                  partitionIndex ->
+                      !domains.hasEnoughCopies(getHolders(partitionIndex), requiredCount))
               .toList();
       if (incomplete.isEmpty() && timely.isEmpty()) {
         return;
@@ -136,10 +155,10 @@ public final class DeltaStager {
         progressNanos = System.nanoTime();
       } else if (System.nanoTime() - progressNanos > timeoutNanos) {
         throw LoadContext.createRetryableError(
-            "%d partitions could not be stored on %d nodes within %d s: %s"
+            "%d partitions could not be stored on %s within %d s: %s"
                 .formatted(
                     incomplete.size(),
-                    requiredCount,
+                    domains.describeCopies(requiredCount),
                     context.availabilityTimeout().toSeconds(),
                     lastFailure));
       }
@@ -168,7 +187,7 @@ public final class DeltaStager {
     Map<Integer, List<Integer>> substitutes = new HashMap<>();
     expectedHolders.forEach(
         (partitionIndex, nodeIds) -> {
-          if (nodeIds.size() < requiredCount) {
+          if (!domains.hasEnoughCopies(nodeIds, requiredCount)) {
             findSubstitute(partitionIndex, nodeIds, slowNodeIds)
                 .ifPresent(nodeId -> substitutes.put(partitionIndex, List.of(nodeId)));
           }
@@ -176,7 +195,7 @@ public final class DeltaStager {
     return substitutes;
   }
 
-  /** Prefers another host, then a replica, then the partition's cell. */
+  /** Prefers another failure domain, then a replica, then the partition's cell. */
   private Optional<Integer> findSubstitute(
       int partitionIndex, List<Integer> holders, Set<Integer> slowNodeIds) {
     Placement placement = state.placement();
@@ -185,19 +204,33 @@ public final class DeltaStager {
         new ArrayList<>(placement.cells().get(placement.findCellIndex(replicas.getFirst())));
     Collections.rotate(cell, Long.hashCode(stagingId) % cell.size());
     long nowNanos = System.nanoTime();
-    List<String> hosts = holders.stream().map(nodeId -> state.getNode(nodeId).host()).toList();
-    return Stream.of(replicas, cell, placement.getNodeIds())
-        .flatMap(List::stream)
+    int requiredCount = placement.getRequiredCopyCount();
+    Predicate<Integer> isCandidate =
+        nodeId ->
+            !slowNodeIds.contains(nodeId)
+                && context.nodes().isUp(nodeId)
+                && nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0
+                && domains.isUsefulCopy(nodeId, holders, requiredCount);
+    Iterable<Integer> nodeIds =
+        Iterables.concat(replicas, cell, Iterables.concat(placement.cells()));
+    // The first search normally ends within the cell, whereas the second reads every node.
+    return Streams.stream(nodeIds)
+        .filter(isCandidate)
+        .filter(
+            nodeId -> !retryNanosByNode.containsKey(nodeId) && context.nodes().isResponsive(nodeId))
         .filter(
             nodeId ->
-                !holders.contains(nodeId)
-                    && !slowNodeIds.contains(nodeId)
-                    && context.nodes().isUp(nodeId))
-        .filter(nodeId -> nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0)
-        .min(
-            Comparator.comparing((Integer nodeId) -> retryNanosByNode.containsKey(nodeId))
-                .thenComparing(nodeId -> !context.nodes().isResponsive(nodeId))
-                .thenComparing(nodeId -> hosts.contains(state.getNode(nodeId).host())));
+                domains.isFullySpread(Stream.concat(holders.stream(), Stream.of(nodeId)).toList()))
+        .findFirst()
+        .or(
+            () ->
+                Streams.stream(nodeIds)
+                    .filter(isCandidate)
+                    .min(
+                        Comparator.comparing(
+                                (Integer nodeId) -> retryNanosByNode.containsKey(nodeId))
+                            .thenComparing(nodeId -> !context.nodes().isResponsive(nodeId))
+                            .thenComparing(domains.compareAdditions(holders))));
   }
 
   private void startTransfers(Map<Integer, List<Integer>> nodesByPartition) {

@@ -1,6 +1,8 @@
 package dev.cohash.metadata.cluster;
 
+import dev.cohash.rpc.cluster.Location;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -8,6 +10,8 @@ import java.util.Set;
  *
  * @param quorumAvailable whether a quorum of coordinators confirmed {@code loadVersion}
  * @param healthyPartitionCount partitions that have their full count of current replicas
+ * @param misplacedPartitionCount partitions that have yet to move to a second zone or rack
+ * @param singleZonePartitionCounts by zone, the partitions that have current replicas only there
  * @param unavailablePartitionIndexes partitions that have no current replica
  * @param decommissionedNodeIds nodes that are being drained, or were removed
  */
@@ -17,6 +21,8 @@ public record ClusterHealth(
     List<NodeStatus> nodes,
     int partitionCount,
     int healthyPartitionCount,
+    int misplacedPartitionCount,
+    Map<String, Integer> singleZonePartitionCounts,
     List<Integer> unavailablePartitionIndexes,
     Set<Integer> decommissionedNodeIds) {
 
@@ -25,7 +31,11 @@ public record ClusterHealth(
    * load version, and not disputed.
    */
   public record NodeStatus(
-      int nodeId, boolean reachable, int replicaCount, int currentReplicaCount) {}
+      int nodeId,
+      Location location,
+      boolean reachable,
+      int replicaCount,
+      int currentReplicaCount) {}
 
   public int getUnavailablePartitionCount() {
     return unavailablePartitionIndexes.size();

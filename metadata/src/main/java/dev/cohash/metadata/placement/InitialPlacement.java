@@ -1,5 +1,6 @@
 package dev.cohash.metadata.placement;
 
+import com.google.common.collect.Maps;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
@@ -14,12 +15,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
  * Places the partitions of a new cluster. Nodes form copysets: groups as large as the replication
- * factor, on distinct hosts, whose members hold the same partitions. A partition is then
- * unavailable only if a whole copyset is down. See journal/placement.md.
+ * factor, in distinct domains, whose members hold the same partitions. A partition is then
+ * unavailable only if a whole copyset is down. A domain is a zone, a rack or a host: the widest of
+ * which the cluster has several. A replay of the Raft log repeats this computation, so its results
+ * must never change. See journal/placement.md.
  */
 public final class InitialPlacement {
   static final int TARGET_CELL_SIZE = 40;
@@ -58,78 +62,99 @@ public final class InitialPlacement {
     return new Placement(1, replicationFactor, cells, partitions);
   }
 
-  /** Takes one node from each of the hosts that have most left. Leftover nodes join a copyset. */
+  /** Takes one node from each of the domains that have most left. Leftover nodes join a copyset. */
   private static List<Copyset> createCopysets(Collection<NodeInfo> nodes, int replicaCount) {
-    Map<String, Deque<NodeInfo>> nodesByHost = new LinkedHashMap<>();
+    Map<Integer, NodeInfo> nodesById = Maps.uniqueIndex(nodes, NodeInfo::id);
+    FailureDomains failureDomains = new FailureDomains(nodesById, nodesById.keySet());
+    Function<NodeInfo, String> getDomain = node -> failureDomains.getWidestDomain(node.id());
+    Map<String, Deque<NodeInfo>> nodesByDomain = new LinkedHashMap<>();
     nodes.stream()
         .sorted(Comparator.comparingInt(NodeInfo::id))
         .forEach(
-            node -> nodesByHost.computeIfAbsent(node.host(), _ -> new ArrayDeque<>()).add(node));
-    int distinctHostCount = Math.min(replicaCount, nodesByHost.size());
-    Map<String, Integer> hostRanks = rankHosts(List.copyOf(nodesByHost.keySet()), replicaCount);
-    PriorityQueue<Deque<NodeInfo>> hosts =
+            node ->
+                nodesByDomain
+                    .computeIfAbsent(getDomain.apply(node), _ -> new ArrayDeque<>())
+                    .add(node));
+    int distinctDomainCount = Math.min(replicaCount, nodesByDomain.size());
+    Map<String, Integer> domainRanks =
+        rankDomains(List.copyOf(nodesByDomain.keySet()), replicaCount);
+    PriorityQueue<Deque<NodeInfo>> domains =
         new PriorityQueue<>(
-            Comparator.<Deque<NodeInfo>>comparingInt(host -> -host.size())
-                .thenComparing(host -> hostRanks.get(host.getFirst().host())));
-    hosts.addAll(nodesByHost.values());
+            Comparator.<Deque<NodeInfo>>comparingInt(domain -> -domain.size())
+                .thenComparing(domain -> domainRanks.get(getDomain.apply(domain.getFirst()))));
+    domains.addAll(nodesByDomain.values());
     List<Copyset> copysets = new ArrayList<>();
     int remainingCount = nodes.size();
-    while (remainingCount >= replicaCount && hosts.size() >= distinctHostCount) {
-      Copyset copyset = new Copyset(replicaCount, distinctHostCount);
+    while (remainingCount >= replicaCount && domains.size() >= distinctDomainCount) {
+      Copyset copyset = new Copyset(replicaCount, distinctDomainCount, getDomain);
       while (copyset.nodes.size() < replicaCount) {
-        List<Deque<NodeInfo>> usedHosts = new ArrayList<>();
-        while (!hosts.isEmpty() && copyset.nodes.size() < replicaCount) {
-          usedHosts.add(hosts.remove());
-          copyset.nodes.add(usedHosts.getLast().remove());
+        List<Deque<NodeInfo>> usedDomains = new ArrayList<>();
+        while (!domains.isEmpty() && copyset.nodes.size() < replicaCount) {
+          usedDomains.add(domains.remove());
+          copyset.nodes.add(usedDomains.getLast().remove());
         }
-        usedHosts.stream().filter(host -> !host.isEmpty()).forEach(hosts::add);
+        usedDomains.stream().filter(domain -> !domain.isEmpty()).forEach(domains::add);
       }
       copysets.add(copyset);
       remainingCount -= replicaCount;
     }
-    List<NodeInfo> leftovers = nodesByHost.values().stream().flatMap(Deque::stream).toList();
+    List<NodeInfo> leftovers = nodesByDomain.values().stream().flatMap(Deque::stream).toList();
     for (int index = 0; index < leftovers.size(); index++) {
-      copysets.get(index % copysets.size()).nodes.add(leftovers.get(index));
+      NodeInfo node = leftovers.get(index);
+      Copyset copyset = copysets.get(index % copysets.size());
+      if (failureDomains.countConstrainedDomains() > replicaCount) {
+        // Only members in distinct domains can take equal shares.
+        copyset =
+            copysets.stream().filter(other -> !other.hasDomainOf(node)).findFirst().orElse(copyset);
+      }
+      copyset.nodes.add(node);
     }
     return copysets;
   }
 
   /**
-   * Gives consecutive ranks to hosts that are far apart in {@code hosts}. Hosts with consecutive
-   * node ids tend to share a rack, and so must not share a copyset.
+   * Gives consecutive ranks to domains that are far apart in {@code domains}. Hosts with
+   * consecutive node ids tend to share a rack, and so must not share a copyset.
    */
-  private static Map<String, Integer> rankHosts(List<String> hosts, int replicaCount) {
-    int stride = Math.ceilDiv(hosts.size(), replicaCount);
+  private static Map<String, Integer> rankDomains(List<String> domains, int replicaCount) {
+    int stride = Math.ceilDiv(domains.size(), replicaCount);
     Map<String, Integer> ranks = new HashMap<>();
-    for (int index = 0; index < hosts.size(); index++) {
-      ranks.put(hosts.get(index), index % stride * replicaCount + index / stride);
+    for (int index = 0; index < domains.size(); index++) {
+      ranks.put(domains.get(index), index % stride * replicaCount + index / stride);
     }
     return ranks;
   }
 
   private static final class Copyset {
     private final int replicaCount;
-    private final int distinctHostCount;
+    private final int distinctDomainCount;
+    private final Function<NodeInfo, String> getDomain;
     private final List<NodeInfo> nodes = new ArrayList<>();
     private final Map<Integer, Integer> replicaCounts = new HashMap<>();
     private final Map<Integer, Integer> preferredCounts = new HashMap<>();
     private int partitionCount;
 
-    Copyset(int replicaCount, int distinctHostCount) {
+    Copyset(int replicaCount, int distinctDomainCount, Function<NodeInfo, String> getDomain) {
+      this.getDomain = getDomain;
       this.replicaCount = replicaCount;
-      this.distinctHostCount = distinctHostCount;
+      this.distinctDomainCount = distinctDomainCount;
+    }
+
+    boolean hasDomainOf(NodeInfo node) {
+      return nodes.stream().map(getDomain).anyMatch(getDomain.apply(node)::equals);
     }
 
     /** Returns the replica count of the busiest node, on average, after one more partition. */
     double getNextLoad() {
       double capacity = (double) nodes.size() / replicaCount;
-      if (distinctHostCount > 1 && nodes.size() > replicaCount) {
-        long largestHostSize =
+      if (distinctDomainCount > 1 && nodes.size() > replicaCount) {
+        long largestDomainSize =
             Collections.max(
                 nodes.stream()
-                    .collect(Collectors.groupingBy(NodeInfo::host, Collectors.counting()))
+                    .collect(Collectors.groupingBy(getDomain, Collectors.counting()))
                     .values());
-        capacity = Math.min(capacity, (nodes.size() - largestHostSize) / (distinctHostCount - 1.0));
+        capacity =
+            Math.min(capacity, (nodes.size() - largestDomainSize) / (distinctDomainCount - 1.0));
       }
       return (partitionCount + 1) / capacity;
     }
@@ -143,7 +168,10 @@ public final class InitialPlacement {
         NodeInfo replica =
             candidates.stream()
                 .filter(
-                    node -> replicas.stream().noneMatch(other -> other.host().equals(node.host())))
+                    node ->
+                        replicas.stream()
+                            .noneMatch(
+                                other -> getDomain.apply(other).equals(getDomain.apply(node))))
                 .findFirst()
                 .orElse(candidates.getFirst());
         candidates.remove(replica);

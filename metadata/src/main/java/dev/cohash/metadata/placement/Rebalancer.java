@@ -1,20 +1,23 @@
 package dev.cohash.metadata.placement;
 
-import dev.cohash.rpc.cluster.NodeInfo;
+import com.google.common.collect.Sets;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Computes one step toward a placement in which every partition has its full count of replicas, in
- * one cell, on live nodes with equal loads. A move first copies to its targets, and only a later
- * step, once they are current, takes the old replicas out of service. See journal/repair.md.
+ * one cell, in separate {@link FailureDomains}, on live nodes with equal loads. A move first copies
+ * to its targets, and only a later step, once they are current, takes the old replicas out of
+ * service. See journal/repair.md.
  */
 public final class Rebalancer {
   /** A node joins no further move while the rows of its moves add up to this many. */
@@ -26,10 +29,16 @@ public final class Rebalancer {
   /** How many overloaded nodes are searched for a move to each underloaded one. */
   private static final int MAX_SOURCE_COUNT = 8;
 
+  /** A repair prefers another cell to a node that has this many times the mean load. */
+  private static final int MAX_REPAIR_LOAD_FACTOR = 2;
+
   private final ClusterCondition condition;
+  private final FailureDomains domains;
+  private final long maxRepairLoad;
   private final int replicaCount;
   private final List<PartitionPlacement> partitions;
   private final ReplicaLayout layout;
+  private final BalanceObjective objective;
   private final List<List<Integer>> cells;
   private final Map<Integer, Integer> cellIndexes = new HashMap<>();
   private final Map<Integer, List<Integer>> movablePartitions = new HashMap<>();
@@ -37,6 +46,10 @@ public final class Rebalancer {
 
   private Rebalancer(Placement placement, ClusterCondition condition) {
     this.condition = condition;
+    domains =
+        new FailureDomains(
+            condition.nodes(),
+            Sets.difference(condition.nodes().keySet(), condition.decommissionedNodeIds()));
     long liveCount =
         condition.nodes().keySet().stream().filter(id -> !condition.mustEvacuate(id)).count();
     replicaCount = (int) Math.min(placement.replicationFactor(), liveCount);
@@ -45,8 +58,14 @@ public final class Rebalancer {
       partitions.set(index, advanceMove(index));
       chargeMove(index);
     }
+    maxRepairLoad =
+        MAX_REPAIR_LOAD_FACTOR
+            * Math.ceilDiv((long) replicaCount * partitions.size(), Math.max(1, liveCount));
     layout = new ReplicaLayout(partitions);
+    objective = BalanceObjective.fromMeans(layout, condition.availableNodeIds());
     cells = new CellPlanner(partitions, layout).planCells(placement.cells(), condition);
+    new CellMixer(domains, condition, replicaCount, this::countSeparatedPartitions)
+        .swapNodes(cells);
     for (int cellIndex = 0; cellIndex < cells.size(); cellIndex++) {
       for (int nodeId : cells.get(cellIndex)) {
         cellIndexes.put(nodeId, cellIndex);
@@ -66,7 +85,12 @@ public final class Rebalancer {
       for (int index = 0; index < placement.partitions().size(); index++) {
         rebalancer.repairPartition(index);
       }
+      new ScanBalancer(rebalancer.partitions, rebalancer.layout, condition).reorderReplicas();
+
       rebalancer.balanceLoads();
+      if (rebalancer.movingRowCounts.isEmpty()) {
+        rebalancer.moveSurplusScans();
+      }
     }
     return new Placement(
         placement.version(),
@@ -95,7 +119,7 @@ public final class Rebalancer {
 
   /**
    * Replaces the replicas that are lost, decommissioned, in another cell than the first, or
-   * needlessly on one host.
+   * needlessly in one failure domain.
    */
   private void repairPartition(int partitionIndex) {
     List<Integer> nodeIds = partitions.get(partitionIndex).nodeIds();
@@ -105,53 +129,76 @@ public final class Rebalancer {
     targetIds.removeIf(id -> getCellIndex(id) != cellIndex);
     int targetCount = Math.max(replicaCount, nodeIds.size());
     List<Integer> candidateIds = cells.get(cellIndex);
-    if (targetIds.size() == targetCount
-        && countHosts(targetIds) < targetCount
-        && candidateIds.stream()
-            .filter(condition.availableNodeIds()::contains)
-            .anyMatch(id -> !sharesHost(id, targetIds))) {
-      removeColocatedReplica(targetIds);
+    if (targetIds.size() == targetCount && !domains.isFullySpread(targetIds)) {
+      removeColocatedReplica(targetIds, candidateIds);
     }
     if (targetIds.size() == targetCount || !canMove(partitionIndex)) {
       return;
     }
-    if (findCandidates(candidateIds, nodeIds).count() < targetCount - targetIds.size()
-        && candidateIds.stream().filter(condition.availableNodeIds()::contains).count()
-            < targetCount) {
-      // The cell is too small to hold the partition, so it moves to the least loaded node's cell.
-      Optional<Integer> leastLoadedId =
-          findCandidates(List.copyOf(condition.availableNodeIds()), candidateIds)
-              .min(compareLoads());
+    if (!canHoldPartition(candidateIds, targetIds, targetCount)) {
+      List<Integer> otherIds =
+          cells.stream()
+              .filter(cell -> canHoldPartition(cell, List.of(), targetCount))
+              .flatMap(List::stream)
+              .toList();
+      Optional<Integer> leastLoadedId = findCandidates(otherIds, List.of()).min(compareLoads());
       candidateIds = leastLoadedId.map(id -> cells.get(getCellIndex(id))).orElse(candidateIds);
       targetIds.retainAll(candidateIds);
     }
     while (targetIds.size() < targetCount) {
+      Comparator<Integer> bySpread = domains.compareAdditions(targetIds);
       Optional<Integer> addedId =
-          findCandidates(candidateIds, targetIds)
-              .min(compareHosts(targetIds).thenComparing(compareLoads()));
+          findCandidates(candidateIds, targetIds).min(bySpread.thenComparing(compareLoads()));
       if (addedId.isEmpty()
-          || (sharesHost(addedId.get(), targetIds) && expectsOtherHost(candidateIds, targetIds))) {
+          || findExpectedNodes(candidateIds)
+              .anyMatch(id -> bySpread.compare(id, addedId.get()) < 0)) {
         return;
       }
       targetIds.add(addedId.get());
     }
-    startMove(partitionIndex, targetIds);
+    if (domains.isSeparated(targetIds)) {
+      startMove(partitionIndex, targetIds);
+    }
   }
 
-  private void removeColocatedReplica(List<Integer> nodeIds) {
+  /** Removes a replica if they are not separated, or a node of {@code cell} spreads them more. */
+  private void removeColocatedReplica(List<Integer> nodeIds, List<Integer> cell) {
     nodeIds.stream()
-        .filter(id -> sharesHost(id, subtractIds(nodeIds, List.of(id))))
+        .filter(id -> !domains.isSeparated(nodeIds) || hasBetterReplacement(id, nodeIds, cell))
         .max(compareLoads())
         .ifPresent(nodeIds::remove);
   }
 
-  /** Returns whether a candidate on a further host is only busy with moves, or briefly down. */
-  private boolean expectsOtherHost(List<Integer> candidateIds, List<Integer> nodeIds) {
-    return candidateIds.stream()
+  private boolean hasBetterReplacement(int nodeId, List<Integer> nodeIds, List<Integer> cell) {
+    Comparator<Integer> bySpread = domains.compareAdditions(subtractIds(nodeIds, List.of(nodeId)));
+    return cell.stream()
+        .filter(condition.availableNodeIds()::contains)
+        .anyMatch(id -> bySpread.compare(id, nodeId) < 0);
+  }
+
+  /** Returns whether a cell has the nodes and the failure domains to complete {@code keptIds}. */
+  private boolean canHoldPartition(List<Integer> cell, List<Integer> keptIds, int targetCount) {
+    Stream<Integer> usableIds =
+        findExpectedNodes(cell).filter(id -> layout.getLoad(id) < maxRepairLoad);
+    return cell.stream()
+                .filter(id -> keptIds.contains(id) || condition.availableNodeIds().contains(id))
+                .count()
+            >= targetCount
+        && domains.isSeparated(Stream.concat(keptIds.stream(), usableIds).toList());
+  }
+
+  /** Returns the nodes that are available, if perhaps busy with moves, or only briefly down. */
+  private Stream<Integer> findExpectedNodes(List<Integer> nodeIds) {
+    return nodeIds.stream()
         .filter(id -> !condition.mustEvacuate(id))
         .filter(id -> !condition.stalledNodeIds().contains(id))
-        .filter(id -> !condition.unwritableNodeIds().contains(id))
-        .anyMatch(id -> !sharesHost(id, nodeIds));
+        .filter(id -> !condition.unwritableNodeIds().contains(id));
+  }
+
+  private long countSeparatedPartitions(int nodeId) {
+    return layout.getPartitions(nodeId).stream()
+        .filter(index -> domains.isSeparated(partitions.get(index).getAssignedNodeIds()))
+        .count();
   }
 
   /** Moves replicas only from above the mean load to below it, so that none moves twice. */
@@ -169,7 +216,8 @@ public final class Rebalancer {
         int sourceCount =
             layout.getLoad(targetId) < meanLoad ? Math.min(MAX_SOURCE_COUNT, sourceIds.size()) : 0;
         for (int index = 0; index < sourceCount; index++) {
-          if (moveAnyReplica(sourceIds.get(index), targetId)) {
+          if (layout.getLoad(sourceIds.get(index)) >= layout.getLoad(targetId) + 2
+              && moveAnyReplica(sourceIds.get(index), targetId)) {
             hasMoved = true;
             sourceIds.remove(/* index */ index);
             break;
@@ -192,29 +240,45 @@ public final class Rebalancer {
         .toList();
   }
 
+  /** Moves partitions from the nodes whose scans no reordering brings down to the mean. */
+  private void moveSurplusScans() {
+    List<Integer> spareIds = new ArrayList<>(condition.availableNodeIds());
+    spareIds.removeIf(id -> layout.getScanCount(id) >= objective.maxScanCount());
+    spareIds.sort(compareLoads());
+    for (int sourceId : condition.availableNodeIds()) {
+      for (int index = 0;
+          index < spareIds.size() && layout.getScanCount(sourceId) > objective.maxScanCount(); ) {
+        if (!moveAnyReplica(sourceId, spareIds.get(index))) {
+          index++;
+        }
+      }
+    }
+  }
+
   private boolean moveAnyReplica(int sourceId, int targetId) {
-    if (layout.getLoad(sourceId) < layout.getLoad(targetId) + 2 || !hasCapacity(targetId)) {
+    if (!hasCapacity(targetId)) {
       return false;
     }
-    Optional<Integer> partitionIndex =
-        movablePartitions.computeIfAbsent(sourceId, this::listMovablePartitions).stream()
-            .filter(index -> !partitions.get(index).nodeIds().contains(targetId) && canMove(index))
-            .findFirst();
-    if (partitionIndex.isEmpty()) {
-      return false;
+    Set<List<Integer>> triedNodeIds = new HashSet<>();
+    for (int index : movablePartitions.computeIfAbsent(sourceId, this::listMovablePartitions)) {
+      List<Integer> nodeIds = partitions.get(index).nodeIds();
+      if (nodeIds.contains(targetId) || !canMove(index) || !triedNodeIds.add(nodeIds)) {
+        continue;
+      }
+      List<Integer> targetIds = new ArrayList<>(List.of(targetId));
+      for (int nodeId : subtractIds(nodeIds, List.of(sourceId))) {
+        targetIds.add(selectCompanion(nodeId, nodeIds, targetIds));
+      }
+      targetIds.sort(Comparator.comparingInt(id -> layout.countOtherScans(id, nodeIds)));
+      if (objective.isImprovement(nodeIds, targetIds)
+          && domains.computeSpread(targetIds) >= domains.computeSpread(nodeIds)
+          && domains.isSeparated(targetIds)
+          && targetIds.stream().map(this::getCellIndex).distinct().count() == 1) {
+        startMove(index, targetIds);
+        return true;
+      }
     }
-    List<Integer> nodeIds = partitions.get(partitionIndex.get()).nodeIds();
-    List<Integer> targetIds = new ArrayList<>(List.of(targetId));
-    for (int nodeId : subtractIds(nodeIds, List.of(sourceId))) {
-      targetIds.add(selectCompanion(nodeId, nodeIds, targetIds));
-    }
-    if (!isImprovement(nodeIds, targetIds)) {
-      return false;
-    }
-    // The target takes the source's rank, which keeps the preferred replicas evenly spread.
-    targetIds.add(nodeIds.indexOf(sourceId), targetIds.removeFirst());
-    startMove(partitionIndex.get(), targetIds);
-    return true;
+    return false;
   }
 
   /**
@@ -224,25 +288,18 @@ public final class Rebalancer {
   private int selectCompanion(int nodeId, List<Integer> nodeIds, List<Integer> targetIds) {
     int cellIndex = getCellIndex(targetIds.getFirst());
     boolean mustMove = getCellIndex(nodeId) != cellIndex;
+    Comparator<Integer> bySpread = domains.compareAdditions(targetIds);
     return findCandidates(cells.get(cellIndex), targetIds)
         .filter(id -> !nodeIds.contains(id))
         .filter(id -> mustMove || layout.getLoad(id) + 2 <= layout.getLoad(nodeId))
+        .filter(id -> mustMove || bySpread.compare(id, nodeId) <= 0)
         .min(
-            compareHosts(targetIds)
+            bySpread
                 .thenComparing(id -> layout.getLoad(id) + 2 > layout.getLoad(nodeId))
+                .thenComparing(id -> layout.getLoad(id) >= objective.maxLoad())
                 .thenComparingInt(id -> -layout.countShared(id, targetIds))
                 .thenComparing(compareLoads()))
         .orElse(nodeId);
-  }
-
-  /** Requires the sum of squared loads to fall, so that balancing ends. */
-  private boolean isImprovement(List<Integer> nodeIds, List<Integer> targetIds) {
-    int gain =
-        subtractIds(nodeIds, targetIds).stream().mapToInt(id -> layout.getLoad(id) - 1).sum()
-            - subtractIds(targetIds, nodeIds).stream().mapToInt(layout::getLoad).sum();
-    return gain > 0
-        && countHosts(targetIds) >= countHosts(nodeIds)
-        && targetIds.stream().map(this::getCellIndex).distinct().count() == 1;
   }
 
   private void startMove(int partitionIndex, List<Integer> targetIds) {
@@ -287,23 +344,6 @@ public final class Rebalancer {
 
   private Comparator<Integer> compareLoads() {
     return Comparator.<Integer>comparingInt(layout::getLoad).thenComparingInt(id -> id);
-  }
-
-  /** Orders first the nodes whose host has none of {@code nodeIds}. */
-  private Comparator<Integer> compareHosts(List<Integer> nodeIds) {
-    return Comparator.comparing(id -> sharesHost(id, nodeIds));
-  }
-
-  private boolean sharesHost(int nodeId, List<Integer> nodeIds) {
-    return nodeIds.stream().map(this::getHost).anyMatch(getHost(nodeId)::equals);
-  }
-
-  private long countHosts(List<Integer> nodeIds) {
-    return nodeIds.stream().map(this::getHost).distinct().count();
-  }
-
-  private String getHost(int nodeId) {
-    return Optional.ofNullable(condition.nodes().get(nodeId)).map(NodeInfo::host).orElseThrow();
   }
 
   private int getCellIndex(int nodeId) {

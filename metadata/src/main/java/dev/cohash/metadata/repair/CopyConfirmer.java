@@ -1,10 +1,11 @@
 package dev.cohash.metadata.repair;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
@@ -24,9 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * The last step before a batch is acknowledged: two nodes confirm, after the commit, that they have
- * each of its deltas. A holder that has failed since it staged one is replaced first. Half of all
- * nodes must also have seen its version. See journal/bugs/k11-acknowledged-with-one-copy.md.
+ * The last step before a batch is acknowledged: two nodes in separate failure domains confirm,
+ * after the commit, that they have each of its deltas. A holder that has failed since it staged one
+ * is replaced first. Half of all nodes must also have seen its version. See
+ * journal/bugs/k11-acknowledged-with-one-copy.md.
  *
  * @param partitionFilter selects, by index, the partitions whose deltas are confirmed
  */
@@ -63,7 +65,7 @@ record CopyConfirmer(
                             partitionIndexes.isEmpty()
                                 ? "fewer than half of the nodes have confirmed that version"
                                 : partitionIndexes.size()
-                                    + " of its partitions are not confirmed to be on two nodes"),
+                                    + " of its partitions are not confirmed to be on two nodes in separate failure domains"),
                     "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
               }
               return replaceHolders(loadVersion, partitionIndexes)
@@ -97,7 +99,8 @@ record CopyConfirmer(
       return CompletableFuture.completedFuture(deficientIndexes);
     }
     int requiredCount = state.placement().getRequiredCopyCount();
-    Multiset<Integer> copyCounts = HashMultiset.create();
+    FailureDomains domains = state.membership().computeFailureDomains();
+    ListMultimap<Integer, Integer> confirmedIds = ArrayListMultimap.create();
     Set<Integer> awaitedIds = new HashSet<>(requests.keySet());
     CompletableFuture<Set<Integer>> result = new CompletableFuture<>();
     requests.forEach(
@@ -108,8 +111,8 @@ record CopyConfirmer(
                     (found, failure) -> {
                       for (int index :
                           failure == null ? found.partitionIndexes() : List.<Integer>of()) {
-                        copyCounts.add(index);
-                        if (copyCounts.count(index) >= requiredCount) {
+                        confirmedIds.put(index, nodeId);
+                        if (domains.hasEnoughCopies(confirmedIds.get(index), requiredCount)) {
                           deficientIndexes.remove(index);
                         }
                       }

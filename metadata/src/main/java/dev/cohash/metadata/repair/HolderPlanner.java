@@ -1,18 +1,17 @@
 package dev.cohash.metadata.repair;
 
 import com.google.common.collect.Sets;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Chooses further holders for pending deltas that too few of their holders can keep. */
 final class HolderPlanner {
@@ -23,6 +22,7 @@ final class HolderPlanner {
   private final Set<Integer> usableIds;
   private final Set<Integer> candidateIds;
   private final int requiredCount;
+  private final FailureDomains domains;
   private final Map<Copies, List<Integer>> additions = new HashMap<>();
 
   /** Only the holders among {@code usableIds} count as copies. */
@@ -34,12 +34,13 @@ final class HolderPlanner {
         Sets.intersection(inventory.findWritableNodeIds(), state.getServingNodeIds())
             .immutableCopy();
     requiredCount = state.placement().getRequiredCopyCount();
+    domains = state.membership().computeFailureDomains();
   }
 
   /** Returns none if no node that may have the delta is reachable. */
   List<Command.AddHolders.Holder> planHolders(int partitionIndex, PendingDelta delta) {
     Set<Integer> copyIds = new HashSet<>(delta.holderNodeIds());
-    if (Sets.intersection(copyIds, usableIds).size() >= requiredCount) {
+    if (domains.hasEnoughCopies(Sets.intersection(copyIds, usableIds), requiredCount)) {
       return List.of();
     }
     state.placement().getReplicaNodeIds(partitionIndex).stream()
@@ -56,19 +57,20 @@ final class HolderPlanner {
         .toList();
   }
 
-  /** Prefers another host, then a replica, then the partition's cell. */
+  /** Prefers another failure domain, then a replica, then the partition's cell. */
   private List<Integer> selectNodes(Copies copies) {
     List<Integer> replicaIds = state.placement().getReplicaNodeIds(copies.partitionIndex());
     int cellIndex = state.placement().findCellIndex(replicaIds.getFirst());
     List<Integer> cell = cellIndex < 0 ? List.of() : state.placement().cells().get(cellIndex);
     Set<Integer> nodeIds = new HashSet<>(copies.nodeIds());
     List<Integer> addedIds = new ArrayList<>();
-    while (nodeIds.size() < requiredCount) {
-      Set<String> hosts = nodeIds.stream().map(this::getHost).collect(Collectors.toSet());
+    while (!domains.hasEnoughCopies(nodeIds, requiredCount)) {
       Optional<Integer> addedId =
-          Sets.difference(candidateIds, nodeIds).stream()
+          candidateIds.stream()
+              .filter(id -> domains.isUsefulCopy(id, nodeIds, requiredCount))
               .min(
-                  Comparator.comparing((Integer id) -> hosts.contains(getHost(id)))
+                  domains
+                      .compareAdditions(nodeIds)
                       .thenComparing(id -> !replicaIds.contains(id))
                       .thenComparing(id -> !cell.contains(id))
                       .thenComparingInt(id -> id));
@@ -79,9 +81,5 @@ final class HolderPlanner {
       addedIds.add(addedId.get());
     }
     return addedIds;
-  }
-
-  private String getHost(int nodeId) {
-    return state.membership().getNode(nodeId).host();
   }
 }

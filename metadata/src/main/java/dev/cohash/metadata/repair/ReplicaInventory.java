@@ -4,18 +4,22 @@ import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_IND
 
 import com.google.common.collect.Maps;
 import dev.cohash.metadata.cluster.ClusterHealth;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 
 /** The reports that one poll collected after {@code state} was read, by node id. */
 public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> reports) {
@@ -32,18 +36,27 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         Math.min(
             state.settings().replicationFactor(), state.membership().getActiveNodeIds().size());
     int healthyCount = 0;
+    int misplacedCount = 0;
+    FailureDomains domains = state.membership().computeFailureDomains();
+    Map<String, Integer> singleZoneCounts = new TreeMap<>();
     List<Integer> unavailableIndexes = new ArrayList<>();
     List<PartitionPlacement> partitions = state.placement().partitions();
     for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
       int currentCount = 0;
+      Set<String> currentZones = new HashSet<>();
       for (int nodeId : partitions.get(partitionIndex).nodeIds()) {
         replicaCounts.merge(nodeId, 1, Integer::sum);
         if (isCurrent(nodeId, partitionIndex) && !isDisputed(nodeId, partitionIndex)) {
           currentCounts.merge(nodeId, 1, Integer::sum);
           currentCount++;
+          currentZones.add(state.membership().getNode(nodeId).location().zone());
         }
       }
       healthyCount += currentCount >= fullCount ? 1 : 0;
+      misplacedCount += domains.isSeparated(partitions.get(partitionIndex).nodeIds()) ? 0 : 1;
+      if (currentZones.size() == 1) {
+        singleZoneCounts.merge(currentZones.iterator().next(), 1, Integer::sum);
+      }
       if (currentCount == 0) {
         unavailableIndexes.add(partitionIndex);
       }
@@ -54,6 +67,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
                 nodeId ->
                     new ClusterHealth.NodeStatus(
                         nodeId,
+                        state.membership().getNode(nodeId).location(),
                         reports.containsKey(nodeId),
                         replicaCounts.getOrDefault(nodeId, 0),
                         currentCounts.getOrDefault(nodeId, 0)))
@@ -65,6 +79,8 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         nodes,
         partitionCount,
         healthyCount,
+        misplacedCount,
+        singleZoneCounts,
         unavailableIndexes,
         state.membership().decommissionedNodeIds());
   }
@@ -122,7 +138,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
    */
   Map<Integer, Long> findReleasableVersions(Map<Integer, NodeReport> lastReports) {
     Map<Integer, Long> releasableVersions = new TreeMap<>();
-    int requiredCopyCount = state.placement().getRequiredCopyCount();
+    FailureDomains domains = state.membership().computeFailureDomains();
     for (var entry : state.staging().pendingDeltas().entrySet()) {
       int partitionIndex = entry.getKey();
       List<PendingDelta> deltas = entry.getValue();
@@ -130,7 +146,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
           partitionIndex == REPLICATED_PARTITION_INDEX
               ? state.placement().getNodeIds()
               : state.placement().partitions().get(partitionIndex).getAssignedNodeIds();
-      long version = findDurableVersion(partitionIndex, requiredCopyCount);
+      long version = findDurableVersion(partitionIndex, domains);
       int maxCountWhileDown = hasLeavingHolder(deltas) ? 0 : MAX_DELTA_COUNT_WHILE_DOWN;
       for (int nodeId : nodeIds) {
         NodeReport report = lastReports.get(nodeId);
@@ -155,14 +171,23 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
             .anyMatch(delta -> !Collections.disjoint(leavingIds, delta.holderNodeIds()));
   }
 
-  /** Returns the highest load version that {@code copyCount} serving replicas have applied. */
-  private long findDurableVersion(int partitionIndex, int copyCount) {
-    long[] versions =
-        state.placement().getReplicaNodeIds(partitionIndex).stream()
-            .map(reports::get)
-            .mapToLong(report -> report == null ? 0 : report.getLoadVersion(partitionIndex))
-            .sorted()
-            .toArray();
-    return versions.length < copyCount ? 0 : versions[versions.length - copyCount];
+  /**
+   * Returns the highest load version that enough serving replicas have applied. They must be in
+   * separate failure domains, unless the partition has no such replicas yet.
+   */
+  private long findDurableVersion(int partitionIndex, FailureDomains domains) {
+    List<Integer> nodeIds = new ArrayList<>(state.placement().getReplicaNodeIds(partitionIndex));
+    ToLongFunction<Integer> getVersion =
+        nodeId -> {
+          NodeReport report = reports.get(nodeId);
+          return report == null ? 0 : report.getLoadVersion(partitionIndex);
+        };
+    nodeIds.sort(Comparator.comparingLong(getVersion).reversed());
+    for (int count = state.placement().getRequiredCopyCount(); count <= nodeIds.size(); count++) {
+      if (domains.isSeparated(nodeIds.subList(0, count)) || !domains.isSeparated(nodeIds)) {
+        return getVersion.applyAsLong(nodeIds.get(count - 1));
+      }
+    }
+    return 0;
   }
 }

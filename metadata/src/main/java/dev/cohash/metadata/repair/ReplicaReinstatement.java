@@ -1,6 +1,7 @@
 package dev.cohash.metadata.repair;
 
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.NodeReport;
@@ -62,10 +63,13 @@ record ReplicaReinstatement(ReplicaInventory inventory) {
   /** If too few of {@code servingIds} are in the node's cell, the rebalancer adds replicas. */
   List<Integer> selectTargets(Placement planned, List<Integer> servingIds, int nodeId) {
     int cellIndex = planned.findCellIndex(nodeId);
+    FailureDomains domains = inventory.state().membership().computeFailureDomains();
     Stream<Integer> keptIds =
         servingIds.stream()
             .filter(id -> planned.findCellIndex(id) == cellIndex)
-            .sorted(Comparator.comparing(id -> !inventory.reports().containsKey(id)));
+            .sorted(
+                Comparator.comparing((Integer id) -> !domains.isSeparated(List.of(nodeId, id)))
+                    .thenComparing(id -> !inventory.reports().containsKey(id)));
     return Stream.concat(Stream.of(nodeId), keptIds)
         .distinct()
         .limit(planned.replicationFactor())

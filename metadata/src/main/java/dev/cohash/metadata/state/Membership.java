@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.rpc.cluster.NodeInfo;
 import java.util.HashMap;
 import java.util.List;
@@ -65,5 +66,10 @@ public record Membership(
   /** Returns the registered nodes that are not being decommissioned. */
   public Set<Integer> getActiveNodeIds() {
     return Sets.difference(nodes.keySet(), decommissionedNodeIds);
+  }
+
+  /** Takes time linear in the node count. */
+  public FailureDomains computeFailureDomains() {
+    return new FailureDomains(nodes, getActiveNodeIds());
   }
 }

@@ -19,6 +19,7 @@ import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.PriorityClaim;
 import dev.cohash.metadata.commit.TransactionChanges;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.placement.InitialPlacement;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -135,6 +136,11 @@ final class StateEditor {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "node %d was decommissioned".formatted(node.id()),
           "Start the node with an empty data directory and an unused id.");
+    }
+    NodeInfo previous = membership.nodes().get(node.id());
+    if (placement.isAssigned()
+        && (previous == null || !previous.location().equals(node.location()))) {
+      membership.computeFailureDomains().checkLabels(node);
     }
     Map<Integer, NodeInfo> nodes = new HashMap<>(membership.nodes());
     nodes.put(node.id(), node);
@@ -288,13 +294,18 @@ final class StateEditor {
     }
   }
 
-  /** Returns whether a delta had enough copies, but too few are on disks that are still intact. */
+  /**
+   * Returns whether a delta had enough copies, but those on disks that are still intact are too
+   * few, or no longer in separate failure domains.
+   */
   boolean hasLostCopies(BatchCommit commit) {
     int requiredCount = placement.getRequiredCopyCount();
+    FailureDomains domains = membership.computeFailureDomains();
     return commit.deltas().stream()
         .anyMatch(
             delta ->
-                listIntactHolders(delta, commit.stagedRevision()).size() < requiredCount
+                !domains.hasEnoughCopies(
+                        listIntactHolders(delta, commit.stagedRevision()), requiredCount)
                     && listIntactHolders(delta, Long.MAX_VALUE).size() >= requiredCount);
   }
 
@@ -305,7 +316,7 @@ final class StateEditor {
     PartitionEntry replicatedEntry = manifest.replicated();
     Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
     Set<Integer> partitionIndexes = new HashSet<>();
-    int requiredCopyCount = placement.getRequiredCopyCount();
+    FailureDomains domains = membership.computeFailureDomains();
     for (PartitionDelta delta : commit.deltas()) {
       int partitionIndex = delta.partitionIndex();
       checkArgument(partitionIndexes.add(partitionIndex), "partition %s repeats", partitionIndex);
@@ -320,7 +331,7 @@ final class StateEditor {
       } else {
         entries.set(partitionIndex, entry);
       }
-      List<Integer> holderIds = selectHolders(delta, commit.stagedRevision(), requiredCopyCount);
+      List<Integer> holderIds = selectHolders(delta, commit.stagedRevision(), domains);
       List<PendingDelta> deltas = new ArrayList<>(staging.getPendingDeltas(partitionIndex));
       deltas.add(
           new PendingDelta(loadVersion, commit.stagingId(), previous.contentId(), holderIds));
@@ -544,19 +555,26 @@ final class StateEditor {
   }
 
   private List<Integer> selectHolders(
-      PartitionDelta delta, long stagedRevision, int requiredCopyCount) {
+      PartitionDelta delta, long stagedRevision, FailureDomains domains) {
+    int requiredCopyCount = placement.getRequiredCopyCount();
     List<Integer> holderIds = listIntactHolders(delta, stagedRevision);
-    if (holderIds.size() < requiredCopyCount) {
+    if (!domains.hasEnoughCopies(holderIds, requiredCopyCount)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "partition %d is staged on the registered nodes %s, but %d are required"
-              .formatted(delta.partitionIndex(), holderIds, requiredCopyCount),
+          "partition %d is staged on the registered nodes %s, but %s are required"
+              .formatted(
+                  delta.partitionIndex(), holderIds, domains.describeCopies(requiredCopyCount)),
           "Send the batch again.");
     }
     int selectedCount = Math.min(MAX_HOLDER_COUNT, holderIds.size());
-    return IntStream.range(0, selectedCount)
-        .mapToObj(index -> holderIds.get(index * holderIds.size() / selectedCount))
-        .toList();
+    List<Integer> selectedIds =
+        IntStream.range(0, selectedCount)
+            .mapToObj(index -> holderIds.get(index * holderIds.size() / selectedCount))
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (!domains.isSeparated(selectedIds)) {
+      selectedIds.add(Collections.min(holderIds, domains.compareAdditions(selectedIds)));
+    }
+    return List.copyOf(selectedIds);
   }
 
   /** A batch that began before ADD COLUMN has NULL in the new column. */

@@ -38,6 +38,16 @@ class ReplicationSimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void committedBatchesSurviveFaults(long seed) {
+    runSimulation(seed, 0);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void committedBatchesSurviveFaultsInThreeZones(long seed) {
+    runSimulation(seed, 3);
+  }
+
+  private void runSimulation(long seed, int zoneCount) {
     RandomGenerator settingsRandom = new SplittableRandom(seed);
     int replicationFactor = settingsRandom.nextInt(4) == 0 ? 3 : 2;
     cluster =
@@ -48,7 +58,8 @@ class ReplicationSimulationTest {
                 settingsRandom.nextInt(1, 9),
                 replicationFactor,
                 Duration.ofSeconds(settingsRandom.nextInt(2, 40)),
-                2));
+                2,
+                zoneCount));
     random = cluster.random;
     cluster.simulation.addInvariant(cluster.checker::checkDisks);
     SimulatedLoader loader = new SimulatedLoader(cluster);

@@ -19,6 +19,7 @@ import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
+import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.simulation.SimulatedTransport;
 import dev.cohash.simulation.Simulation;
@@ -42,7 +43,18 @@ final class SimulatedCluster {
       int partitionCount,
       int replicationFactor,
       Duration gracePeriod,
-      int nodesPerHost) {}
+      int nodesPerHost,
+      int zoneCount) {
+    /** Gives the nodes no zones. */
+    Settings(
+        int nodeCount,
+        int partitionCount,
+        int replicationFactor,
+        Duration gracePeriod,
+        int nodesPerHost) {
+      this(nodeCount, partitionCount, replicationFactor, gracePeriod, nodesPerHost, 0);
+    }
+  }
 
   record Stage(int nodeId, long stagingId, Map<Integer, List<String>> deltas)
       implements Request<Acknowledgement> {}
@@ -96,6 +108,12 @@ final class SimulatedCluster {
     return log.store.getState();
   }
 
+  Location getLocation(int nodeId) {
+    return settings.zoneCount() == 0
+        ? Location.NONE
+        : new Location("zone" + nodeId % settings.zoneCount(), "");
+  }
+
   void decommissionNode(int nodeId) {
     coordinators
         .get(0)
@@ -142,7 +160,12 @@ final class SimulatedCluster {
         nodeId,
         ReplicationService.start(
             new ReplicationContext(
-                nodeId, transport, disk, diskExecutor, new SplittableRandom(random.nextLong())),
+                nodeId,
+                getLocation(nodeId),
+                transport,
+                disk,
+                diskExecutor,
+                new SplittableRandom(random.nextLong())),
             coordinatorAddresses));
     transport.registerBlockingHandler(
         Stage.class,

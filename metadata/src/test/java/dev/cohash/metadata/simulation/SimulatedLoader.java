@@ -198,7 +198,10 @@ final class SimulatedLoader {
     List<Integer> nodeIds = new ArrayList<>(state.placement().getReplicaNodeIds(partitionIndex));
     int replicaCount = nodeIds.size();
     substituteIds.removeAll(nodeIds);
-    nodeIds.addAll(substituteIds.subList(0, Math.min(3, substituteIds.size())));
+    // In a zone's outage, three random substitutes often include none in a further zone.
+    substituteIds.stream()
+        .limit(cluster.settings.zoneCount() == 0 ? 3 : Long.MAX_VALUE)
+        .forEach(nodeIds::add);
     Map<Integer, List<String>> deltas = Map.of(partitionIndex, batch.deltas().get(partitionIndex));
     Function<List<Integer>, CompletableFuture<List<Integer>>> stageOn =
         ids ->
@@ -218,6 +221,8 @@ final class SimulatedLoader {
           holders.thenCompose(
               ids ->
                   ids.size() >= 2
+                          && (cluster.settings.zoneCount() == 0
+                              || ids.stream().map(cluster::getLocation).distinct().count() >= 2)
                       ? CompletableFuture.completedFuture(ids)
                       : stageOn
                           .apply(List.of(substituteId))

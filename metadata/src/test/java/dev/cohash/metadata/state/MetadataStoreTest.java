@@ -7,6 +7,7 @@ import static dev.cohash.metadata.Fixtures.createTable;
 import static dev.cohash.metadata.cluster.PartitionLoss.PendingRepair.ALL_PARTITIONS;
 import static dev.cohash.metadata.cluster.PartitionLoss.PendingRepair.SKIPPED_PARTITIONS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
@@ -28,6 +29,7 @@ import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.io.IOException;
@@ -66,6 +68,29 @@ class MetadataStoreTest {
         .isEqualTo(new CommitResult.DigestMismatch(1));
     assertThat(store.getState().getLoadVersion()).isEqualTo(1);
     assertThat(store.getState().staging().openStagingIds()).isEmpty();
+  }
+
+  @Test
+  void commitNeedsCopiesInTwoZonesOnceEveryNodeHasOne() {
+    registerNode(0, "a");
+    registerNode(2, "b");
+    assertThat(commitBatch(createCommit(null, 0, createInsert(1)))).isEqualTo(new Committed(1));
+
+    registerNode(1, "a");
+    assertThat(commitBatch(createCommit(null, 1, createInsert(2))))
+        .isEqualTo(new CommitResult.CopiesLost());
+
+    registerNode(1, "c");
+    assertThat(commitBatch(createCommit(null, 1, createInsert(2)))).isEqualTo(new Committed(2));
+  }
+
+  @Test
+  void nodeWithoutAZoneCannotJoinZones() {
+    IntStream.range(0, 3).forEach(id -> registerNode(id, "zone" + id));
+
+    for (int nodeId : List.of(0, 3)) {
+      assertThatThrownBy(() -> registerNode(nodeId, "")).hasMessageContaining("without --zone");
+    }
   }
 
   @Test
@@ -461,6 +486,11 @@ class MetadataStoreTest {
     PartitionDelta delta = new PartitionDelta(0, Fixtures.createRowStatistics(1, 1), List.of(2, 1));
     return new Command.DiscardPartitions(
         beginBatch(), checkedVersion, List.of(delta), getRevision(), Map.of(), Map.of());
+  }
+
+  private void registerNode(int nodeId, String zone) {
+    applyCommand(
+        new Command.RegisterNode(new NodeInfo(nodeId, "host", nodeId, new Location(zone, "")), 1L));
   }
 
   private long getRevision() {

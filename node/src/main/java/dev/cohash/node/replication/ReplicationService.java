@@ -10,6 +10,7 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.CheckRestoreEnded;
+import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.AuditReplica;
@@ -126,6 +127,7 @@ public final class ReplicationService implements AutoCloseable {
    */
   public static ReplicationService start(
       int nodeId,
+      Location location,
       List<Address> coordinatorAddresses,
       Path dataDirectory,
       Transport transport,
@@ -137,7 +139,8 @@ public final class ReplicationService implements AutoCloseable {
     ReplicaStorage storage =
         new DiskReplicaStorage(nodeId, dataDirectory.resolve("identity"), store);
     ReplicationContext context =
-        new ReplicationContext(nodeId, transport, storage, diskExecutor, new SplittableRandom());
+        new ReplicationContext(
+            nodeId, location, transport, storage, diskExecutor, new SplittableRandom());
     return new ReplicationService(context, coordinatorAddresses, readiness, diskExecutor::close);
   }
 
@@ -284,7 +287,7 @@ public final class ReplicationService implements AutoCloseable {
     long deltaLossCount = context.storage().getDeltaLossCount();
     AssignmentRequest request =
         new AssignmentRequest(
-            new NodeInfo(context.nodeId(), address.host(), address.port()),
+            new NodeInfo(context.nodeId(), address.host(), address.port(), context.location()),
             processId,
             reconciler.getAssignment().version(),
             minRevision,

@@ -19,6 +19,7 @@ import dev.cohash.rpc.backup.BackupIndex;
 import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.CheckRestoreEnded;
 import dev.cohash.rpc.backup.PartitionBackup;
+import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.CopyAssignment;
@@ -306,6 +307,7 @@ class ReplicationServiceTest {
         ReplicationService.start(
             new ReplicationContext(
                 nodeId,
+                Location.NONE,
                 transports[nodeId],
                 storage,
                 transports[nodeId].getEventLoop(),

@@ -22,6 +22,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,6 +139,7 @@ class PausedCommitTest {
         DataNode.start(
             new NodeConfig(
                 nodeId,
+                Location.NONE,
                 getDirectory(nodeId),
                 Address.createLoopback(0),
                 List.of(coordinator.getLocalAddress()),

@@ -1,0 +1,104 @@
+package dev.cohash.coordinator.monitoring;
+
+import dev.cohash.coordinator.monitoring.CoordinatorPoller.CoordinatorStatus;
+import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.cluster.ClusterHealth;
+import dev.cohash.metadata.cluster.ClusterHealth.NodeStatus;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.cluster.Location;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The state of the nodes and the coordinators, from one poll of each. */
+record HealthReport(ClusterHealth health, List<CoordinatorStatus> coordinators) {
+  static HealthReport pollProcesses(MetadataService metadata, CoordinatorPoller poller) {
+    CompletableFuture<List<CoordinatorStatus>> coordinators = poller.pollCoordinators();
+    return new HealthReport(metadata.checkHealth(), Futures.awaitResult(coordinators));
+  }
+
+  long countReachableCoordinators() {
+    return coordinators.stream().filter(CoordinatorStatus::reachable).count();
+  }
+
+  /** Returns how many zones have a node that is not being decommissioned. */
+  long countNodeZones() {
+    return listZones(streamActiveNodes().map(NodeStatus::location)).size();
+  }
+
+  /**
+   * Returns why exact answers or loads would stop if one zone failed now; empty if they would
+   * continue, whichever zone it is.
+   */
+  Optional<String> findZoneLossRisk() {
+    List<Location> locations =
+        Stream.concat(
+                streamActiveNodes().map(NodeStatus::location),
+                coordinators.stream()
+                    .filter(CoordinatorStatus::reachable)
+                    .map(CoordinatorStatus::location))
+            .toList();
+    long unlabeledCount = locations.stream().filter(location -> location.zone().isEmpty()).count();
+    if (unlabeledCount > 0) {
+      return Optional.of(
+          "%d of the processes were started without --zone".formatted(unlabeledCount));
+    }
+    return listZones(locations.stream()).stream()
+        .flatMap(
+            zone ->
+                predictFailure(zone)
+                    .map(failure -> "without zone %s, %s".formatted(zone, failure))
+                    .stream())
+        .findFirst();
+  }
+
+  private Optional<String> predictFailure(String lostZone) {
+    int lostPartitionCount =
+        health.getUnavailablePartitionCount()
+            + health.singleZonePartitionCounts().getOrDefault(lostZone, 0);
+    if (lostPartitionCount > 0) {
+      return Optional.of(
+          "%d of %d partitions would have no current replica"
+              .formatted(lostPartitionCount, health.partitionCount()));
+    }
+    long coordinatorCount =
+        coordinators.stream()
+            .filter(status -> status.reachable() && !status.location().zone().equals(lostZone))
+            .count();
+    if (2 * coordinatorCount <= coordinators.size()) {
+      return Optional.of(
+          "%d of %d coordinators would remain, which is no majority"
+              .formatted(coordinatorCount, coordinators.size()));
+    }
+    List<Location> nodeLocations =
+        streamActiveNodes()
+            .filter(NodeStatus::reachable)
+            .map(NodeStatus::location)
+            .filter(location -> !location.zone().equals(lostZone))
+            .toList();
+    long activeCount = streamActiveNodes().count();
+    if (2L * nodeLocations.size() < activeCount) {
+      return Optional.of(
+          "%d of %d nodes would remain, but a load needs half of them"
+              .formatted(nodeLocations.size(), activeCount));
+    }
+    return listZones(nodeLocations.stream()).size() < 2
+        ? Optional.of("one zone of nodes would remain, but a load needs two")
+        : Optional.empty();
+  }
+
+  private Stream<NodeStatus> streamActiveNodes() {
+    return health.nodes().stream()
+        .filter(node -> !health.decommissionedNodeIds().contains(node.nodeId()));
+  }
+
+  private static List<String> listZones(Stream<Location> locations) {
+    return locations
+        .map(Location::zone)
+        .filter(zone -> !zone.isEmpty())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.cohash.metadata.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.metadata.MemoryReplicaStorage;
+import dev.cohash.rpc.replication.PendingDelta;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nine nodes in three zones; node i is in zone i % 3. */
+class ZoneOutageTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int NODE_COUNT = 9;
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          1, new SimulatedCluster.Settings(NODE_COUNT, 18, 2, Duration.ofSeconds(20), 1, 3));
+  private final SimulatedLoader loader = new SimulatedLoader(cluster);
+
+  @BeforeEach
+  void loadFirstBatch() {
+    cluster.simulation.addInvariant(cluster.checker::checkDisks);
+    loader.loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+  }
+
+  @Test
+  void batchesOfAnOutageSurviveTheDestructionOfAnotherZone() {
+    listNodes(0).forEach(cluster::stopNode);
+    loader.loadBatches(5);
+
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    destroyDisks(1);
+    listNodes(0).forEach(cluster::startNode);
+    listNodes(1).forEach(cluster::startNode);
+
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+  }
+
+  @Test
+  void holderThatFailsBeforeTheAcknowledgementIsReplacedInAnotherZone() {
+    loader.sendFullBatch();
+    assertThat(cluster.simulation.runUntil(() -> cluster.getState().getLoadVersion() == 2, TIMEOUT))
+        .isTrue();
+    listNodes(0).forEach(cluster::stopNode);
+
+    cluster.runUntil(() -> loader.getAcknowledgedCount() == 2, TIMEOUT);
+
+    assertThat(cluster.getState().staging().pendingDeltas())
+        .hasSizeGreaterThan(12)
+        .allSatisfy(
+            (index, deltas) -> assertThat(countZones(index, deltas.getLast())).isEqualTo(2));
+  }
+
+  private long countZones(int partitionIndex, PendingDelta delta) {
+    return cluster.nodes.keySet().stream()
+        .filter(id -> cluster.disks.get(id).getDeltaCount(delta.stagingId(), partitionIndex) > 0)
+        .map(cluster::getLocation)
+        .distinct()
+        .count();
+  }
+
+  private void destroyDisks(int zoneIndex) {
+    cluster.checker.recordDiskLoss();
+    for (int nodeId : listNodes(zoneIndex)) {
+      cluster.stopNode(nodeId);
+      cluster.disks.put(nodeId, new MemoryReplicaStorage());
+    }
+  }
+
+  private static List<Integer> listNodes(int zoneIndex) {
+    return IntStream.range(0, NODE_COUNT).filter(id -> id % 3 == zoneIndex).boxed().toList();
+  }
+}
