@@ -1,5 +1,7 @@
 package dev.cohash.storage;
 
+import dev.cohash.storage.segment.TableLayout;
+import java.util.stream.Collectors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.error.SqlException;
@@ -152,6 +154,13 @@ public final class ReplicaStore implements AutoCloseable {
   public Optional<Map<Integer, Long>> hashTables(int partitionIndex, long contentId) {
     return findSnapshot(partitionIndex, contentId)
         .map(snapshot -> readSnapshots(() -> ReplicaDigest.hashTables(snapshot)));
+  }
+
+  /** Returns by table id the columns that a purge has erased, which changes the table's hash. */
+  public Map<Integer, Set<Integer>> findErasedColumns(int partitionIndex, long contentId) {
+    return findSnapshot(partitionIndex, contentId).stream()
+        .flatMap(snapshot -> snapshot.readLayouts().stream())
+        .collect(Collectors.toMap(TableLayout::tableId, TableLayout::erasedColumns));
   }
 
   /**
@@ -357,7 +366,7 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Deletes every data file that holds a deleted row or one of a dropped table, after rewriting its
+   * Deletes every data file that holds a value of a deleted row, a dropped table or one of {@code droppedColumns} (indexes by table id), after rewriting its
    * live rows, and forgets the versions that were superseded by {@code loadVersion}. Call it only
    * when every replica is intact, because it also deletes the files of damaged ones.
    *
@@ -365,11 +374,11 @@ public final class ReplicaStore implements AutoCloseable {
    *     incomplete.
    */
   @CanIgnoreReturnValue
-  public boolean purgeReplicas(long loadVersion) {
+  public boolean purgeReplicas(long loadVersion, Map<Integer, Set<Integer>> droppedColumns) {
     Set<Integer> intactIndexes = getReplicaStates().keySet();
     translateReadFaults(
         () -> {
-          compactor.purgeReplicas();
+          compactor.purgeReplicas(droppedColumns);
           return true;
         });
     if (!getReplicaStates().keySet().containsAll(intactIndexes)) {

@@ -165,7 +165,7 @@ class CorruptionTest {
     Files.write(file, damaged);
     try (ReplicaStore store = openStore()) {
       long firstRevision = store.getImportRevision();
-      assertThat(store.purgeReplicas(2)).isFalse();
+      assertThat(store.purgeReplicas(2, Map.of())).isFalse();
       assertThat(directory.resolve("corrupt-partition-0").resolve(file.getFileName()))
           .hasBinaryContent(damaged);
 
@@ -175,7 +175,7 @@ class CorruptionTest {
       }
       long importRevision = store.getImportRevision();
       assertThat(importRevision).isNotEqualTo(firstRevision);
-      assertThat(store.purgeReplicas(2)).isTrue();
+      assertThat(store.purgeReplicas(2, Map.of())).isTrue();
       assertThat(store.getImportRevision()).isEqualTo(importRevision);
     }
   }

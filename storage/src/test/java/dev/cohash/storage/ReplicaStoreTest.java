@@ -116,7 +116,7 @@ class ReplicaStoreTest {
                         holder.findSnapshot(0, contentIds.get(index)).orElseThrow(),
                         models.get(index)));
       }
-      peer.purgeReplicas(66);
+      peer.purgeReplicas(66, Map.of());
       assertThat(peer.findSnapshot(0, contentIds.get(64))).isEmpty();
     }
   }
@@ -148,11 +148,29 @@ class ReplicaStoreTest {
     long purgedContentId = loader.getContentId(0);
     loader.loadBatch(store, Map.of(0, model.insertRows(5)));
 
-    store.purgeReplicas(2);
+    store.purgeReplicas(2, Map.of());
 
     assertThat(store.findSnapshot(0, purgedContentId)).isPresent();
     assertThat(store.exportPartition(0).orElseThrow().getByteCount())
         .isEqualTo(store.exportPartition(0, loader.getContentId(0)).orElseThrow().getByteCount());
+  }
+
+  @Test
+  void refusesToReadAnErasedColumnAfterFurtherBatchesAndARestart() {
+    loader.loadBatch(store, Map.of(0, model.insertRows(30)));
+    store.purgeReplicas(1, Map.of(TestSchema.ORDERS, Set.of(2, 3)));
+    loader.loadBatch(store, Map.of(0, model.insertRows(30)));
+    store.compactReplicas();
+    closeStore();
+    openStore();
+
+    PartitionSnapshot snapshot = store.findSnapshot(0, loader.getContentId(0)).orElseThrow();
+    assertThatThrownBy(() -> snapshot.getTable(TestSchema.ORDERS, List.of(0, 3)))
+        .hasMessageContaining("dropped and purged");
+    assertThat(snapshot.getTable(TestSchema.ORDERS, List.of(0, 1)).getOrdinalCount()).isPositive();
+    assertThat(store.findErasedColumns(0, loader.getContentId(0)))
+        .containsEntry(TestSchema.ORDERS, Set.of(2, 3))
+        .containsEntry(TestSchema.CUSTOMERS, Set.of());
   }
 
   @Test

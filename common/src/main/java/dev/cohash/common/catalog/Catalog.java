@@ -1,5 +1,9 @@
 package dev.cohash.common.catalog;
 
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -71,5 +75,18 @@ public record Catalog(int partitionCount, List<Table> tables, List<View> views, 
     return table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
         ? getRootTable(getTable(parentKey.referencedTableId()))
         : table;
+  }
+
+  /** Returns the indexes of the dropped columns, by the id of each table that has any. */
+  public Map<Integer, Set<Integer>> findDroppedColumns() {
+    Map<Integer, Set<Integer>> indexesByTableId = new TreeMap<>();
+    for (Table table : tables) {
+      for (int index = 0; index < table.columns().size(); index++) {
+        if (table.columns().get(index).isDropped()) {
+          indexesByTableId.computeIfAbsent(table.id(), _ -> new TreeSet<>()).add(index);
+        }
+      }
+    }
+    return indexesByTableId;
   }
 }

@@ -11,6 +11,10 @@ package dev.cohash.common.manifest;
 public record ColumnStatistics(
     long nullCount, double min, double max, double sum, double maxFamilyAbsoluteSum) {
 
+  static ColumnStatistics describeNulls(long rowCount) {
+    return new ColumnStatistics(rowCount, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, 0);
+  }
+
   /** See {@link PartitionStatistics#merge}. */
   public ColumnStatistics merge(ColumnStatistics change) {
     return new ColumnStatistics(

@@ -10,6 +10,11 @@ public record PartitionEntry(long contentId, PartitionStatistics statistics) {
   /** A partition that no batch has touched. */
   public static final PartitionEntry EMPTY = new PartitionEntry(0, PartitionStatistics.EMPTY);
 
+  /** Returns the entry after the batch with {@code stagingId} and the statistics {@code change}. */
+  public PartitionEntry applyChange(long stagingId, PartitionStatistics change) {
+    return new PartitionEntry(computeContentId(contentId, stagingId), statistics.merge(change));
+  }
+
   /** Returns the content id of a partition after the batch with {@code stagingId} changes it. */
   public static long computeContentId(long previousContentId, long stagingId) {
     return Hashing.farmHashFingerprint64()

@@ -40,7 +40,7 @@ public record TableStatistics(
   public ColumnStatistics getColumn(int columnIndex) {
     return columnIndex < columns.size()
         ? columns.get(columnIndex)
-        : new ColumnStatistics(rowCount, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0, 0);
+        : ColumnStatistics.describeNulls(rowCount);
   }
 
   /**

@@ -17,6 +17,7 @@ public final class BlockPruner {
   private static final int MAX_PARENT_SPAN = 16 * TableSnapshot.BLOCK_ROW_COUNT;
 
   private final int tableId;
+  private final List<Integer> columnIndexes;
   private final List<ColumnRange> ranges;
   private final List<ColumnReader> readers;
   private final @Nullable BlockPruner parent;
@@ -27,6 +28,7 @@ public final class BlockPruner {
   public BlockPruner(ScanFilter filter, @Nullable BlockPruner parent) {
     this.parent = parent != null && parent.canPrune() ? parent : null;
     tableId = filter.scan().tableId();
+    columnIndexes = filter.scan().columnIndexes();
     ranges = filter.ranges();
     readers =
         ranges.stream()
@@ -39,7 +41,7 @@ public final class BlockPruner {
   }
 
   void openPartition(PartitionSnapshot partition) {
-    table = partition.getTable(tableId);
+    table = partition.getTable(tableId, columnIndexes);
     if (parent != null) {
       parent.openPartition(partition);
     }

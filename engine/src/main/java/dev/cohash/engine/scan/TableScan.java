@@ -1,5 +1,6 @@
 package dev.cohash.engine.scan;
 
+import java.util.List;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows of a table that lie in the ranges of a {@link ScanFilter}. */
 public abstract sealed class TableScan implements Operator permits SequentialScan, IndexScan {
   private final int tableId;
+  private final List<Integer> columnIndexes;
   private final Supplier<PartitionSnapshot> partitions;
   final ScanChunk chunk;
   PartitionSnapshot partition;
@@ -22,6 +24,7 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
   TableScan(ScanFilter filter, Supplier<PartitionSnapshot> partitions) {
     this.partitions = partitions;
     tableId = filter.scan().tableId();
+    columnIndexes = filter.scan().columnIndexes();
     partition = PartitionSnapshot.createEmpty(0);
     table = partition.getTable(tableId);
     chunk = new ScanChunk(filter, table);
@@ -30,7 +33,7 @@ public abstract sealed class TableScan implements Operator permits SequentialSca
   @Override
   public void openCursor() {
     partition = partitions.get();
-    table = partition.getTable(tableId);
+    table = partition.getTable(tableId, columnIndexes);
   }
 
   @Override

@@ -25,7 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Removes the rows that are deleted, replaced or dropped from the disks of all processes. */
+/** Removes the values of deleted and replaced rows, and of dropped tables and columns, from the disks of all processes. */
 public record PurgeRunner(MaintenanceContext context) {
   /**
    * Asks a coordinator for a snapshot of the latest state, which deletes the log segments that it
@@ -40,6 +40,7 @@ public record PurgeRunner(MaintenanceContext context) {
   public String purgeRows() {
     MetadataState state = context.inventorySupplier().get().state();
     long loadVersion = state.getLoadVersion();
+    Map<Integer, Set<Integer>> droppedColumns = state.catalog().findDroppedColumns();
     abortOrphanedBatches(state.staging().openStagingIds());
     // A node may copy a replica from one that is not purged yet, so the last round finds no copy.
     Map<Integer, Long> importRevisions = Map.of();
@@ -47,8 +48,10 @@ public record PurgeRunner(MaintenanceContext context) {
     do {
       previousRevisions = importRevisions;
       state = awaitReleasedDeltas(loadVersion);
-      importRevisions = purgeNodes(state, loadVersion, previousRevisions);
+      importRevisions = purgeNodes(state, loadVersion, droppedColumns, previousRevisions);
     } while (!importRevisions.equals(previousRevisions) || mayHaveCopiedReplicas(state));
+    new ManifestPurgeRunner(context).purgeStatistics();
+    context.submitCommand(new Command.PurgeKeys());
     purgeLogs(loadVersion);
     return "purged the rows that were deleted up to load version %d from %d nodes"
         .formatted(loadVersion, state.membership().nodes().size());
@@ -56,7 +59,7 @@ public record PurgeRunner(MaintenanceContext context) {
 
   /** Returns the import revision at which each node is purged, by node id. */
   private Map<Integer, Long> purgeNodes(
-      MetadataState state, long loadVersion, Map<Integer, Long> purgedRevisions) {
+      MetadataState state, long loadVersion, Map<Integer, Set<Integer>> droppedColumns, Map<Integer, Long> purgedRevisions) {
     long jobId = ThreadLocalRandom.current().nextLong();
     Map<Integer, SqlException> failures = new TreeMap<>();
     Map<Integer, JobStatus> results =
@@ -65,7 +68,7 @@ public record PurgeRunner(MaintenanceContext context) {
                 state.membership().nodes().keySet(),
                 nodeId ->
                     new PurgeReplicas(
-                        jobId, loadVersion, state.revision(), purgedRevisions.get(nodeId))),
+                        jobId, loadVersion, state.revision(), droppedColumns, purgedRevisions.get(nodeId))),
             failures);
     if (!failures.isEmpty()) {
       throw failures.values().iterator().next();

@@ -15,6 +15,8 @@ public record KeyRanges(long[] bounds) {
 
   static final int MAX_RANGE_COUNT = 8192;
 
+  private static final int RETAINED_BIT_COUNT = 4;
+
   /** Returns ranges that cover {@code values}, which may repeat and be in any order. */
   public static KeyRanges coverValues(long[] values) {
     long[] sortedValues = values.clone();
@@ -45,6 +47,21 @@ public record KeyRanges(long[] bounds) {
     return bounds.length == 0
         ? this
         : new KeyRanges(new long[] {bounds[0], bounds[bounds.length - 1]});
+  }
+
+  /** Returns at most one range, which covers these and keeps only the leading bits of their ends. */
+  public KeyRanges roundOutward() {
+    if (bounds.length == 0) {
+      return this;
+    }
+    long low = bounds[0];
+    long high = bounds[bounds.length - 1];
+    return new KeyRanges(new long[] {low & ~getRoundingMask(low), high | getRoundingMask(high)});
+  }
+
+  private static long getRoundingMask(long value) {
+    long magnitude = value < 0 ? ~value : value;
+    return Math.max(0, (Long.highestOneBit(magnitude) >> (RETAINED_BIT_COUNT - 1)) - 1);
   }
 
   public boolean containsValue(long value) {

@@ -39,6 +39,11 @@ public record TableWrite(
     this(tableId, keys, removesRows, NO_READ_VERSION, KeyRanges.ALL, KeyRanges.ALL, false);
   }
 
+  /** See {@link KeyRanges#roundOutward}. */
+  public TableWrite roundKeyRanges() {
+    return new TableWrite(tableId, keys.roundOutward(), removesRows, readVersion, parentKeys.roundOutward(), keyHashes.roundOutward(), isTruncation);
+  }
+
   public boolean overlapsWith(TableWrite other) {
     return tableId == other.tableId && keys.overlapsWith(other.keys);
   }

@@ -100,6 +100,15 @@ public sealed interface Command {
   }
 
   /**
+   * Removes from the statistics of partitions the values that {@code liveEntries}, which are by
+   * partition index, lack. Fails with 40001 if a partition has another content id.
+   */
+  record PurgeStatistics(Map<Integer, PartitionEntry> liveEntries) implements Command {}
+
+  /** Rounds the ranges of written keys, and erases dropped columns from the rows of split keys. */
+  record PurgeKeys() implements Command {}
+
+  /**
    * Commits a batch whose deltas apply to the surviving content of their partitions. Where none
    * survives, the holders of the deltas become the replicas.
    *

@@ -97,6 +97,12 @@ final class CommitHistory {
         statements.listEntries());
   }
 
+  /** Makes the ranges show no single key. Wider ones cause only more lookups and conflicts. */
+  void roundKeyRanges() {
+    writtenKeys.replaceAll((_, keys) -> keys.roundOutward());
+    footprints.replaceAll((_, writes) -> writes.stream().map(TableWrite::roundKeyRanges).toList());
+  }
+
   KeyRanges getWrittenKeys(int tableId) {
     return writtenKeys.getOrDefault(tableId, KeyRanges.EMPTY);
   }

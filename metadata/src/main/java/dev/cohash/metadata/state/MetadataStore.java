@@ -1,5 +1,7 @@
 package dev.cohash.metadata.state;
 
+import java.util.function.Consumer;
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -61,6 +63,7 @@ public final class MetadataStore {
 
   private final RecentManifests recentManifests = new RecentManifests();
   private final ReplacedNames replacedNames = new ReplacedNames();
+  private final List<StatisticsTracker> statisticsTrackers = new CopyOnWriteArrayList<>();
   private volatile MetadataState state = INITIAL_STATE;
   private CommitHistory history =
       new CommitHistory(CommitHistory.Contents.EMPTY, INITIAL_STATE.catalog());
@@ -140,6 +143,20 @@ public final class MetadataStore {
         release.run();
       }
     };
+  }
+
+  /** Runs {@code action} with a tracker of the batches that commit from now on. */
+  public void trackStatistics(Consumer<StatisticsTracker> action) {
+    StatisticsTracker tracker;
+    synchronized (this) {
+      tracker = new StatisticsTracker(state.manifest());
+      statisticsTrackers.add(tracker);
+    }
+    try {
+      action.accept(tracker);
+    } finally {
+      statisticsTrackers.remove(tracker);
+    }
   }
 
   public synchronized boolean hasEvictedWritesAfter(long loadVersion) {
@@ -238,6 +255,11 @@ public final class MetadataStore {
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
       case Command.AddHolders addition -> editor.addHolders(addition.holders());
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
+      case Command.PurgeStatistics purge -> editor.purgeStatistics(purge.liveEntries());
+      case Command.PurgeKeys() -> {
+        editor.purgeSplitRows();
+        history.roundKeyRanges();
+      }
       case Command.RecordKeyRepair repair -> editor.recordKeyRepair(repair);
       case Command.AcceptLosses accept -> editor.acceptLosses(accept);
       case Command.PublishVersion(long loadVersion) -> editor.publishVersion(loadVersion);
@@ -336,6 +358,7 @@ public final class MetadataStore {
       if (identity != null) {
         history.checkBatchId(identity.batchId(), limits);
       }
+      statisticsTrackers.forEach(tracker -> tracker.addCommit(commit));
     }
     closeBatch(commit.stagingId(), editor);
     history.recordOutcome(commit, result, catalog);

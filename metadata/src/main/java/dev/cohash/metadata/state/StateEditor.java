@@ -323,9 +323,7 @@ final class StateEditor {
       delta.statistics().tables().forEach(this::checkAddedColumns);
       PartitionEntry previous = manifest.getEntry(partitionIndex);
       PartitionEntry entry =
-          new PartitionEntry(
-              PartitionEntry.computeContentId(previous.contentId(), commit.stagingId()),
-              previous.statistics().merge(delta.statistics()));
+previous.applyChange(commit.stagingId(), delta.statistics());
       if (partitionIndex == PartitionEntry.REPLICATED_PARTITION_INDEX) {
         replicatedEntry = entry;
       } else {
@@ -524,6 +522,16 @@ final class StateEditor {
             List.copyOf(entries),
             manifest.replicated(),
             manifest.splitRows());
+  }
+
+  void purgeStatistics(Map<Integer, PartitionEntry> liveEntries) {
+    manifest = ManifestPurger.purgeStatistics(manifest, liveEntries);
+    // An excess that was measured against the former bounds must not be subtracted.
+    familyRefresh = new FamilyRefresh(familyRefresh.version() + 1, familyRefresh.measuredSizes());
+  }
+
+  void purgeSplitRows() {
+    manifest = ManifestPurger.purgeSplitRows(manifest, original.getCatalog(original.getVisibleVersion()));
   }
 
   private void beginIncarnations(List<Integer> nodeIds, long processId) {

@@ -1,5 +1,9 @@
 package dev.cohash.node.backup;
 
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.backup.ReadStatistics;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -57,6 +61,9 @@ public final class MaintenanceService implements AutoCloseable {
         WriteBackup.class, request -> pollJob(request.jobId(), () -> writeBackup(request)));
     transport.registerRequestHandler(
         PurgeReplicas.class, request -> pollJob(request.jobId(), () -> purgeReplicas(request)));
+    transport.registerRequestHandler(
+        ReadStatistics.class,
+        request -> replication.awaitVersion(request.loadVersion()).thenApplyAsync(_ -> readStatistics(request), executor));
   }
 
   /** Interrupts the jobs, and returns when they have stopped writing. */
@@ -78,13 +85,21 @@ public final class MaintenanceService implements AutoCloseable {
     return new JobStatus(true, new BackupWriter(store, nodeId, request).writePartitions(), 0);
   }
 
+  private ReadStatistics.Response readStatistics(ReadStatistics request) {
+    Map<Integer, PartitionStatistics> statistics = new TreeMap<>();
+    request.contentIds().forEach(
+        (partitionIndex, contentId) ->
+            store.findSnapshot(partitionIndex, contentId).ifPresent(snapshot -> statistics.put(partitionIndex, snapshot.getStatistics())));
+    return new ReadStatistics.Response(statistics);
+  }
+
   private JobStatus purgeReplicas(PurgeReplicas request) {
     while (true) {
       awaitSettledReplicas(request);
       staging.discardTransfers(Futures.awaitResult(replication.readAssignment())::isBatchReleased);
       long importRevision = store.getImportRevision();
       if (Objects.equals(request.purgedImportRevision(), importRevision)
-          || store.purgeReplicas(request.loadVersion())) {
+          || store.purgeReplicas(request.loadVersion(), request.droppedColumns())) {
         return new JobStatus(true, List.of(), importRevision);
       }
     }

@@ -180,6 +180,7 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
 
   @Override
   public Optional<AuditReplica.Audit> auditReplica(AuditReplica request) {
+    Map<Integer, Set<Integer>> erasedColumns = store.findErasedColumns(request.partitionIndex(), request.contentId());
     Optional<Double> deviation =
         request.measuresDeviation()
             ? store.measureDeviation(request.partitionIndex(), request.contentId())
@@ -188,7 +189,9 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
         value ->
             store
                 .hashTables(request.partitionIndex(), request.contentId())
-                .map(hashes -> new AuditReplica.Audit(hashes, value)));
+                // A purge may have replaced the version meanwhile.
+.filter(_ -> erasedColumns.equals(store.findErasedColumns(request.partitionIndex(), request.contentId())))
+.map(hashes -> new AuditReplica.Audit(hashes, erasedColumns, value)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import java.util.Objects;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.cohash.rpc.Futures;
@@ -64,10 +65,10 @@ final class DisputeResolver {
 
   /**
    * One node may not have heard yet that a table was dropped, so a table that only one has is
-   * ignored.
+   * ignored. So is one of which a purge has erased a column on only one node.
    */
   static boolean haveSameRows(AuditReplica.Audit first, AuditReplica.Audit second) {
-    return Maps.difference(first.tableHashes(), second.tableHashes()).entriesDiffering().isEmpty();
+    return Maps.difference(first.tableHashes(), second.tableHashes()).entriesDiffering().keySet().stream().noneMatch(tableId -> Objects.equals(first.erasedColumns().get(tableId), second.erasedColumns().get(tableId)));
   }
 
   /** Records that the replica of a partition differs from that of {@code peer}, on both nodes. */

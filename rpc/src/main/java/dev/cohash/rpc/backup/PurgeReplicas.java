@@ -1,5 +1,7 @@
 package dev.cohash.rpc.backup;
 
+import java.util.Set;
+import java.util.Map;
 import dev.cohash.rpc.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobId random, and the same in each repetition
  * @param revision a revision of the metadata at which the deltas up to that version are released
+ * @param droppedColumns the indexes of the columns to erase, by table id
  * @param purgedImportRevision the node's result in the previous round of this purge, if any. It has
  *     nothing to do unless it has copied a replica since.
  */
 public record PurgeReplicas(
-    long jobId, long loadVersion, long revision, @Nullable Long purgedImportRevision)
+    long jobId, long loadVersion, long revision, Map<Integer, Set<Integer>> droppedColumns, @Nullable Long purgedImportRevision)
     implements Request<JobStatus> {}

@@ -1,5 +1,6 @@
 package dev.cohash.rpc.replication;
 
+import java.util.Set;
 import dev.cohash.rpc.Request;
 import java.util.Map;
 
@@ -14,7 +15,8 @@ public record AuditReplica(int partitionIndex, long contentId, boolean measuresD
    * The outcome of the scan.
    *
    * @param tableHashes a hash of the live rows, by table id
+   * @param erasedColumns by table id; two hashes are comparable only if these are equal
    * @param deviation the relative distance of the rows from their recorded statistics, if measured
    */
-  public record Audit(Map<Integer, Long> tableHashes, double deviation) {}
+  public record Audit(Map<Integer, Long> tableHashes, Map<Integer, Set<Integer>> erasedColumns, double deviation) {}
 }

@@ -189,17 +189,14 @@ final class FromBinder {
   Source bindTable(Table table) {
     context.recordUserTable();
     int columnCount = getVisibleColumnCount(table.name(), table.columns().size());
-    List<Variable> outputs = createVariables(table.columns().subList(0, columnCount));
+    List<Integer> columnIndexes = table.listColumnIndexes().stream().filter(index -> index < columnCount).toList();
+    List<Variable> outputs = createVariables(columnIndexes.stream().map(table.columns()::get).toList());
     return new Source(
-        new PlanNode.Scan(table.id(), IntStream.range(0, columnCount).boxed().toList(), outputs),
+        new PlanNode.Scan(table.id(), columnIndexes, outputs),
         Namespace.fromRelation(
             table.name(),
-            Field.fromVariables(
-                table.listColumnIndexes().stream()
-                    .filter(index -> index < columnCount)
-                    .map(outputs::get)
-                    .toList()),
-            table.primaryKey().stream().<Expression>map(outputs::get).toList()));
+            Field.fromVariables(outputs),
+            table.primaryKey().stream().map(columnIndexes::indexOf).<Expression>map(outputs::get).toList()));
   }
 
   static BoundQuery bindViewQuery(StatementContext context, View view) {

@@ -1,5 +1,6 @@
 package dev.cohash.sql.binder;
 
+import java.util.Iterator;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -367,7 +368,10 @@ final class ModificationBinder {
     PlanNode proposedPlan = context.projectFields(rows.plan(), rows.fields());
     PlanNode storedPlan = new FromBinder(context, rootScope).bindTable(table).plan();
     List<Variable> proposed = proposedPlan.getOutputs();
-    List<Variable> stored = storedPlan.getOutputs();
+    // The scan omits dropped columns, which are NULL in the proposed row.
+    List<Variable> stored = new ArrayList<>(proposed);
+    Iterator<Variable> scanned = storedPlan.getOutputs().iterator();
+    table.listColumnIndexes().forEach(index -> stored.set(index, scanned.next()));
     Namespace namespace =
         Namespace.fromRelation(alias, listFields(table, stored), List.of())
             .appendNamespace(

@@ -1,5 +1,6 @@
 package dev.cohash.storage.bucket;
 
+import dev.cohash.common.type.DataType;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -69,14 +70,20 @@ public record SegmentSorter(
                       ordinal -> map.getTarget(ordinal) - firstOrdinal,
                       scratch);
               default ->
-                  ColumnSources.gatherColumn(
-                      source, columnIndex, layout.types().get(columnIndex), sortedOrdinals);
+openColumn(columnIndex, sortedOrdinals);
             };
     if (bucketStarts == null) {
       run.writeSegment(SegmentKind.STORED, layout, rowCount, columns);
     } else {
       run.writeBucketedSegment(layout, bucketStarts, columns);
     }
+  }
+
+  private ColumnSource openColumn(int columnIndex, IntArray rowOrdinals) {
+    DataType type = layout.types().get(columnIndex);
+    return layout.erasedColumns().contains(columnIndex)
+        ? ColumnSources.createNulls(type)
+        : ColumnSources.gatherColumn(source, columnIndex, type, rowOrdinals);
   }
 
   /** Returns a column of the rows in their source order, or null if any order will do. */
@@ -86,7 +93,7 @@ public record SegmentSorter(
       case TableLayout.NONE -> null;
       case TableLayout.PARENT_COLUMN -> openParents(parents::copyTo, false);
       default ->
-          ColumnSources.gatherColumn(source, sortColumn, layout.types().get(sortColumn), ordinals);
+          openColumn(sortColumn, ordinals);
     };
   }
 

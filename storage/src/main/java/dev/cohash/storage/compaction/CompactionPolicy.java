@@ -110,9 +110,24 @@ final class CompactionPolicy {
     return files;
   }
 
-  /** Returns the first run with a row that is deleted or of a dropped table, or the run count. */
-  static int findFirstRunWithDeletions(PartitionSnapshot snapshot) {
-    return (int) Arrays.stream(countDeletedRows(snapshot)).takeWhile(count -> count == 0).count();
+  /**
+   * Returns the first run with a row that is deleted or of a dropped table, or with one of {@code
+   * droppedColumns} that is not erased; or else the run count.
+   */
+  static int findFirstRunToPurge(PartitionSnapshot snapshot, Map<Integer, Set<Integer>> droppedColumns) {
+    long[] deletedCounts = countDeletedRows(snapshot);
+    int runIndex = 0;
+    while (runIndex < deletedCounts.length
+        && deletedCounts[runIndex] == 0
+        && snapshot.getRuns().get(runIndex).getSegments().stream().noneMatch(segment -> hasDroppedValues(segment, droppedColumns))) {
+      runIndex++;
+    }
+    return runIndex;
+  }
+
+  private static boolean hasDroppedValues(Segment segment, Map<Integer, Set<Integer>> droppedColumns) {
+    return droppedColumns.getOrDefault(segment.getTableId(), Set.of()).stream()
+        .anyMatch(index -> index < segment.getColumnCount() && !segment.isErased(index));
   }
 
   static Set<DataFile> findFilesWithGarbage(List<Extent> liveExtents) {

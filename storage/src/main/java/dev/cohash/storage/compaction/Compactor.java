@@ -39,6 +39,9 @@ public final class Compactor {
 
   private record Task(int partitionIndex, @Nullable RunMerger merger) {}
 
+  /** What a rewrite removes besides deleted rows. {@code droppedColumns} are indexes by table id. */
+  private record Erasure(Map<Integer, Set<Integer>> droppedColumns, StatisticsPurger statistics) {}
+
   private final ReplicaSet replicas;
   private final Supplier<Scratch> scratchFactory;
 
@@ -49,47 +52,66 @@ public final class Compactor {
 
   /** Makes one pass over all replicas; returns whether it changed any. */
   public synchronized boolean compactReplicas() {
-    return rewriteReplicas(CompactionPolicy::chooseFirstRun, CompactionPolicy::chooseFilesToEmpty);
+    return rewriteReplicas(CompactionPolicy::chooseFirstRun, CompactionPolicy::chooseFilesToEmpty, createErasure(Map.of()));
   }
 
-  /** Rewrites replicas until none uses a file that had a deleted row or unused bytes. */
-  public synchronized void purgeReplicas() {
+  /**
+   * Rewrites replicas until none uses a file that had unused bytes, or a value of a deleted row or of
+   * {@code droppedColumns}, which are indexes by table id.
+   */
+  public synchronized void purgeReplicas(Map<Integer, Set<Integer>> droppedColumns) {
+    Erasure erasure = createErasure(droppedColumns);
+    for (PartitionSnapshot snapshot : replicas.listCurrent()) {
+      checkNotInterrupted();
+      try {
+        erasure.statistics.measureReplica(snapshot);
+      } catch (CorruptDataException exception) {
+        LOGGER.error("Cannot measure partition {}", snapshot.getPartitionIndex(), exception);
+        replicas.saveManifest(); // Moves the dropped replica to the quarantine.
+      }
+    }
+    ToIntFunction<PartitionSnapshot> firstRunChooser = snapshot -> CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns);
     Set<DataFile> impureFiles = new HashSet<>();
     do {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new SqlException(SqlState.QUERY_CANCELED, "the purge was interrupted");
-      }
+      checkNotInterrupted();
       impureFiles.clear();
-      replicas
-          .listCurrent()
-          .forEach(
-              snapshot ->
-                  snapshot.getVersion().runs().stream()
-                      .skip(CompactionPolicy.findFirstRunWithDeletions(snapshot))
-                      .map(Extent::file)
-                      .forEach(impureFiles::add));
+      for (PartitionSnapshot snapshot : replicas.listCurrent()) {
+        List<Extent> impureExtents = snapshot.getVersion().listExtents();
+        impureExtents.removeAll(listKeptExtents(snapshot, firstRunChooser.applyAsInt(snapshot), erasure));
+        impureExtents.forEach(extent -> impureFiles.add(extent.file()));
+      }
       rewriteReplicas(
-          CompactionPolicy::findFirstRunWithDeletions,
+          firstRunChooser,
           keptExtents -> {
             impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
             return impureFiles;
-          });
+          }, erasure);
     } while (replicas.listCurrent().stream()
         .flatMap(snapshot -> snapshot.getVersion().listExtents().stream())
         .map(Extent::file)
         .anyMatch(impureFiles::contains));
   }
 
+  private Erasure createErasure(Map<Integer, Set<Integer>> droppedColumns) {
+    return new Erasure(droppedColumns, new StatisticsPurger(droppedColumns, scratchFactory));
+  }
+
+  private static void checkNotInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the purge was interrupted");
+    }
+  }
+
   private boolean rewriteReplicas(
       ToIntFunction<PartitionSnapshot> firstRunChooser,
-      Function<List<Extent>, Set<DataFile>> fileChooser) {
+      Function<List<Extent>, Set<DataFile>> fileChooser, Erasure erasure) {
     Map<PartitionSnapshot, Integer> firstRunIndexes = new LinkedHashMap<>();
     List<Extent> keptExtents = new ArrayList<>();
     for (PartitionSnapshot snapshot : replicas.listCurrent()) {
       firstRunIndexes.put(snapshot, firstRunChooser.applyAsInt(snapshot));
     }
     firstRunIndexes.forEach(
-        (snapshot, firstRunIndex) -> keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex)));
+        (snapshot, firstRunIndex) -> keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex, erasure)));
     Set<DataFile> filesToEmpty =
         Sets.union(fileChooser.apply(keptExtents), replicas.getMissingFiles());
     Deque<Map.Entry<PartitionSnapshot, Integer>> pending =
@@ -102,7 +124,7 @@ public final class Compactor {
                     .noneMatch(filesToEmpty::contains));
     boolean hasWork = !pending.isEmpty();
     while (!pending.isEmpty() && !Thread.currentThread().isInterrupted()) {
-      writeFile(pending, filesToEmpty);
+      writeFile(pending, filesToEmpty, erasure);
       replicas.saveManifest();
     }
     return hasWork;
@@ -110,7 +132,7 @@ public final class Compactor {
 
   /** Compacts partitions from the head of {@code pending} into one new file. */
   private void writeFile(
-      Deque<Map.Entry<PartitionSnapshot, Integer>> pending, Set<DataFile> filesToEmpty) {
+      Deque<Map.Entry<PartitionSnapshot, Integer>> pending, Set<DataFile> filesToEmpty, Erasure erasure) {
     try (DataFileWriter file = replicas.createFile();
         Scratch scratch = scratchFactory.get()) {
       List<Task> tasks = new ArrayList<>();
@@ -118,7 +140,7 @@ public final class Compactor {
       while (!pending.isEmpty() && file.getByteCount() < TARGET_FILE_SIZE) {
         PartitionSnapshot snapshot = pending.getFirst().getKey();
         int firstRunIndex = pending.removeFirst().getValue();
-        for (Extent extent : listKeptExtents(snapshot, firstRunIndex)) {
+        for (Extent extent : listKeptExtents(snapshot, firstRunIndex, erasure)) {
           if (filesToEmpty.contains(extent.file())) {
             copies.put(extent, file.writeExtent(output -> output.writeMemory(extent.getMemory())));
           }
@@ -128,17 +150,17 @@ public final class Compactor {
           tasks.add(
               new Task(
                   snapshot.getPartitionIndex(),
-                  needsMerge ? new RunMerger(snapshot, firstRunIndex, file, scratch) : null));
+                  needsMerge ? new RunMerger(snapshot, firstRunIndex, erasure.droppedColumns, file, scratch) : null));
         } catch (CorruptDataException exception) {
           LOGGER.error("Cannot compact partition {}", snapshot.getPartitionIndex(), exception);
         }
       }
       file.syncFile();
-      replicas.updateReplicas(() -> publishTasks(tasks, copies, file));
+      replicas.updateReplicas(() -> publishTasks(tasks, copies, file, erasure));
     }
   }
 
-  private void publishTasks(List<Task> tasks, Map<Extent, Extent> copies, DataFileWriter file) {
+  private void publishTasks(List<Task> tasks, Map<Extent, Extent> copies, DataFileWriter file, Erasure erasure) {
     Map<PartitionVersion, PartitionSnapshot> basesByVersion = new LinkedHashMap<>();
     for (Task task : tasks) {
       PartitionSnapshot latest = replicas.getCurrent(task.partitionIndex);
@@ -146,7 +168,7 @@ public final class Compactor {
         PartitionVersion version =
             task.merger == null ? latest.getVersion() : task.merger.rebaseVersion(latest);
         basesByVersion.put(
-            version.replaceExtents(extent -> copies.getOrDefault(extent, extent)), latest);
+            erasure.statistics.writeStatistics(version, latest, file).replaceExtents(extent -> copies.getOrDefault(extent, extent)), latest);
       }
     }
     if (!basesByVersion.isEmpty()) {
@@ -154,9 +176,12 @@ public final class Compactor {
     }
   }
 
-  private static List<Extent> listKeptExtents(PartitionSnapshot snapshot, int firstRunIndex) {
+  private static List<Extent> listKeptExtents(PartitionSnapshot snapshot, int firstRunIndex, Erasure erasure) {
     List<Extent> extents = snapshot.getVersion().listExtents();
     extents.subList(firstRunIndex, snapshot.getRuns().size()).clear();
+    if (erasure.statistics.hasReplacement(snapshot)) {
+      extents.remove(snapshot.getVersion().statistics());
+    }
     return extents;
   }
 }

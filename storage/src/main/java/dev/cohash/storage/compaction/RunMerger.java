@@ -1,5 +1,6 @@
 package dev.cohash.storage.compaction;
 
+import java.util.Set;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.storage.bucket.BucketAssigner;
@@ -68,6 +69,7 @@ final class RunMerger {
   }
 
   private final PartitionSnapshot base;
+  private final Map<Integer, Set<Integer>> droppedColumns;
   private final DataFileWriter file;
   private final Scratch scratch;
   private final List<Extent> runs;
@@ -76,9 +78,10 @@ final class RunMerger {
   /** Null unless all of {@code runs} are in bucket order, and the next may be. */
   private @Nullable BucketAssigner assigner;
 
-  /** Merges the runs of {@code base} from {@code firstRunIndex}; {@code scratch} must stay open. */
-  RunMerger(PartitionSnapshot base, int firstRunIndex, DataFileWriter file, Scratch scratch) {
+  /** Merges the runs of {@code base} from {@code firstRunIndex}, and erases {@code droppedColumns}, which are indexes by table id. {@code scratch} must stay open. */
+  RunMerger(PartitionSnapshot base, int firstRunIndex, Map<Integer, Set<Integer>> droppedColumns, DataFileWriter file, Scratch scratch) {
     this.base = base;
+    this.droppedColumns = droppedColumns;
     this.file = file;
     this.scratch = scratch;
     this.runs = new ArrayList<>(base.getVersion().runs().subList(0, firstRunIndex));
@@ -142,6 +145,7 @@ final class RunMerger {
                 layout ->
                     ends.getOrDefault(layout.tableId(), 0)
                         > getRenumbering(layout.tableId()).getOldCount())
+            .map(layout -> layout.eraseColumns(droppedColumns.getOrDefault(layout.tableId(), Set.of())))
             .toList();
     if (!BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), layouts)) {
       assigner = null;

@@ -108,7 +108,7 @@ public final class PartitionSnapshot {
     return !runs.isEmpty() && runs.getLast().isBucketed();
   }
 
-  public PartitionStatistics getStatistics() {
+  private PartitionStatistics readStoredStatistics() {
     PartitionStatistics result = statistics;
     if (result == null) {
       Extent extent = version.statistics();
@@ -118,9 +118,18 @@ public final class PartitionSnapshot {
               : StatisticsCodec.readStatistics(readFrame(extent));
       statistics = result;
     }
+    return result;
+  }
+
+  public boolean hasStatisticsOfDroppedTable() {
+    return readStoredStatistics().tables().keySet().stream().anyMatch(this::isTableDropped);
+  }
+
+  public PartitionStatistics getStatistics() {
+    PartitionStatistics result = readStoredStatistics();
     // The next version's statistics derive from these, so a dropped table leaves them with the next
     // batch.
-    return result.tables().keySet().stream().noneMatch(this::isTableDropped)
+    return !hasStatisticsOfDroppedTable()
         ? result
         : new PartitionStatistics(
             ImmutableMap.copyOf(Maps.filterKeys(result.tables(), id -> !isTableDropped(id))));
@@ -140,6 +149,23 @@ public final class PartitionSnapshot {
     }
     runs.forEach(Run::verifyDirectoryPages);
     return tables.getOrDefault(tableId, TableSnapshot.EMPTY);
+  }
+
+  /**
+   * Returns a table for a query that reads {@code columnIndexes}. A purge erases a dropped column
+   * without changing the content id, so a query that began before the drop must not read it as NULL.
+   */
+  public TableSnapshot getTable(int tableId, List<Integer> columnIndexes) {
+    TableSnapshot table = getTable(tableId);
+    for (int columnIndex : columnIndexes) {
+      // Each segment inherits the erased columns of the earlier ones.
+      if (table.getSegmentCount() > 0 && table.getSegment(table.getSegmentCount() - 1).isErased(columnIndex)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "column %d of the table with id %d was dropped and purged during the query".formatted(columnIndex + 1, tableId));
+      }
+    }
+    return table;
   }
 
   public boolean isTableDropped(int tableId) {

@@ -1,5 +1,8 @@
 package dev.cohash.storage.segment;
 
+import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.Set;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
@@ -19,6 +22,7 @@ import java.util.stream.IntStream;
  * <pre>
  * layout  = tableId:i32 parentTableId:i32 sortColumn:i16 columnCount:i16 depth:i16
  *           (kind:u8 scale:i16) per column, primaryKey parentKey omittedKeySources
+ * kind     = the code of the type, plus 128 if the column is erased (from format version 4)
  * each key = count:i16 columnIndex:i16*
  * </pre>
  *
@@ -27,6 +31,7 @@ import java.util.stream.IntStream;
  * @param depth the number of ancestors
  * @param omittedKeySources the parent's primary key if the {@code parentKey} columns are read from
  *     there instead of being stored; otherwise empty
+ * @param erasedColumns the dropped columns whose values a purge has replaced by NULL
  */
 public record TableLayout(
     int tableId,
@@ -36,7 +41,8 @@ public record TableLayout(
     List<DataType> types,
     List<Integer> primaryKey,
     List<Integer> parentKey,
-    List<Integer> omittedKeySources) {
+    List<Integer> omittedKeySources,
+    Set<Integer> erasedColumns) {
   public static final int NONE = -2;
 
   /** The column index of the join index. */
@@ -48,6 +54,10 @@ public record TableLayout(
   static final int PARENT_TABLE_ID_OFFSET = 4;
   static final int SORT_COLUMN_OFFSET = 8;
   static final int COLUMN_COUNT_OFFSET = 10;
+
+  static final int COLUMNS_OFFSET = 14;
+  static final int COLUMN_SIZE = 3;
+  static final int ERASED_FLAG = 0x80;
 
   /** The index of a kind is its stored code. */
   private static final List<TypeKind> KINDS =
@@ -88,7 +98,7 @@ public record TableLayout(
           table.getColumnTypes(),
           table.primaryKey(),
           List.of(),
-          List.of());
+          List.of(), Set.of());
     }
     Table parent = catalog.getTable(parentKey.referencedTableId());
     boolean isSortedByParent = temporalColumn == NONE || inheritsTimeOrder(catalog, table);
@@ -100,18 +110,18 @@ public record TableLayout(
         table.getColumnTypes(),
         table.primaryKey(),
         parentKey.columnIndexes(),
-        isSortedByParent && canOmitKey(table, parentKey, parent) ? parent.primaryKey() : List.of());
+        isSortedByParent && canOmitKey(table, parentKey, parent) ? parent.primaryKey() : List.of(), Set.of());
   }
 
   /** Returns the layout of a segment that holds only primary keys of this table. */
   public TableLayout selectPrimaryKey() {
     List<Integer> keyColumns = IntStream.range(0, primaryKey.size()).boxed().toList();
     return new TableLayout(
-        tableId, NONE, NONE, depth, getTypes(primaryKey), keyColumns, List.of(), List.of());
+        tableId, NONE, NONE, depth, getTypes(primaryKey), keyColumns, List.of(), List.of(), Set.of());
   }
 
   public TableLayout selectNoColumns() {
-    return new TableLayout(tableId, NONE, NONE, depth, List.of(), List.of(), List.of(), List.of());
+    return new TableLayout(tableId, NONE, NONE, depth, List.of(), List.of(), List.of(), List.of(), Set.of());
   }
 
   /** Returns this layout with the columns that {@code other}, a layout of the same table, adds. */
@@ -126,7 +136,14 @@ public record TableLayout(
             other.types,
             primaryKey,
             parentKey,
-            omittedKeySources);
+            omittedKeySources,
+            Set.copyOf(Sets.union(erasedColumns, other.erasedColumns)));
+  }
+
+  /** Returns this layout with those of {@code columnIndexes} that it has marked as erased. */
+  public TableLayout eraseColumns(Set<Integer> columnIndexes) {
+    return new TableLayout(tableId, parentTableId, sortColumn, depth, types, primaryKey, parentKey, omittedKeySources,
+        Set.copyOf(Sets.union(erasedColumns, Sets.filter(columnIndexes, index -> index < types.size()))));
   }
 
   public boolean hasParent() {
@@ -160,14 +177,17 @@ public record TableLayout(
 
   int getEncodedSize() {
     return 20
-        + 3 * types.size()
+        + COLUMN_SIZE * types.size()
         + 2 * (primaryKey.size() + parentKey.size() + omittedKeySources.size());
   }
 
   void writeLayout(ByteOutput output) {
     output.writeInt(tableId).writeInt(parentTableId);
     output.writeShort(sortColumn).writeShort(types.size()).writeShort(depth);
-    types.forEach(type -> output.writeByte(KINDS.indexOf(type.kind())).writeShort(type.scale()));
+    for (int index = 0; index < types.size(); index++) {
+      int flag = erasedColumns.contains(index) ? ERASED_FLAG : 0;
+      output.writeByte(KINDS.indexOf(types.get(index).kind()) | flag).writeShort(types.get(index).scale());
+    }
     for (List<Integer> key : List.of(primaryKey, parentKey, omittedKeySources)) {
       output.writeShort(key.size());
       key.forEach(output::writeShort);
@@ -181,8 +201,13 @@ public record TableLayout(
     int columnCount = input.getShort();
     int depth = input.getShort();
     List<DataType> types = new ArrayList<>(columnCount);
+    Set<Integer> erasedColumns = new HashSet<>();
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
-      types.add(new DataType(KINDS.get(input.get()), DataType.UNSPECIFIED, input.getShort(), null));
+      int kind = Byte.toUnsignedInt(input.get());
+      if ((kind & ERASED_FLAG) != 0) {
+        erasedColumns.add(columnIndex);
+      }
+      types.add(new DataType(KINDS.get(kind & ~ERASED_FLAG), DataType.UNSPECIFIED, input.getShort(), null));
     }
     return new TableLayout(
         tableId,
@@ -192,7 +217,7 @@ public record TableLayout(
         types,
         readKey(input),
         readKey(input),
-        readKey(input));
+        readKey(input), erasedColumns);
   }
 
   private static List<Integer> readKey(ByteBuffer input) {

@@ -1,5 +1,6 @@
 package dev.cohash.storage.table;
 
+import dev.cohash.common.vector.VectorBuilder;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.common.type.DataType;
@@ -28,6 +29,16 @@ public final class ColumnSources {
       public boolean hasWideValues() {
         return vector instanceof ObjectVector;
       }
+    };
+  }
+
+  public static ColumnSource createNulls(DataType type) {
+    return (_, count) -> {
+      VectorBuilder builder = new VectorBuilder(type);
+      while (builder.getRowCount() < count) {
+        builder.appendNull();
+      }
+      return builder.build();
     };
   }
 

@@ -134,14 +134,14 @@ class BackupTest {
       execute(connection, "DELETE FROM orders WHERE customer_id IN (7, 8)");
       execute(connection, "DELETE FROM customers WHERE customer_id IN (7, 8)");
       Map<String, String> expected = queryRows(connection, TOTAL_QUERY).getFirst();
-      assertThat(findFiles("person 8;")).isNotEmpty();
-      assertThat(findFiles("person 7;")).anyMatch(file -> file.toString().contains("raft"));
+      assertThat(findFiles(directory, "person 8;")).isNotEmpty();
+      assertThat(findFiles(directory, "person 7;")).anyMatch(file -> file.toString().contains("raft"));
 
       execute(connection, "PURGE DELETED ROWS");
 
-      assertThat(findFiles("person 8;")).isEmpty();
-      assertThat(findFiles("person 7;")).isEmpty();
-      assertThat(findFiles("person 9;")).hasSize(2);
+      assertThat(findFiles(directory, "person 8;")).isEmpty();
+      assertThat(findFiles(directory, "person 7;")).isEmpty();
+      assertThat(findFiles(directory, "person 9;")).hasSize(2);
       assertThat(queryRows(connection, TOTAL_QUERY).getFirst()).isEqualTo(expected);
       cluster.stopNode(1);
       assertSqlState("55000", () -> execute(connection, "PURGE DELETED ROWS"))
@@ -156,7 +156,7 @@ class BackupTest {
       createTables(connection);
       loadFirstBatch(connection);
       Path nodeDirectory = directory.resolve("node-2");
-      assertThat(findFiles("person ")).anyMatch(file -> file.startsWith(nodeDirectory));
+      assertThat(findFiles(directory, "person ")).anyMatch(file -> file.startsWith(nodeDirectory));
 
       execute(connection, "DECOMMISSION NODE 2");
       await()
@@ -166,7 +166,7 @@ class BackupTest {
       cluster.stopNode(1);
       cluster.stopNode(0);
 
-      assertThat(findFiles("person ")).noneMatch(file -> file.startsWith(nodeDirectory));
+      assertThat(findFiles(directory, "person ")).noneMatch(file -> file.startsWith(nodeDirectory));
     }
   }
 
@@ -240,7 +240,7 @@ class BackupTest {
   }
 
   /** Starts over if compaction deletes a file meanwhile. */
-  private List<Path> findFiles(String text) {
+  static List<Path> findFiles(Path directory, String text) {
     return await()
         .atMost(TIMEOUT)
         .ignoreExceptions()
