@@ -78,8 +78,10 @@ public record AnswerLabel(
 
   /** Returns why the answer is not exact, such as "3 down, 1 late". */
   public String formatReasons() {
+    int missingCount = missingPartitionCounts.values().stream().mapToInt(count -> count).sum();
+    boolean includesPartlyRead = missingCount > totalPartitionCount - includedPartitionCount;
     return Stream.concat(
-            Stream.of(MissingReason.formatCounts(missingPartitionCounts)),
+            Stream.of(MissingReason.formatCounts(missingPartitionCounts, includesPartlyRead)),
             versionStatus.listReasons().stream())
         .filter(reason -> !reason.isEmpty())
         .collect(Collectors.joining(", "));

@@ -18,15 +18,23 @@ public enum MissingReason {
 
   /** Returns the counts that are not zero, such as "3 down, 1 late". */
   public static String formatCounts(Map<MissingReason, Integer> counts) {
+    return formatCounts(counts, false);
+  }
+
+  /** {@code includesPartlyRead} states that some of the counted partitions were read in part. */
+  public static String formatCounts(Map<MissingReason, Integer> counts, boolean includesPartlyRead) {
     return Arrays.stream(values())
         .filter(reason -> counts.getOrDefault(reason, 0) > 0)
         .map(
             reason ->
                 counts.get(reason)
                     + " "
-                    + (reason == CUT_OFF
-                        ? "late while running"
-                        : reason.name().toLowerCase(Locale.ROOT)))
+                    + switch (reason) {
+ case SAMPLED -> includesPartlyRead ? "not fully sampled" : "not sampled";
+ case DOWN -> "down";
+ case LATE -> "late";
+ case CUT_OFF -> "late while running";
+})
         .collect(Collectors.joining(", "));
   }
 }

@@ -69,7 +69,7 @@ public record Label(
         reasons == null
             ? ""
             : " ("
-                + reasons.replace("sampled", "not sampled").replaceAll("(?<=\\d)(?=\\d{3} )", ",")
+                + reasons.replaceAll("(?<=\\d)(?=\\d{3} )", ",")
                 + ")",
         loadVersion);
   }

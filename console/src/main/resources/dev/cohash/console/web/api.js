@@ -17,6 +17,11 @@ export const loginEvents = new EventTarget();
 /** Aborts the requests of the current login. */
 let loginController = new AbortController();
 
+function abortRequests() {
+  loginController.abort();
+  loginController = new AbortController();
+}
+
 export const getUser = () => sessionStorage.getItem("token") && sessionStorage.getItem("user");
 
 /**
@@ -70,6 +75,7 @@ export async function logIn(user, password) {
   );
   if (token) {
     if (sessionStorage.getItem("user") !== user) {
+      abortRequests();
       sessionStorage.clear();
     }
     sessionStorage.setItem("user", user);
@@ -80,8 +86,7 @@ export async function logIn(user, password) {
 
 /** Does not wait for the coordinator. Closing their connections cancels the running requests. */
 export function logOut() {
-  loginController.abort();
-  loginController = new AbortController();
+  abortRequests();
   sendRequest("api/v1/logout", {}, { keepalive: true });
   sessionStorage.clear();
 }

@@ -75,7 +75,7 @@ const QUERY_COLUMNS = [
   USER_COLUMN,
   {
     name: "Reason",
-    render: (query) => query.sqlstate ?? query.detail?.replace("sampled", "not sampled"),
+    render: (query) => query.sqlstate ?? query.detail,
   },
   { name: "Query", className: "code", render: (query) => query.query ?? "(another user's query)" },
 ];

@@ -96,7 +96,8 @@ async function runScript(sql, settings, estimatedResults) {
   if (isStorable(sql.trim())) {
     addToHistory(sql.trim());
   }
-  setRunningRequest(new AbortController());
+  const controller = new AbortController();
+  setRunningRequest(controller);
   const request = {
     sql,
     settings,
@@ -105,7 +106,10 @@ async function runScript(sql, settings, estimatedResults) {
     compact: true,
     request_id: crypto.getRandomValues(new Uint32Array(4)).join("-"),
   };
-  const response = await runSql(request, cancelController.signal);
+  const response = await runSql(request, controller.signal);
+  if (cancelController !== controller) {
+    return; // The page was reset for another user, who must not see the results.
+  }
   const { results = [], notices = [], error, writes, elapsed_ms: elapsedMillis } = response;
   setRunningRequest(null);
 
@@ -113,19 +117,22 @@ async function runScript(sql, settings, estimatedResults) {
   if (!getUser()) {
     getElement("login-error").append(` ${outcome?.text ?? ""}`);
   }
-  if (!sessionStorage.getItem("user")) {
-    return; // After a logout, the next user must not see the results.
-  }
   const isRepeatable = !error && results.every(({ command }) => REPEATABLE_COMMAND.test(command));
   const runExactly = isRepeatable ? () => runScript(sql, EXACT_SETTINGS, results) : null;
   const notes = error ? notices : [...notices, `Finished in ${formatCount(elapsedMillis)} ms`];
+  // Failures come first, because the results of earlier statements can fill the window.
+  const failureCards = [
+    error && createErrorCard(error),
+    outcome && createOutcomeCard(outcome),
+  ].filter(Boolean);
   getElement("results").replaceChildren(
+    ...failureCards,
     ...results.map((result, index) =>
       createResultCard(result, runExactly, estimatedResults?.[index]),
     ),
-    ...[error && createErrorCard(error), outcome && createOutcomeCard(outcome)].filter(Boolean),
     ...notes.map((note) => createElement("div", { className: "muted" }, note)),
   );
+  failureCards.toReversed().forEach((card) => card.scrollIntoView({ block: "nearest" }));
   if (writes?.committed || writes?.unknown) {
     refreshSchema();
   }
@@ -137,6 +144,9 @@ export function restoreQueryPage() {
   setText(sessionStorage.getItem("draft") ?? "");
   history = JSON.parse(sessionStorage.getItem("history") ?? "[]");
   getElement("results").replaceChildren();
+  getElement("deadline").value = "";
+  getElement("sample").value = "";
+  setRunningRequest(null);
   showHistory();
 }
 

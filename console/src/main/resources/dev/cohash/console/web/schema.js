@@ -56,6 +56,8 @@ function showSchema() {
 
 export function clearSchema() {
   columns = [];
+  openTableNames.clear();
+  getElement("schema-filter").value = "";
   showSchema();
 }
 

@@ -247,7 +247,7 @@ class HttpApiTest {
                   connection,
                   "SELECT concat_ws(' ', user_name, state, partitions_included, detail) FROM cohash.queries WHERE query = '%s'"
                       .formatted(sql)))
-          .containsExactly("admin approximate 100 100 sampled");
+          .containsExactly("admin approximate 100 100 not sampled");
       assertThat(
               Sql.queryColumn(
                   connection,

@@ -74,6 +74,43 @@ class WebConsoleTest {
     page.findElement("#deadline option[value='1min']").click();
   }
 
+  @Test
+  void showsAFailureInTheWindowAfterLongResults() {
+    String queries = "SELECT * FROM generate_series(1, 500); ".repeat(3);
+    browser.executeScript("document.getElementById('sql').style.height = '850px'");
+
+    page.runSql(queries + "INSERT INTO absent VALUES (1)");
+    page.awaitText(".error", "absent");
+    assertThat(isInWindow(".error")).isTrue();
+    page.runSql(queries + "BEGIN; CREATE TABLE uncommitted (id integer)");
+    page.awaitText(".outcome", "Rolled back");
+    assertThat(isInWindow(".outcome")).isTrue();
+    assertThat(page.listTexts(".result")).hasSize(5);
+  }
+
+  @Test
+  void resetsTheSettingsAtALogout() {
+    page.findElement("#sample option[value='5']").click();
+    page.findElement("#schema-filter").sendKeys("salary");
+
+    page.findElement("#logout").click();
+    page.findElement("#user").clear();
+    page.findElement("#user").sendKeys("admin");
+    page.findElement("#password").sendKeys(TestCluster.PASSWORD, Keys.ENTER);
+    page.awaitText("#current-user", "admin");
+
+    for (String selector : List.of("#sample", "#deadline", "#schema-filter")) {
+      assertThat(page.findElement(selector).getDomProperty("value")).as(selector).isEmpty();
+    }
+  }
+
+  private static boolean isInWindow(String selector) {
+    return (Boolean)
+        browser.executeScript(
+            "const box = arguments[0].getBoundingClientRect(); return box.top >= 0 && box.bottom < innerHeight + 1",
+            page.findElement(selector));
+  }
+
   @AfterEach
   void checkForScriptErrorsAndPolicyViolations() {
     assertThat(browser.manage().logs().get(LogType.BROWSER))
