@@ -5,4 +5,3 @@
 - **Cause.** A `char` value is held without padding, which its length restores. These constants have no length, and were trimmed when they were parsed.
 - **Fix.** Such a constant is bound as a cast of its text, from which `Coercer.formatValue` already reads the spaces. Batch digests still cover the trimmed parameter, so that a resend matches a stored one.
 - **Test.** `PreparedStatementTest.keepsTrailingSpacesOfCharConstant`.
-- **Remaining difference.** Selected by itself, a `bpchar` without a length is displayed without trailing spaces.

@@ -101,7 +101,7 @@ final class BinderTest {
             null));
     assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
         .extracting(Variable::type)
-        .containsExactly(DataType.TIMESTAMP, charType);
+        .containsExactly(DataType.TIMESTAMP, DataType.PADDED_CHAR);
   }
 
   @ParameterizedTest

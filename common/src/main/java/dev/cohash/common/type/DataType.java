@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param precision the declared digit count of a numeric or character count of a string, or {@link
  *     #UNSPECIFIED}; computed numerics have none
  * @param scale the fractional digit count of every value of a numeric, or {@link #UNSPECIFIED} if
- *     it varies by value, as after a division; 0 for other kinds
+ *     it varies by value, as after a division; 0 for other types, except {@link #PADDED_CHAR}
  * @param elementType the element type of an array, otherwise null
  */
 @Interned
@@ -39,6 +39,12 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
    * The catalog's array of column numbers, whose text is separated by spaces. Only a result type.
    */
   public static final DataType INT2VECTOR = new DataType(TypeKind.ARRAY, 0, 0, SMALLINT);
+
+  /**
+   * A char without a length whose values keep their trailing spaces, which those of any other char
+   * type lack. Only a result or column type: expressions read it through a cast that removes them.
+   */
+  public static final DataType PADDED_CHAR = new DataType(TypeKind.CHAR, UNSPECIFIED, UNSPECIFIED, null);
 
   private static DataType createPlain(TypeKind kind) {
     return new DataType(kind, UNSPECIFIED, 0, null);

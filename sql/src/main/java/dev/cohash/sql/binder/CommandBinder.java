@@ -1,5 +1,10 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Call;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -123,19 +128,38 @@ public final class CommandBinder {
 
   private Statement bindCreateTableAs(Command.CreateTableAs create) {
     BoundQuery query = bindDefiningQuery(create.query(), create.columnNames());
-    // The scale of a computed numeric describes this result, and must not round later rows.
+    List<String> keyNames =
+        switch (create.definition().distribution()) {
+          case Command.DistributedBy clause -> clause.columnNames();
+          case Command.ColocateWith clause -> clause.parentKey().columnNames();
+          case null, default -> List.of();
+        };
     List<Field> fields =
-        query.fields().stream()
-            .map(
-                field ->
-                    field.value().type().hasUndeclaredScale()
-                        ? field.replaceValue(
-                            Expressions.createCast(field.value(), DataType.NUMERIC))
-                        : field)
-            .toList();
+        query.fields().stream().map(field -> field.replaceValue(removeComputedModifier(query.plan(), field.value(), keyNames.contains(field.name())))).toList();
+    BoundQuery rows = new PaddingRestorer(context).restorePadding(new BoundQuery(query.plan(), fields), index -> !keyNames.contains(fields.get(index).name()));
     return new TableBinder(context)
         .bindCreateTableAs(
-            create.definition(), create.temporary(), context.createQueryPlan(query.plan(), fields));
+            create.definition(), create.temporary(), context.createQueryPlan(rows.plan(), rows.fields()));
+  }
+
+  /**
+   * The scale of a computed numeric and the length of an aggregated char describe this result, and
+   * must not limit later rows. A char key keeps its length, since keys are hashed without padding.
+   */
+  private Expression removeComputedModifier(PlanNode plan, Expression value, boolean isKey) {
+    boolean isComputedChar = value.type().kind() == TypeKind.CHAR && context.dependsOnAggregate(value) && !isCastResult(plan, value) && !isKey;
+    return value.type().hasUndeclaredScale() || isComputedChar
+        ? Expressions.createCast(value, Types.removeModifiers(value.type()))
+        : value;
+  }
+
+  private static boolean isCastResult(PlanNode plan, Expression value) {
+    if (plan instanceof PlanNode.Project project && plan.getOutputs().contains(value)) {
+      return isCastResult(project.input(), project.assignments().get(plan.getOutputs().indexOf(value)).expression());
+    }
+    return value instanceof Call call
+        ? call.function() == ScalarFunction.CAST
+        : plan.getInputs().stream().anyMatch(input -> input.getOutputs().contains(value) && isCastResult(input, value));
   }
 
   /** Binds the query that gives a view or table its columns, the first of them {@code names}. */
@@ -156,7 +180,7 @@ public final class CommandBinder {
   }
 
   private QueryPlan bindResult(ParsedQuery parsed) {
-    BoundQuery query = new QueryBinder(context).bindQuery(parsed, Scope.createRoot(null));
+    BoundQuery query = new PaddingRestorer(context).restorePadding(new QueryBinder(context).bindQuery(parsed, Scope.createRoot(null)), _ -> true);
     return context.createQueryPlan(
         query.plan(),
         query.fields().stream()

@@ -1,5 +1,7 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.type.DataType;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -43,6 +45,13 @@ record Field(String name, Expression value, ColumnRole role) {
 
   static List<Field> fromVariables(List<Variable> variables) {
     return variables.stream().map(variable -> new Field(variable.name(), variable)).toList();
+  }
+
+  /** Returns the fields by which expressions read the {@code columns} of a table. */
+  static List<Field> fromColumns(List<Variable> columns) {
+    return columns.stream()
+        .map(column -> new Field(column.name(), column.type().equals(DataType.PADDED_CHAR) ? Expressions.createCast(column, DataType.createChar(DataType.UNSPECIFIED)) : column))
+        .toList();
   }
 
   static List<Expression> getValues(List<Field> fields) {

@@ -183,7 +183,7 @@ final class FromBinder {
     List<Variable> outputs = createVariables(table.columns());
     return new Source(
         Plans.createValues(outputs, table.rows().get()),
-        Namespace.fromRelation(table.name(), Field.fromVariables(outputs), List.of()));
+        Namespace.fromRelation(table.name(), Field.fromColumns(outputs), List.of()));
   }
 
   Source bindTable(Table table) {
@@ -195,7 +195,7 @@ final class FromBinder {
         new PlanNode.Scan(table.id(), columnIndexes, outputs),
         Namespace.fromRelation(
             table.name(),
-            Field.fromVariables(outputs),
+            Field.fromColumns(outputs),
             table.primaryKey().stream().map(columnIndexes::indexOf).<Expression>map(outputs::get).toList()));
   }
 

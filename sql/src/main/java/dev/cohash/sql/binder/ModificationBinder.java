@@ -1,5 +1,6 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.type.DataType;
 import java.util.Iterator;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
@@ -264,6 +265,9 @@ final class ModificationBinder {
                         .toList(),
                 column -> column)
             : binder.bindQuery(insert.source(), rootScope);
+    source =
+        new PaddingRestorer(context)
+            .restorePadding(source, position -> position < targets.size() && table.columns().get(targets.get(position)).type().equals(DataType.PADDED_CHAR));
     if (source.fields().size() < insert.columnNames().size()) {
       throw createError(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }

@@ -287,6 +287,10 @@ final class StatementContext {
         sharedDependences.findDependences(root));
   }
 
+  boolean hasSharedDependences(PlanNode plan) {
+    return !sharedDependences.findDependences(plan).isEmpty();
+  }
+
   /** Returns a plan that outputs one new variable for each of {@code fields}. */
   PlanNode projectFields(PlanNode input, List<Field> fields) {
     List<Assignment> assignments = new ArrayList<>();

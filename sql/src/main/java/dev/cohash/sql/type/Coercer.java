@@ -1,5 +1,6 @@
 package dev.cohash.sql.type;
 
+import java.util.function.UnaryOperator;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -124,6 +125,9 @@ public final class Coercer {
               .formatted(column.name(), describeType(type), describeType(expression.type())),
           "You will need to rewrite or cast the expression.");
     }
+    if (type.equals(DataType.PADDED_CHAR) && !expression.type().equals(type)) {
+      return Expressions.createCast(formatValue(convertValue(expression, Types.removeModifiers(type))), type);
+    }
     if (type.kind().isString()
         && type.precision() != DataType.UNSPECIFIED
         && !isUnknown(expression)
@@ -231,28 +235,33 @@ public final class Coercer {
 
   /** Returns the text of {@code expression} as its output function writes it. */
   public Expression formatValue(Expression expression) {
+    return formatValue(expression, _ -> { throw createPaddingError(); });
+  }
+
+  /** {@code fallback} formats each char within {@code expression} that does not show its padding. */
+  public Expression formatValue(Expression expression, UnaryOperator<Expression> fallback) {
     DataType type = expression.type();
     Expression text = convertValue(expression, DataType.TEXT);
     if (type.kind() == TypeKind.BOOLEAN) {
       return createCall(DataType.TEXT, ScalarFunction.LEFT, text, Constants.createInteger(1));
     }
-    if (type.kind() != TypeKind.CHAR) {
+    if (type.kind() != TypeKind.CHAR || type.equals(DataType.PADDED_CHAR)) {
       return text;
     }
     return type.precision() == DataType.UNSPECIFIED
-        ? formatBySources(expression)
+        ? formatBySources(expression, fallback)
         : createCall(
             DataType.TEXT, ScalarFunction.RPAD, text, Constants.createInteger(type.precision()));
   }
 
   /** A {@code char} value has no padding, so without a length only its source determines that. */
-  private Expression formatBySources(Expression expression) {
+  private Expression formatBySources(Expression expression, UnaryOperator<Expression> fallback) {
     return switch (expression) {
       case Literal _ -> convertValue(expression, DataType.TEXT);
       case Call(_, ScalarFunction function, List<Expression> arguments)
           when function == ScalarFunction.CAST ->
           arguments.getFirst().type().kind().isString()
-              ? formatValue(arguments.getFirst())
+              ? formatValue(arguments.getFirst(), fallback)
               : convertValue(expression, DataType.TEXT);
       case Call(_, ScalarFunction function, List<Expression> arguments)
           when function == ScalarFunction.CASE || function == ScalarFunction.COALESCE ->
@@ -260,9 +269,9 @@ public final class Coercer {
               DataType.TEXT,
               function,
               arguments.stream()
-                  .map(item -> item.type().kind() == TypeKind.CHAR ? formatValue(item) : item)
+                  .map(item -> item.type().kind() == TypeKind.CHAR ? formatValue(item, fallback) : item)
                   .toList());
-      default -> throw createPaddingError();
+      default -> fallback.apply(expression);
     };
   }
 

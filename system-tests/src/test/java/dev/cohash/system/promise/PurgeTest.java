@@ -51,7 +51,7 @@ class PurgeTest {
         connection,
         """
         CREATE TABLE customers (note text, id bigint PRIMARY KEY, born date, salary bigint, score integer)
-          WITH (split_threshold = 100);
+          DISTRIBUTED BY (id) WITH (split_threshold = 100);
         CREATE TABLE orders (id bigint PRIMARY KEY, customer_id bigint) COLOCATE WITH customers (customer_id);
         CREATE TABLE stores (id integer PRIMARY KEY) DISTRIBUTED REPLICATED;
         INSERT INTO stores VALUES (1);
