@@ -312,7 +312,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
         .map(
             replica ->
                 new AuditReplica.Audit(
-                    Map.of(Fixtures.TABLE_ID, (long) replica.deltas().hashCode()), Map.of(),
+                    Map.of(Fixtures.TABLE_ID, (long) replica.deltas().hashCode()),
+                    Map.of(),
                     replica.deltas().contains(DAMAGED_DELTA) ? 0.01 : 0));
   }
 

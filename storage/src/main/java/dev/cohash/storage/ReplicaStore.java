@@ -1,7 +1,5 @@
 package dev.cohash.storage;
 
-import dev.cohash.storage.segment.TableLayout;
-import java.util.stream.Collectors;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.error.SqlException;
@@ -22,6 +20,7 @@ import dev.cohash.storage.replica.PartitionImport;
 import dev.cohash.storage.replica.ReplicaDigest;
 import dev.cohash.storage.replica.ReplicaSet;
 import dev.cohash.storage.replica.Scrubber;
+import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.staging.StagingArea;
 import dev.cohash.storage.staging.StagingWriter;
 import dev.cohash.storage.statistics.ReplicaFamilies;
@@ -34,6 +33,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The partition replicas and staged deltas of one node. Thread-safe. {@link #findSnapshot}, {@link
@@ -366,9 +366,10 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Deletes every data file that holds a value of a deleted row, a dropped table or one of {@code droppedColumns} (indexes by table id), after rewriting its
-   * live rows, and forgets the versions that were superseded by {@code loadVersion}. Call it only
-   * when every replica is intact, because it also deletes the files of damaged ones.
+   * Deletes every data file that holds a value of a deleted row, a dropped table or one of {@code
+   * droppedColumns} (indexes by table id), after rewriting its live rows, and forgets the versions
+   * that were superseded by {@code loadVersion}. Call it only when every replica is intact, because
+   * it also deletes the files of damaged ones.
    *
    * @return false if a replica was lost meanwhile. Its files are then kept, and the purge is
    *     incomplete.

@@ -22,7 +22,8 @@ class FailedDeletionTest {
       disk.setFailsDeletions(true);
       store.dropPartitions(Set.of(0));
       store.listStagingIds().forEach(store::dropStagedBatch);
-      assertThatThrownBy(() -> store.purgeReplicas(2, Map.of())).hasMessageContaining("Input/output error");
+      assertThatThrownBy(() -> store.purgeReplicas(2, Map.of()))
+          .hasMessageContaining("Input/output error");
       disk.setFailsDeletions(false);
       store.purgeReplicas(2, Map.of());
 

@@ -125,7 +125,10 @@ public final class TypeLimits {
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
           "invalid byte sequence for encoding \"UTF8\": 0x00");
     }
-    String value = type.kind() == TypeKind.CHAR && !type.equals(DataType.PADDED_CHAR) ? SPACE.trimTrailingFrom(text) : text;
+    String value =
+        type.kind() == TypeKind.CHAR && !type.equals(DataType.PADDED_CHAR)
+            ? SPACE.trimTrailingFrom(text)
+            : text;
     int maxLength = type.precision();
     if (maxLength == DataType.UNSPECIFIED || value.codePointCount(0, value.length()) <= maxLength) {
       return value;

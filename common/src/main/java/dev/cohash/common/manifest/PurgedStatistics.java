@@ -18,29 +18,38 @@ public final class PurgedStatistics {
   private PurgedStatistics() {}
 
   /**
-   * Returns {@code recorded} with the bounds and sums of {@code live}, which describes the same rows
-   * and no removed value. A table that shows no removed value is unchanged.
+   * Returns {@code recorded} with the bounds and sums of {@code live}, which describes the same
+   * rows and no removed value. A table that shows no removed value is unchanged.
    */
-  public static PartitionStatistics purgeStatistics(PartitionStatistics recorded, PartitionStatistics live) {
+  public static PartitionStatistics purgeStatistics(
+      PartitionStatistics recorded, PartitionStatistics live) {
     return new PartitionStatistics(
         ImmutableMap.copyOf(
-            Maps.transformEntries(recorded.tables(), (tableId, table) -> purgeTable(table, live.getTable(tableId)))));
+            Maps.transformEntries(
+                recorded.tables(), (tableId, table) -> purgeTable(table, live.getTable(tableId)))));
   }
 
   /** Returns the statistics of the same rows with NULL in {@code columnIndexesByTableId}. */
-  public static PartitionStatistics eraseColumns(PartitionStatistics statistics, Map<Integer, Set<Integer>> columnIndexesByTableId) {
+  public static PartitionStatistics eraseColumns(
+      PartitionStatistics statistics, Map<Integer, Set<Integer>> columnIndexesByTableId) {
     return new PartitionStatistics(
         ImmutableMap.copyOf(
             Maps.transformEntries(
                 statistics.tables(),
-                (tableId, table) -> eraseColumns(table, columnIndexesByTableId.getOrDefault(tableId, Set.of())))));
+                (tableId, table) ->
+                    eraseColumns(table, columnIndexesByTableId.getOrDefault(tableId, Set.of())))));
   }
 
   private static TableStatistics eraseColumns(TableStatistics table, Set<Integer> columnIndexes) {
     return new TableStatistics(
         table.rowCount(),
         table.maxFamilyRowCount(),
-        mapColumns(table, index -> columnIndexes.contains(index) ? ColumnStatistics.describeNulls(table.rowCount()) : table.getColumn(index)),
+        mapColumns(
+            table,
+            index ->
+                columnIndexes.contains(index)
+                    ? ColumnStatistics.describeNulls(table.rowCount())
+                    : table.getColumn(index)),
         table.removedRowCount(),
         table.hasVerifiedSums());
   }
@@ -86,7 +95,8 @@ public final class PurgedStatistics {
    * A replica cannot measure the families of every table, so the recorded bound stays, but rounded:
    * it may equal a removed value.
    */
-  private static ColumnStatistics purgeColumn(TableStatistics recorded, int columnIndex, ColumnStatistics live) {
+  private static ColumnStatistics purgeColumn(
+      TableStatistics recorded, int columnIndex, ColumnStatistics live) {
     double magnitude = Math.max(0, Math.max(-live.min(), live.max()));
     double familyBound =
         Math.min(
@@ -95,7 +105,8 @@ public final class PurgedStatistics {
     return new ColumnStatistics(live.nullCount(), live.min(), live.max(), live.sum(), familyBound);
   }
 
-  private static List<ColumnStatistics> mapColumns(TableStatistics table, IntFunction<ColumnStatistics> mapper) {
+  private static List<ColumnStatistics> mapColumns(
+      TableStatistics table, IntFunction<ColumnStatistics> mapper) {
     return IntStream.range(0, table.columns().size()).mapToObj(mapper).toList();
   }
 }

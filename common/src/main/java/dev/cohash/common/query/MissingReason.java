@@ -1,7 +1,6 @@
 package dev.cohash.common.query;
 
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -22,7 +21,8 @@ public enum MissingReason {
   }
 
   /** {@code includesPartlyRead} states that some of the counted partitions were read in part. */
-  public static String formatCounts(Map<MissingReason, Integer> counts, boolean includesPartlyRead) {
+  public static String formatCounts(
+      Map<MissingReason, Integer> counts, boolean includesPartlyRead) {
     return Arrays.stream(values())
         .filter(reason -> counts.getOrDefault(reason, 0) > 0)
         .map(
@@ -30,11 +30,11 @@ public enum MissingReason {
                 counts.get(reason)
                     + " "
                     + switch (reason) {
- case SAMPLED -> includesPartlyRead ? "not fully sampled" : "not sampled";
- case DOWN -> "down";
- case LATE -> "late";
- case CUT_OFF -> "late while running";
-})
+                      case SAMPLED -> includesPartlyRead ? "not fully sampled" : "not sampled";
+                      case DOWN -> "down";
+                      case LATE -> "late";
+                      case CUT_OFF -> "late while running";
+                    })
         .collect(Collectors.joining(", "));
   }
 }

@@ -44,7 +44,8 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
    * A char without a length whose values keep their trailing spaces, which those of any other char
    * type lack. Only a result or column type: expressions read it through a cast that removes them.
    */
-  public static final DataType PADDED_CHAR = new DataType(TypeKind.CHAR, UNSPECIFIED, UNSPECIFIED, null);
+  public static final DataType PADDED_CHAR =
+      new DataType(TypeKind.CHAR, UNSPECIFIED, UNSPECIFIED, null);
 
   private static DataType createPlain(TypeKind kind) {
     return new DataType(kind, UNSPECIFIED, 0, null);

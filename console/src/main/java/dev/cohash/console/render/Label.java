@@ -66,11 +66,7 @@ public record Label(
         readsPartitionsInPart() ? percentIncluded + "% of the data, from " : "",
         partitionsIncluded,
         partitionsTotal,
-        reasons == null
-            ? ""
-            : " ("
-                + reasons.replaceAll("(?<=\\d)(?=\\d{3} )", ",")
-                + ")",
+        reasons == null ? "" : " (" + reasons.replaceAll("(?<=\\d)(?=\\d{3} )", ",") + ")",
         loadVersion);
   }
 

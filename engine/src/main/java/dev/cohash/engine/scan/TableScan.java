@@ -1,6 +1,5 @@
 package dev.cohash.engine.scan;
 
-import java.util.List;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
@@ -8,6 +7,7 @@ import dev.cohash.engine.operator.Operator;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.TableSnapshot;
 import dev.cohash.storage.table.ValueBounds;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

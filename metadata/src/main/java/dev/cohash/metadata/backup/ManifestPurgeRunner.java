@@ -1,25 +1,26 @@
 package dev.cohash.metadata.backup;
 
-import dev.cohash.metadata.state.StatisticsTracker;
-import com.google.common.collect.Iterables;
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.StatisticsTracker;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.backup.ReadStatistics;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.Map;
-import dev.cohash.rpc.Futures;
-import dev.cohash.metadata.state.Command;
-import dev.cohash.rpc.backup.ReadStatistics;
-import dev.cohash.common.error.SqlState;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.manifest.Manifest;
+
 /** Replaces the manifest's statistics by those of the replicas, once the nodes are purged. */
 final class ManifestPurgeRunner {
   /** Keeps a command below about a mebibyte. */
@@ -43,7 +44,10 @@ final class ManifestPurgeRunner {
     Stopwatch sinceProgress = Stopwatch.createStarted();
     while (!remainingIndexes.isEmpty()) {
       int previousCount = remainingIndexes.size();
-      context.store().trackStatistics(tracker -> commitStatistics(tracker, readStatistics(tracker.getBaseManifest())));
+      context
+          .store()
+          .trackStatistics(
+              tracker -> commitStatistics(tracker, readStatistics(tracker.getBaseManifest())));
       if (remainingIndexes.size() < previousCount) {
         sinceProgress.reset().start();
       } else if (sinceProgress.elapsed().compareTo(PROGRESS_TIMEOUT) < 0) {
@@ -51,7 +55,8 @@ final class ManifestPurgeRunner {
       } else {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the nodes are purged, but not the statistics of %d partitions".formatted(previousCount),
+            "the nodes are purged, but not the statistics of %d partitions"
+                .formatted(previousCount),
             "See cohash.nodes, and repeat the statement.");
       }
     }
@@ -63,11 +68,17 @@ final class ManifestPurgeRunner {
     int columnCount = 0;
     for (int partitionIndex : remainingIndexes) {
       PartitionEntry entry = manifest.getEntry(partitionIndex);
-      List<Integer> nodeIds = context.store().getState().placement().getReplicaNodeIds(partitionIndex);
+      List<Integer> nodeIds =
+          context.store().getState().placement().getReplicaNodeIds(partitionIndex);
       contentIdsByNode
-          .computeIfAbsent(nodeIds.get(ThreadLocalRandom.current().nextInt(nodeIds.size())), _ -> new TreeMap<>())
+          .computeIfAbsent(
+              nodeIds.get(ThreadLocalRandom.current().nextInt(nodeIds.size())),
+              _ -> new TreeMap<>())
           .put(partitionIndex, entry.contentId());
-      columnCount += entry.statistics().tables().values().stream().mapToInt(table -> table.columns().size() + 1).sum();
+      columnCount +=
+          entry.statistics().tables().values().stream()
+              .mapToInt(table -> table.columns().size() + 1)
+              .sum();
       if (columnCount >= MAX_ROUND_COLUMN_COUNT) {
         break;
       }
@@ -76,14 +87,21 @@ final class ManifestPurgeRunner {
     Futures.awaitResult(
             Futures.collectSuccesses(
                 contentIdsByNode.entrySet(),
-                node -> context.sendRequest(node.getKey(), new ReadStatistics(manifest.loadVersion(), node.getValue()))))
+                node ->
+                    context.sendRequest(
+                        node.getKey(),
+                        new ReadStatistics(manifest.loadVersion(), node.getValue()))))
         .values()
         .forEach(response -> statistics.putAll(response.statisticsByPartition()));
     return statistics;
   }
 
-  /** A batch that commits while the command is in flight rejects it; a smaller one is hit less often. */
-  private void commitStatistics(StatisticsTracker tracker, NavigableMap<Integer, PartitionStatistics> statistics) {
+  /**
+   * A batch that commits while the command is in flight rejects it; a smaller one is hit less
+   * often.
+   */
+  private void commitStatistics(
+      StatisticsTracker tracker, NavigableMap<Integer, PartitionStatistics> statistics) {
     if (statistics.isEmpty()) {
       return;
     }

@@ -25,7 +25,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Removes the values of deleted and replaced rows, and of dropped tables and columns, from the disks of all processes. */
+/**
+ * Removes the values of deleted and replaced rows, and of dropped tables and columns, from the
+ * disks of all processes.
+ */
 public record PurgeRunner(MaintenanceContext context) {
   /**
    * Asks a coordinator for a snapshot of the latest state, which deletes the log segments that it
@@ -59,7 +62,10 @@ public record PurgeRunner(MaintenanceContext context) {
 
   /** Returns the import revision at which each node is purged, by node id. */
   private Map<Integer, Long> purgeNodes(
-      MetadataState state, long loadVersion, Map<Integer, Set<Integer>> droppedColumns, Map<Integer, Long> purgedRevisions) {
+      MetadataState state,
+      long loadVersion,
+      Map<Integer, Set<Integer>> droppedColumns,
+      Map<Integer, Long> purgedRevisions) {
     long jobId = ThreadLocalRandom.current().nextLong();
     Map<Integer, SqlException> failures = new TreeMap<>();
     Map<Integer, JobStatus> results =
@@ -68,7 +74,11 @@ public record PurgeRunner(MaintenanceContext context) {
                 state.membership().nodes().keySet(),
                 nodeId ->
                     new PurgeReplicas(
-                        jobId, loadVersion, state.revision(), droppedColumns, purgedRevisions.get(nodeId))),
+                        jobId,
+                        loadVersion,
+                        state.revision(),
+                        droppedColumns,
+                        purgedRevisions.get(nodeId))),
             failures);
     if (!failures.isEmpty()) {
       throw failures.values().iterator().next();

@@ -49,7 +49,9 @@ public record KeyRanges(long[] bounds) {
         : new KeyRanges(new long[] {bounds[0], bounds[bounds.length - 1]});
   }
 
-  /** Returns at most one range, which covers these and keeps only the leading bits of their ends. */
+  /**
+   * Returns at most one range, which covers these and keeps only the leading bits of their ends.
+   */
   public KeyRanges roundOutward() {
     if (bounds.length == 0) {
       return this;

@@ -41,7 +41,14 @@ public record TableWrite(
 
   /** See {@link KeyRanges#roundOutward}. */
   public TableWrite roundKeyRanges() {
-    return new TableWrite(tableId, keys.roundOutward(), removesRows, readVersion, parentKeys.roundOutward(), keyHashes.roundOutward(), isTruncation);
+    return new TableWrite(
+        tableId,
+        keys.roundOutward(),
+        removesRows,
+        readVersion,
+        parentKeys.roundOutward(),
+        keyHashes.roundOutward(),
+        isTruncation);
   }
 
   public boolean overlapsWith(TableWrite other) {

@@ -78,7 +78,8 @@ final class NodeRemovalPlanner {
   private CompletableFuture<Boolean> startPurge(MetadataState state, int nodeId) {
     // With the revision as its id, a job is shared by coordinators that both act as the leader.
     PurgeReplicas request =
-        new PurgeReplicas(state.revision(), state.getLoadVersion(), state.revision(), Map.of(), null);
+        new PurgeReplicas(
+            state.revision(), state.getLoadVersion(), state.revision(), Map.of(), null);
     return pollPurge(state.membership().getNode(nodeId), request)
         .exceptionally(
             failure -> {

@@ -322,8 +322,7 @@ final class StateEditor {
       checkArgument(partitionIndexes.add(partitionIndex), "partition %s repeats", partitionIndex);
       delta.statistics().tables().forEach(this::checkAddedColumns);
       PartitionEntry previous = manifest.getEntry(partitionIndex);
-      PartitionEntry entry =
-previous.applyChange(commit.stagingId(), delta.statistics());
+      PartitionEntry entry = previous.applyChange(commit.stagingId(), delta.statistics());
       if (partitionIndex == PartitionEntry.REPLICATED_PARTITION_INDEX) {
         replicatedEntry = entry;
       } else {
@@ -531,7 +530,8 @@ previous.applyChange(commit.stagingId(), delta.statistics());
   }
 
   void purgeSplitRows() {
-    manifest = ManifestPurger.purgeSplitRows(manifest, original.getCatalog(original.getVisibleVersion()));
+    manifest =
+        ManifestPurger.purgeSplitRows(manifest, original.getCatalog(original.getVisibleVersion()));
   }
 
   private void beginIncarnations(List<Integer> nodeIds, long processId) {

@@ -1,25 +1,25 @@
 package dev.cohash.node.backup;
 
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.rpc.backup.ReadStatistics;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.backup.JobStatus;
 import dev.cohash.rpc.backup.PurgeReplicas;
+import dev.cohash.rpc.backup.ReadStatistics;
 import dev.cohash.rpc.backup.WriteBackup;
 import dev.cohash.storage.ReplicaStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,7 +63,10 @@ public final class MaintenanceService implements AutoCloseable {
         PurgeReplicas.class, request -> pollJob(request.jobId(), () -> purgeReplicas(request)));
     transport.registerRequestHandler(
         ReadStatistics.class,
-        request -> replication.awaitVersion(request.loadVersion()).thenApplyAsync(_ -> readStatistics(request), executor));
+        request ->
+            replication
+                .awaitVersion(request.loadVersion())
+                .thenApplyAsync(_ -> readStatistics(request), executor));
   }
 
   /** Interrupts the jobs, and returns when they have stopped writing. */
@@ -87,9 +90,14 @@ public final class MaintenanceService implements AutoCloseable {
 
   private ReadStatistics.Response readStatistics(ReadStatistics request) {
     Map<Integer, PartitionStatistics> statistics = new TreeMap<>();
-    request.contentIds().forEach(
-        (partitionIndex, contentId) ->
-            store.findSnapshot(partitionIndex, contentId).ifPresent(snapshot -> statistics.put(partitionIndex, snapshot.getStatistics())));
+    request
+        .contentIds()
+        .forEach(
+            (partitionIndex, contentId) ->
+                store
+                    .findSnapshot(partitionIndex, contentId)
+                    .ifPresent(
+                        snapshot -> statistics.put(partitionIndex, snapshot.getStatistics())));
     return new ReadStatistics.Response(statistics);
   }
 

@@ -180,7 +180,8 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
 
   @Override
   public Optional<AuditReplica.Audit> auditReplica(AuditReplica request) {
-    Map<Integer, Set<Integer>> erasedColumns = store.findErasedColumns(request.partitionIndex(), request.contentId());
+    Map<Integer, Set<Integer>> erasedColumns =
+        store.findErasedColumns(request.partitionIndex(), request.contentId());
     Optional<Double> deviation =
         request.measuresDeviation()
             ? store.measureDeviation(request.partitionIndex(), request.contentId())
@@ -190,8 +191,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
             store
                 .hashTables(request.partitionIndex(), request.contentId())
                 // A purge may have replaced the version meanwhile.
-.filter(_ -> erasedColumns.equals(store.findErasedColumns(request.partitionIndex(), request.contentId())))
-.map(hashes -> new AuditReplica.Audit(hashes, erasedColumns, value)));
+                .filter(
+                    _ ->
+                        erasedColumns.equals(
+                            store.findErasedColumns(request.partitionIndex(), request.contentId())))
+                .map(hashes -> new AuditReplica.Audit(hashes, erasedColumns, value)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.cohash.node.replication;
 
-import java.util.Objects;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import dev.cohash.rpc.Futures;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +68,14 @@ final class DisputeResolver {
    * ignored. So is one of which a purge has erased a column on only one node.
    */
   static boolean haveSameRows(AuditReplica.Audit first, AuditReplica.Audit second) {
-    return Maps.difference(first.tableHashes(), second.tableHashes()).entriesDiffering().keySet().stream().noneMatch(tableId -> Objects.equals(first.erasedColumns().get(tableId), second.erasedColumns().get(tableId)));
+    return Maps.difference(first.tableHashes(), second.tableHashes())
+        .entriesDiffering()
+        .keySet()
+        .stream()
+        .noneMatch(
+            tableId ->
+                Objects.equals(
+                    first.erasedColumns().get(tableId), second.erasedColumns().get(tableId)));
   }
 
   /** Records that the replica of a partition differs from that of {@code peer}, on both nodes. */

@@ -1,8 +1,8 @@
 package dev.cohash.rpc.backup;
 
-import java.util.Set;
-import java.util.Map;
 import dev.cohash.rpc.Request;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,5 +15,9 @@ import org.jspecify.annotations.Nullable;
  *     nothing to do unless it has copied a replica since.
  */
 public record PurgeReplicas(
-    long jobId, long loadVersion, long revision, Map<Integer, Set<Integer>> droppedColumns, @Nullable Long purgedImportRevision)
+    long jobId,
+    long loadVersion,
+    long revision,
+    Map<Integer, Set<Integer>> droppedColumns,
+    @Nullable Long purgedImportRevision)
     implements Request<JobStatus> {}

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param contentIds by partition index, as of {@code loadVersion}
  */
-public record ReadStatistics(long loadVersion, Map<Integer, Long> contentIds) implements Request<ReadStatistics.Response> {
+public record ReadStatistics(long loadVersion, Map<Integer, Long> contentIds)
+    implements Request<ReadStatistics.Response> {
   public record Response(Map<Integer, PartitionStatistics> statisticsByPartition) {}
 }

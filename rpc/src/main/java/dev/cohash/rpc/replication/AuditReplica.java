@@ -1,8 +1,8 @@
 package dev.cohash.rpc.replication;
 
-import java.util.Set;
 import dev.cohash.rpc.Request;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Has a node scan one version of a replica. Fails with 55000 if the node lacks that version.
@@ -18,5 +18,6 @@ public record AuditReplica(int partitionIndex, long contentId, boolean measuresD
    * @param erasedColumns by table id; two hashes are comparable only if these are equal
    * @param deviation the relative distance of the rows from their recorded statistics, if measured
    */
-  public record Audit(Map<Integer, Long> tableHashes, Map<Integer, Set<Integer>> erasedColumns, double deviation) {}
+  public record Audit(
+      Map<Integer, Long> tableHashes, Map<Integer, Set<Integer>> erasedColumns, double deviation) {}
 }

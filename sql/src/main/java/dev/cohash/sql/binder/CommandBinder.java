@@ -1,10 +1,5 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.type.TypeKind;
-import dev.cohash.common.plan.ScalarFunction;
-import dev.cohash.common.plan.Expression;
-import dev.cohash.common.plan.Call;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -15,9 +10,14 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.context.SystemTable;
@@ -135,11 +135,23 @@ public final class CommandBinder {
           case null, default -> List.of();
         };
     List<Field> fields =
-        query.fields().stream().map(field -> field.replaceValue(removeComputedModifier(query.plan(), field.value(), keyNames.contains(field.name())))).toList();
-    BoundQuery rows = new PaddingRestorer(context).restorePadding(new BoundQuery(query.plan(), fields), index -> !keyNames.contains(fields.get(index).name()));
+        query.fields().stream()
+            .map(
+                field ->
+                    field.replaceValue(
+                        removeComputedModifier(
+                            query.plan(), field.value(), keyNames.contains(field.name()))))
+            .toList();
+    BoundQuery rows =
+        new PaddingRestorer(context)
+            .restorePadding(
+                new BoundQuery(query.plan(), fields),
+                index -> !keyNames.contains(fields.get(index).name()));
     return new TableBinder(context)
         .bindCreateTableAs(
-            create.definition(), create.temporary(), context.createQueryPlan(rows.plan(), rows.fields()));
+            create.definition(),
+            create.temporary(),
+            context.createQueryPlan(rows.plan(), rows.fields()));
   }
 
   /**
@@ -147,7 +159,11 @@ public final class CommandBinder {
    * must not limit later rows. A char key keeps its length, since keys are hashed without padding.
    */
   private Expression removeComputedModifier(PlanNode plan, Expression value, boolean isKey) {
-    boolean isComputedChar = value.type().kind() == TypeKind.CHAR && context.dependsOnAggregate(value) && !isCastResult(plan, value) && !isKey;
+    boolean isComputedChar =
+        value.type().kind() == TypeKind.CHAR
+            && context.dependsOnAggregate(value)
+            && !isCastResult(plan, value)
+            && !isKey;
     return value.type().hasUndeclaredScale() || isComputedChar
         ? Expressions.createCast(value, Types.removeModifiers(value.type()))
         : value;
@@ -155,11 +171,14 @@ public final class CommandBinder {
 
   private static boolean isCastResult(PlanNode plan, Expression value) {
     if (plan instanceof PlanNode.Project project && plan.getOutputs().contains(value)) {
-      return isCastResult(project.input(), project.assignments().get(plan.getOutputs().indexOf(value)).expression());
+      return isCastResult(
+          project.input(),
+          project.assignments().get(plan.getOutputs().indexOf(value)).expression());
     }
     return value instanceof Call call
         ? call.function() == ScalarFunction.CAST
-        : plan.getInputs().stream().anyMatch(input -> input.getOutputs().contains(value) && isCastResult(input, value));
+        : plan.getInputs().stream()
+            .anyMatch(input -> input.getOutputs().contains(value) && isCastResult(input, value));
   }
 
   /** Binds the query that gives a view or table its columns, the first of them {@code names}. */
@@ -180,7 +199,10 @@ public final class CommandBinder {
   }
 
   private QueryPlan bindResult(ParsedQuery parsed) {
-    BoundQuery query = new PaddingRestorer(context).restorePadding(new QueryBinder(context).bindQuery(parsed, Scope.createRoot(null)), _ -> true);
+    BoundQuery query =
+        new PaddingRestorer(context)
+            .restorePadding(
+                new QueryBinder(context).bindQuery(parsed, Scope.createRoot(null)), _ -> true);
     return context.createQueryPlan(
         query.plan(),
         query.fields().stream()

@@ -1,7 +1,5 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.common.plan.Expressions;
-import dev.cohash.common.type.DataType;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -10,7 +8,9 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,7 +50,13 @@ record Field(String name, Expression value, ColumnRole role) {
   /** Returns the fields by which expressions read the {@code columns} of a table. */
   static List<Field> fromColumns(List<Variable> columns) {
     return columns.stream()
-        .map(column -> new Field(column.name(), column.type().equals(DataType.PADDED_CHAR) ? Expressions.createCast(column, DataType.createChar(DataType.UNSPECIFIED)) : column))
+        .map(
+            column ->
+                new Field(
+                    column.name(),
+                    column.type().equals(DataType.PADDED_CHAR)
+                        ? Expressions.createCast(column, DataType.createChar(DataType.UNSPECIFIED))
+                        : column))
         .toList();
   }
 

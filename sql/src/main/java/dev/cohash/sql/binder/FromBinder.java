@@ -189,14 +189,19 @@ final class FromBinder {
   Source bindTable(Table table) {
     context.recordUserTable();
     int columnCount = getVisibleColumnCount(table.name(), table.columns().size());
-    List<Integer> columnIndexes = table.listColumnIndexes().stream().filter(index -> index < columnCount).toList();
-    List<Variable> outputs = createVariables(columnIndexes.stream().map(table.columns()::get).toList());
+    List<Integer> columnIndexes =
+        table.listColumnIndexes().stream().filter(index -> index < columnCount).toList();
+    List<Variable> outputs =
+        createVariables(columnIndexes.stream().map(table.columns()::get).toList());
     return new Source(
         new PlanNode.Scan(table.id(), columnIndexes, outputs),
         Namespace.fromRelation(
             table.name(),
             Field.fromColumns(outputs),
-            table.primaryKey().stream().map(columnIndexes::indexOf).<Expression>map(outputs::get).toList()));
+            table.primaryKey().stream()
+                .map(columnIndexes::indexOf)
+                .<Expression>map(outputs::get)
+                .toList()));
   }
 
   static BoundQuery bindViewQuery(StatementContext context, View view) {

@@ -1,7 +1,5 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.common.type.DataType;
-import java.util.Iterator;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -22,6 +20,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;
@@ -35,6 +34,7 @@ import dev.cohash.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,7 +267,15 @@ final class ModificationBinder {
             : binder.bindQuery(insert.source(), rootScope);
     source =
         new PaddingRestorer(context)
-            .restorePadding(source, position -> position < targets.size() && table.columns().get(targets.get(position)).type().equals(DataType.PADDED_CHAR));
+            .restorePadding(
+                source,
+                position ->
+                    position < targets.size()
+                        && table
+                            .columns()
+                            .get(targets.get(position))
+                            .type()
+                            .equals(DataType.PADDED_CHAR));
     if (source.fields().size() < insert.columnNames().size()) {
       throw createError(SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }

@@ -1,26 +1,28 @@
 package dev.cohash.sql.binder;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import dev.cohash.common.plan.Variable;
+
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
-import dev.cohash.sql.type.Coercer;
-import dev.cohash.common.plan.ColumnRole;
-import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.sql.type.Coercer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
 /**
  * Restores the trailing spaces of a query's outputs of type char without a length. A plan computes
- * such values without spaces, so that comparisons ignore them. This adds a text variable beside each,
- * from the expression that shows its padding up to the result.
+ * such values without spaces, so that comparisons ignore them. This adds a text variable beside
+ * each, from the expression that shows its padding up to the result.
  */
 final class PaddingRestorer {
   private static final DataType TRIMMED_CHAR = DataType.createChar(DataType.UNSPECIFIED);
@@ -34,20 +36,29 @@ final class PaddingRestorer {
     this.context = context;
   }
 
-  /** Gives {@link DataType#PADDED_CHAR} to each such field, at an index that {@code isSelected} accepts, whose padding can be derived. */
+  /**
+   * Gives {@link DataType#PADDED_CHAR} to each such field, at an index that {@code isSelected}
+   * accepts, whose padding can be derived.
+   */
   BoundQuery restorePadding(BoundQuery query, IntPredicate isSelected) {
     PlanNode plan = query.plan();
     List<Field> fields = new ArrayList<>();
     for (Field field : query.fields()) {
       Optional<PaddedValue> padded =
           field.value().type().equals(TRIMMED_CHAR)
-                  && isSelected.test(fields.size()) && field.role() == ColumnRole.VALUE
+                  && isSelected.test(fields.size())
+                  && field.role() == ColumnRole.VALUE
                   // The copies of a shared subplan must stay equal, to break their ties alike.
                   && !context.hasSharedDependences(plan)
               ? padExpression(plan, field.value())
               : Optional.empty();
       plan = padded.map(PaddedValue::plan).orElse(plan);
-      fields.add(padded.map(value -> field.replaceValue(Expressions.createCast(value.text, DataType.PADDED_CHAR))).orElse(field));
+      fields.add(
+          padded
+              .map(
+                  value ->
+                      field.replaceValue(Expressions.createCast(value.text, DataType.PADDED_CHAR)))
+              .orElse(field));
     }
     return new BoundQuery(plan, fields, query.order());
   }
@@ -55,7 +66,10 @@ final class PaddingRestorer {
   private Optional<PaddedValue> padExpression(PlanNode input, Expression expression) {
     Set<Expression> sources = new LinkedHashSet<>();
     Coercer coercer = context.getCoercer();
-    Expression _ = coercer.formatValue(expression, source -> {
+    Expression _ =
+        coercer.formatValue(
+            expression,
+            source -> {
               sources.add(source);
               return Expressions.createNull(DataType.TEXT);
             });
@@ -63,21 +77,30 @@ final class PaddingRestorer {
     Map<Expression, Expression> texts = new HashMap<>();
     for (Expression source : sources) {
       Optional<PaddedValue> padded =
-          source instanceof Variable variable && plan.getOutputs().contains(variable) ? padVariable(plan, variable) : Optional.empty();
+          source instanceof Variable variable && plan.getOutputs().contains(variable)
+              ? padVariable(plan, variable)
+              : Optional.empty();
       if (padded.isEmpty()) {
         return Optional.empty();
       }
       plan = padded.get().plan;
       texts.put(source, padded.get().text);
     }
-    return Optional.of(new PaddedValue(plan, coercer.formatValue(expression, source -> requireNonNull(texts.get(source)))));
+    return Optional.of(
+        new PaddedValue(
+            plan, coercer.formatValue(expression, source -> requireNonNull(texts.get(source)))));
   }
 
   private Optional<PaddedValue> padVariable(PlanNode plan, Variable variable) {
     return switch (plan) {
       case PlanNode.Project project -> padAssignment(project, variable);
       case PlanNode.UnionAll union -> padUnion(union, variable);
-      case PlanNode.Filter _, PlanNode.Join _, PlanNode.Limit _, PlanNode.Sort _, PlanNode.Window _ -> padInput(plan, variable);
+      case PlanNode.Filter _,
+          PlanNode.Join _,
+          PlanNode.Limit _,
+          PlanNode.Sort _,
+          PlanNode.Window _ ->
+          padInput(plan, variable);
       default -> Optional.empty();
     };
   }
@@ -86,7 +109,8 @@ final class PaddingRestorer {
     List<PlanNode> inputs = new ArrayList<>(plan.getInputs());
     int inputIndex = inputs.getFirst().getOutputs().contains(variable) ? 0 : inputs.size() - 1;
     return padExpression(inputs.get(inputIndex), variable)
-        .map(padded -> {
+        .map(
+            padded -> {
               inputs.set(inputIndex, padded.plan);
               return new PaddedValue(plan.replaceInputs(inputs), padded.text);
             });
@@ -96,7 +120,8 @@ final class PaddingRestorer {
     List<Assignment> assignments = new ArrayList<>(project.assignments());
     Expression source = assignments.get(project.getOutputs().indexOf(variable)).expression();
     return padExpression(project.input(), source)
-        .map(padded -> {
+        .map(
+            padded -> {
               Variable text = createTextVariable(variable);
               assignments.add(new Assignment(text, padded.text));
               return new PaddedValue(new PlanNode.Project(padded.plan, assignments), text);
@@ -106,7 +131,8 @@ final class PaddingRestorer {
   private Optional<PaddedValue> padUnion(PlanNode.UnionAll union, Variable variable) {
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : union.inputs()) {
-      Optional<PaddedValue> padded = padVariable(input, input.getOutputs().get(union.outputs().indexOf(variable)));
+      Optional<PaddedValue> padded =
+          padVariable(input, input.getOutputs().get(union.outputs().indexOf(variable)));
       if (padded.isEmpty()) {
         return Optional.empty();
       }

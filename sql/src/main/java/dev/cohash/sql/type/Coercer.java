@@ -1,6 +1,5 @@
 package dev.cohash.sql.type;
 
-import java.util.function.UnaryOperator;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the expressions of one statement between types, by PostgreSQL's rules. */
@@ -126,7 +126,8 @@ public final class Coercer {
           "You will need to rewrite or cast the expression.");
     }
     if (type.equals(DataType.PADDED_CHAR) && !expression.type().equals(type)) {
-      return Expressions.createCast(formatValue(convertValue(expression, Types.removeModifiers(type))), type);
+      return Expressions.createCast(
+          formatValue(convertValue(expression, Types.removeModifiers(type))), type);
     }
     if (type.kind().isString()
         && type.precision() != DataType.UNSPECIFIED
@@ -235,10 +236,16 @@ public final class Coercer {
 
   /** Returns the text of {@code expression} as its output function writes it. */
   public Expression formatValue(Expression expression) {
-    return formatValue(expression, _ -> { throw createPaddingError(); });
+    return formatValue(
+        expression,
+        _ -> {
+          throw createPaddingError();
+        });
   }
 
-  /** {@code fallback} formats each char within {@code expression} that does not show its padding. */
+  /**
+   * {@code fallback} formats each char within {@code expression} that does not show its padding.
+   */
   public Expression formatValue(Expression expression, UnaryOperator<Expression> fallback) {
     DataType type = expression.type();
     Expression text = convertValue(expression, DataType.TEXT);
@@ -269,7 +276,9 @@ public final class Coercer {
               DataType.TEXT,
               function,
               arguments.stream()
-                  .map(item -> item.type().kind() == TypeKind.CHAR ? formatValue(item, fallback) : item)
+                  .map(
+                      item ->
+                          item.type().kind() == TypeKind.CHAR ? formatValue(item, fallback) : item)
                   .toList());
       default -> fallback.apply(expression);
     };

@@ -1,9 +1,9 @@
 package dev.cohash.storage.bucket;
 
-import dev.cohash.common.type.DataType;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
@@ -69,8 +69,7 @@ public record SegmentSorter(
                       ordinals,
                       ordinal -> map.getTarget(ordinal) - firstOrdinal,
                       scratch);
-              default ->
-openColumn(columnIndex, sortedOrdinals);
+              default -> openColumn(columnIndex, sortedOrdinals);
             };
     if (bucketStarts == null) {
       run.writeSegment(SegmentKind.STORED, layout, rowCount, columns);
@@ -92,8 +91,7 @@ openColumn(columnIndex, sortedOrdinals);
     return switch (sortColumn) {
       case TableLayout.NONE -> null;
       case TableLayout.PARENT_COLUMN -> openParents(parents::copyTo, false);
-      default ->
-          openColumn(sortColumn, ordinals);
+      default -> openColumn(sortColumn, ordinals);
     };
   }
 

@@ -9,7 +9,6 @@ import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -114,18 +113,21 @@ final class CompactionPolicy {
    * Returns the first run with a row that is deleted or of a dropped table, or with one of {@code
    * droppedColumns} that is not erased; or else the run count.
    */
-  static int findFirstRunToPurge(PartitionSnapshot snapshot, Map<Integer, Set<Integer>> droppedColumns) {
+  static int findFirstRunToPurge(
+      PartitionSnapshot snapshot, Map<Integer, Set<Integer>> droppedColumns) {
     long[] deletedCounts = countDeletedRows(snapshot);
     int runIndex = 0;
     while (runIndex < deletedCounts.length
         && deletedCounts[runIndex] == 0
-        && snapshot.getRuns().get(runIndex).getSegments().stream().noneMatch(segment -> hasDroppedValues(segment, droppedColumns))) {
+        && snapshot.getRuns().get(runIndex).getSegments().stream()
+            .noneMatch(segment -> hasDroppedValues(segment, droppedColumns))) {
       runIndex++;
     }
     return runIndex;
   }
 
-  private static boolean hasDroppedValues(Segment segment, Map<Integer, Set<Integer>> droppedColumns) {
+  private static boolean hasDroppedValues(
+      Segment segment, Map<Integer, Set<Integer>> droppedColumns) {
     return droppedColumns.getOrDefault(segment.getTableId(), Set.of()).stream()
         .anyMatch(index -> index < segment.getColumnCount() && !segment.isErased(index));
   }

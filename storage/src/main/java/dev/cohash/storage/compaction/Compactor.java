@@ -39,7 +39,9 @@ public final class Compactor {
 
   private record Task(int partitionIndex, @Nullable RunMerger merger) {}
 
-  /** What a rewrite removes besides deleted rows. {@code droppedColumns} are indexes by table id. */
+  /**
+   * What a rewrite removes besides deleted rows. {@code droppedColumns} are indexes by table id.
+   */
   private record Erasure(Map<Integer, Set<Integer>> droppedColumns, StatisticsPurger statistics) {}
 
   private final ReplicaSet replicas;
@@ -52,12 +54,15 @@ public final class Compactor {
 
   /** Makes one pass over all replicas; returns whether it changed any. */
   public synchronized boolean compactReplicas() {
-    return rewriteReplicas(CompactionPolicy::chooseFirstRun, CompactionPolicy::chooseFilesToEmpty, createErasure(Map.of()));
+    return rewriteReplicas(
+        CompactionPolicy::chooseFirstRun,
+        CompactionPolicy::chooseFilesToEmpty,
+        createErasure(Map.of()));
   }
 
   /**
-   * Rewrites replicas until none uses a file that had unused bytes, or a value of a deleted row or of
-   * {@code droppedColumns}, which are indexes by table id.
+   * Rewrites replicas until none uses a file that had unused bytes, or a value of a deleted row or
+   * of {@code droppedColumns}, which are indexes by table id.
    */
   public synchronized void purgeReplicas(Map<Integer, Set<Integer>> droppedColumns) {
     Erasure erasure = createErasure(droppedColumns);
@@ -70,14 +75,16 @@ public final class Compactor {
         replicas.saveManifest(); // Moves the dropped replica to the quarantine.
       }
     }
-    ToIntFunction<PartitionSnapshot> firstRunChooser = snapshot -> CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns);
+    ToIntFunction<PartitionSnapshot> firstRunChooser =
+        snapshot -> CompactionPolicy.findFirstRunToPurge(snapshot, droppedColumns);
     Set<DataFile> impureFiles = new HashSet<>();
     do {
       checkNotInterrupted();
       impureFiles.clear();
       for (PartitionSnapshot snapshot : replicas.listCurrent()) {
         List<Extent> impureExtents = snapshot.getVersion().listExtents();
-        impureExtents.removeAll(listKeptExtents(snapshot, firstRunChooser.applyAsInt(snapshot), erasure));
+        impureExtents.removeAll(
+            listKeptExtents(snapshot, firstRunChooser.applyAsInt(snapshot), erasure));
         impureExtents.forEach(extent -> impureFiles.add(extent.file()));
       }
       rewriteReplicas(
@@ -85,7 +92,8 @@ public final class Compactor {
           keptExtents -> {
             impureFiles.addAll(CompactionPolicy.findFilesWithGarbage(keptExtents));
             return impureFiles;
-          }, erasure);
+          },
+          erasure);
     } while (replicas.listCurrent().stream()
         .flatMap(snapshot -> snapshot.getVersion().listExtents().stream())
         .map(Extent::file)
@@ -104,14 +112,16 @@ public final class Compactor {
 
   private boolean rewriteReplicas(
       ToIntFunction<PartitionSnapshot> firstRunChooser,
-      Function<List<Extent>, Set<DataFile>> fileChooser, Erasure erasure) {
+      Function<List<Extent>, Set<DataFile>> fileChooser,
+      Erasure erasure) {
     Map<PartitionSnapshot, Integer> firstRunIndexes = new LinkedHashMap<>();
     List<Extent> keptExtents = new ArrayList<>();
     for (PartitionSnapshot snapshot : replicas.listCurrent()) {
       firstRunIndexes.put(snapshot, firstRunChooser.applyAsInt(snapshot));
     }
     firstRunIndexes.forEach(
-        (snapshot, firstRunIndex) -> keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex, erasure)));
+        (snapshot, firstRunIndex) ->
+            keptExtents.addAll(listKeptExtents(snapshot, firstRunIndex, erasure)));
     Set<DataFile> filesToEmpty =
         Sets.union(fileChooser.apply(keptExtents), replicas.getMissingFiles());
     Deque<Map.Entry<PartitionSnapshot, Integer>> pending =
@@ -132,7 +142,9 @@ public final class Compactor {
 
   /** Compacts partitions from the head of {@code pending} into one new file. */
   private void writeFile(
-      Deque<Map.Entry<PartitionSnapshot, Integer>> pending, Set<DataFile> filesToEmpty, Erasure erasure) {
+      Deque<Map.Entry<PartitionSnapshot, Integer>> pending,
+      Set<DataFile> filesToEmpty,
+      Erasure erasure) {
     try (DataFileWriter file = replicas.createFile();
         Scratch scratch = scratchFactory.get()) {
       List<Task> tasks = new ArrayList<>();
@@ -150,7 +162,10 @@ public final class Compactor {
           tasks.add(
               new Task(
                   snapshot.getPartitionIndex(),
-                  needsMerge ? new RunMerger(snapshot, firstRunIndex, erasure.droppedColumns, file, scratch) : null));
+                  needsMerge
+                      ? new RunMerger(
+                          snapshot, firstRunIndex, erasure.droppedColumns, file, scratch)
+                      : null));
         } catch (CorruptDataException exception) {
           LOGGER.error("Cannot compact partition {}", snapshot.getPartitionIndex(), exception);
         }
@@ -160,7 +175,8 @@ public final class Compactor {
     }
   }
 
-  private void publishTasks(List<Task> tasks, Map<Extent, Extent> copies, DataFileWriter file, Erasure erasure) {
+  private void publishTasks(
+      List<Task> tasks, Map<Extent, Extent> copies, DataFileWriter file, Erasure erasure) {
     Map<PartitionVersion, PartitionSnapshot> basesByVersion = new LinkedHashMap<>();
     for (Task task : tasks) {
       PartitionSnapshot latest = replicas.getCurrent(task.partitionIndex);
@@ -168,7 +184,11 @@ public final class Compactor {
         PartitionVersion version =
             task.merger == null ? latest.getVersion() : task.merger.rebaseVersion(latest);
         basesByVersion.put(
-            erasure.statistics.writeStatistics(version, latest, file).replaceExtents(extent -> copies.getOrDefault(extent, extent)), latest);
+            erasure
+                .statistics
+                .writeStatistics(version, latest, file)
+                .replaceExtents(extent -> copies.getOrDefault(extent, extent)),
+            latest);
       }
     }
     if (!basesByVersion.isEmpty()) {
@@ -176,7 +196,8 @@ public final class Compactor {
     }
   }
 
-  private static List<Extent> listKeptExtents(PartitionSnapshot snapshot, int firstRunIndex, Erasure erasure) {
+  private static List<Extent> listKeptExtents(
+      PartitionSnapshot snapshot, int firstRunIndex, Erasure erasure) {
     List<Extent> extents = snapshot.getVersion().listExtents();
     extents.subList(firstRunIndex, snapshot.getRuns().size()).clear();
     if (erasure.statistics.hasReplacement(snapshot)) {

@@ -1,6 +1,5 @@
 package dev.cohash.storage.compaction;
 
-import java.util.Set;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.storage.bucket.BucketAssigner;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +78,16 @@ final class RunMerger {
   /** Null unless all of {@code runs} are in bucket order, and the next may be. */
   private @Nullable BucketAssigner assigner;
 
-  /** Merges the runs of {@code base} from {@code firstRunIndex}, and erases {@code droppedColumns}, which are indexes by table id. {@code scratch} must stay open. */
-  RunMerger(PartitionSnapshot base, int firstRunIndex, Map<Integer, Set<Integer>> droppedColumns, DataFileWriter file, Scratch scratch) {
+  /**
+   * Merges the runs of {@code base} from {@code firstRunIndex}, and erases {@code droppedColumns},
+   * which are indexes by table id. {@code scratch} must stay open.
+   */
+  RunMerger(
+      PartitionSnapshot base,
+      int firstRunIndex,
+      Map<Integer, Set<Integer>> droppedColumns,
+      DataFileWriter file,
+      Scratch scratch) {
     this.base = base;
     this.droppedColumns = droppedColumns;
     this.file = file;
@@ -145,7 +153,9 @@ final class RunMerger {
                 layout ->
                     ends.getOrDefault(layout.tableId(), 0)
                         > getRenumbering(layout.tableId()).getOldCount())
-            .map(layout -> layout.eraseColumns(droppedColumns.getOrDefault(layout.tableId(), Set.of())))
+            .map(
+                layout ->
+                    layout.eraseColumns(droppedColumns.getOrDefault(layout.tableId(), Set.of())))
             .toList();
     if (!BucketPolicy.hasAllRoots(rootKeys.keysByTableId().keySet(), layouts)) {
       assigner = null;

@@ -32,7 +32,8 @@ final class StatisticsPurger {
   void measureReplica(PartitionSnapshot snapshot) {
     PartitionStatistics purged = computeStatistics(snapshot);
     if (!purged.equals(snapshot.getStatistics()) || snapshot.hasStatisticsOfDroppedTable()) {
-      replacements.put(snapshot.getPartitionIndex(), new PartitionEntry(snapshot.getContentId(), purged));
+      replacements.put(
+          snapshot.getPartitionIndex(), new PartitionEntry(snapshot.getContentId(), purged));
     }
   }
 
@@ -41,16 +42,19 @@ final class StatisticsPurger {
   }
 
   /**
-   * Returns {@code version}, which has the content of {@code latest}, with its replacement if it has
-   * one. Bounds cannot be subtracted, so a batch since the measurement causes another scan.
+   * Returns {@code version}, which has the content of {@code latest}, with its replacement if it
+   * has one. Bounds cannot be subtracted, so a batch since the measurement causes another scan.
    */
-  PartitionVersion writeStatistics(PartitionVersion version, PartitionSnapshot latest, DataFileWriter file) {
+  PartitionVersion writeStatistics(
+      PartitionVersion version, PartitionSnapshot latest, DataFileWriter file) {
     PartitionEntry measured = replacements.remove(latest.getPartitionIndex());
     if (measured == null) {
       return version;
     }
     PartitionStatistics statistics =
-        measured.contentId() == latest.getContentId() ? measured.statistics() : computeStatistics(latest);
+        measured.contentId() == latest.getContentId()
+            ? measured.statistics()
+            : computeStatistics(latest);
     Extent frame = file.writeFrame(output -> StatisticsCodec.writeStatistics(output, statistics));
     return version.replaceExtents(extent -> extent.equals(version.statistics()) ? frame : extent);
   }
@@ -58,7 +62,8 @@ final class StatisticsPurger {
   private PartitionStatistics computeStatistics(PartitionSnapshot snapshot) {
     try (Scratch scratch = scratchFactory.get()) {
       PartitionStatistics live =
-          PurgedStatistics.eraseColumns(ReplicaFamilies.computeStatistics(snapshot, scratch), droppedColumns);
+          PurgedStatistics.eraseColumns(
+              ReplicaFamilies.computeStatistics(snapshot, scratch), droppedColumns);
       return PurgedStatistics.purgeStatistics(snapshot.getStatistics(), live);
     }
   }

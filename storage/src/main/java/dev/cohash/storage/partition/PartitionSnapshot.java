@@ -153,16 +153,19 @@ public final class PartitionSnapshot {
 
   /**
    * Returns a table for a query that reads {@code columnIndexes}. A purge erases a dropped column
-   * without changing the content id, so a query that began before the drop must not read it as NULL.
+   * without changing the content id, so a query that began before the drop must not read it as
+   * NULL.
    */
   public TableSnapshot getTable(int tableId, List<Integer> columnIndexes) {
     TableSnapshot table = getTable(tableId);
     for (int columnIndex : columnIndexes) {
       // Each segment inherits the erased columns of the earlier ones.
-      if (table.getSegmentCount() > 0 && table.getSegment(table.getSegmentCount() - 1).isErased(columnIndex)) {
+      if (table.getSegmentCount() > 0
+          && table.getSegment(table.getSegmentCount() - 1).isErased(columnIndex)) {
         throw new SqlException(
             SqlState.UNDEFINED_COLUMN,
-            "column %d of the table with id %d was dropped and purged during the query".formatted(columnIndex + 1, tableId));
+            "column %d of the table with id %d was dropped and purged during the query"
+                .formatted(columnIndex + 1, tableId));
       }
     }
     return table;

@@ -88,8 +88,13 @@ public final class Segment {
 
   /** See {@link TableLayout#erasedColumns}. */
   public boolean isErased(int columnIndex) {
-    long kindOffset = getLayoutOffset() + TableLayout.COLUMNS_OFFSET + (long) columnIndex * TableLayout.COLUMN_SIZE;
-    return columnIndex >= 0 && columnIndex < columnCount && (memory.get(BYTE, kindOffset) & TableLayout.ERASED_FLAG) != 0;
+    long kindOffset =
+        getLayoutOffset()
+            + TableLayout.COLUMNS_OFFSET
+            + (long) columnIndex * TableLayout.COLUMN_SIZE;
+    return columnIndex >= 0
+        && columnIndex < columnCount
+        && (memory.get(BYTE, kindOffset) & TableLayout.ERASED_FLAG) != 0;
   }
 
   public TableLayout readLayout() {

@@ -1,8 +1,6 @@
 package dev.cohash.storage.segment;
 
 import com.google.common.collect.Sets;
-import java.util.HashSet;
-import java.util.Set;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
@@ -12,7 +10,9 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.storage.file.ByteOutput;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -98,7 +98,8 @@ public record TableLayout(
           table.getColumnTypes(),
           table.primaryKey(),
           List.of(),
-          List.of(), Set.of());
+          List.of(),
+          Set.of());
     }
     Table parent = catalog.getTable(parentKey.referencedTableId());
     boolean isSortedByParent = temporalColumn == NONE || inheritsTimeOrder(catalog, table);
@@ -110,18 +111,28 @@ public record TableLayout(
         table.getColumnTypes(),
         table.primaryKey(),
         parentKey.columnIndexes(),
-        isSortedByParent && canOmitKey(table, parentKey, parent) ? parent.primaryKey() : List.of(), Set.of());
+        isSortedByParent && canOmitKey(table, parentKey, parent) ? parent.primaryKey() : List.of(),
+        Set.of());
   }
 
   /** Returns the layout of a segment that holds only primary keys of this table. */
   public TableLayout selectPrimaryKey() {
     List<Integer> keyColumns = IntStream.range(0, primaryKey.size()).boxed().toList();
     return new TableLayout(
-        tableId, NONE, NONE, depth, getTypes(primaryKey), keyColumns, List.of(), List.of(), Set.of());
+        tableId,
+        NONE,
+        NONE,
+        depth,
+        getTypes(primaryKey),
+        keyColumns,
+        List.of(),
+        List.of(),
+        Set.of());
   }
 
   public TableLayout selectNoColumns() {
-    return new TableLayout(tableId, NONE, NONE, depth, List.of(), List.of(), List.of(), List.of(), Set.of());
+    return new TableLayout(
+        tableId, NONE, NONE, depth, List.of(), List.of(), List.of(), List.of(), Set.of());
   }
 
   /** Returns this layout with the columns that {@code other}, a layout of the same table, adds. */
@@ -142,8 +153,17 @@ public record TableLayout(
 
   /** Returns this layout with those of {@code columnIndexes} that it has marked as erased. */
   public TableLayout eraseColumns(Set<Integer> columnIndexes) {
-    return new TableLayout(tableId, parentTableId, sortColumn, depth, types, primaryKey, parentKey, omittedKeySources,
-        Set.copyOf(Sets.union(erasedColumns, Sets.filter(columnIndexes, index -> index < types.size()))));
+    return new TableLayout(
+        tableId,
+        parentTableId,
+        sortColumn,
+        depth,
+        types,
+        primaryKey,
+        parentKey,
+        omittedKeySources,
+        Set.copyOf(
+            Sets.union(erasedColumns, Sets.filter(columnIndexes, index -> index < types.size()))));
   }
 
   public boolean hasParent() {
@@ -186,7 +206,9 @@ public record TableLayout(
     output.writeShort(sortColumn).writeShort(types.size()).writeShort(depth);
     for (int index = 0; index < types.size(); index++) {
       int flag = erasedColumns.contains(index) ? ERASED_FLAG : 0;
-      output.writeByte(KINDS.indexOf(types.get(index).kind()) | flag).writeShort(types.get(index).scale());
+      output
+          .writeByte(KINDS.indexOf(types.get(index).kind()) | flag)
+          .writeShort(types.get(index).scale());
     }
     for (List<Integer> key : List.of(primaryKey, parentKey, omittedKeySources)) {
       output.writeShort(key.size());
@@ -207,7 +229,9 @@ public record TableLayout(
       if ((kind & ERASED_FLAG) != 0) {
         erasedColumns.add(columnIndex);
       }
-      types.add(new DataType(KINDS.get(kind & ~ERASED_FLAG), DataType.UNSPECIFIED, input.getShort(), null));
+      types.add(
+          new DataType(
+              KINDS.get(kind & ~ERASED_FLAG), DataType.UNSPECIFIED, input.getShort(), null));
     }
     return new TableLayout(
         tableId,
@@ -217,7 +241,8 @@ public record TableLayout(
         types,
         readKey(input),
         readKey(input),
-        readKey(input), erasedColumns);
+        readKey(input),
+        erasedColumns);
   }
 
   private static List<Integer> readKey(ByteBuffer input) {

@@ -1,11 +1,11 @@
 package dev.cohash.storage.table;
 
-import dev.cohash.common.vector.VectorBuilder;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.ObjectVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.segment.RunWriter.ColumnSource;
 

@@ -160,7 +160,8 @@ final class SplitKeyIntervalTest {
 
     CoverageTally tally = new CoverageTally();
     tally.addAnswer(answer, query.computeTruth());
-    assertThat(answer.notice()).contains("100 of 100 partitions", "(100 not fully sampled); 94% of the data");
+    assertThat(answer.notice())
+        .contains("100 of 100 partitions", "(100 not fully sampled); 94% of the data");
     assertThat(tally.getCoverage()).isEqualTo(1);
     assertThat(tally.getMedianHalfWidth()).isLessThan(0.05);
   }

@@ -135,7 +135,8 @@ class BackupTest {
       execute(connection, "DELETE FROM customers WHERE customer_id IN (7, 8)");
       Map<String, String> expected = queryRows(connection, TOTAL_QUERY).getFirst();
       assertThat(findFiles(directory, "person 8;")).isNotEmpty();
-      assertThat(findFiles(directory, "person 7;")).anyMatch(file -> file.toString().contains("raft"));
+      assertThat(findFiles(directory, "person 7;"))
+          .anyMatch(file -> file.toString().contains("raft"));
 
       execute(connection, "PURGE DELETED ROWS");
 

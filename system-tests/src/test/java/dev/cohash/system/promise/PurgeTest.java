@@ -58,9 +58,15 @@ class PurgeTest {
         INSERT INTO customers SELECT 'secret ' || i, i, date '1990-01-01' - i, %d, i FROM generate_series(1, 100) i;
         INSERT INTO orders SELECT i, CASE WHEN i <= 100 THEN i ELSE 7 END FROM generate_series(1, 3000) i"""
             .formatted(SECRET_AMOUNT));
-    execute(connection, "ALTER TABLE stores ADD note text; INSERT INTO stores VALUES (2, 'secret 0')");
+    execute(
+        connection, "ALTER TABLE stores ADD note text; INSERT INTO stores VALUES (2, 'secret 0')");
     assertThat(queryColumn(connection, "SELECT key FROM cohash.split_keys")).containsExactly("7");
-    for (String column : List.of("customers DROP note", "customers DROP born", "customers DROP salary", "stores DROP note")) {
+    for (String column :
+        List.of(
+            "customers DROP note",
+            "customers DROP born",
+            "customers DROP salary",
+            "stores DROP note")) {
       execute(connection, "ALTER TABLE " + column);
     }
     assertThat(findFiles(directory, "secret 7")).isNotEmpty();
@@ -71,10 +77,15 @@ class PurgeTest {
     assertThat(findFiles(directory, "secret ")).isEmpty();
     assertThat(findNumber(SECRET_AMOUNT)).isEmpty();
     execute(connection, "UPDATE customers SET score = score + 1 WHERE id IN (7, 8)");
-    execute(connection, "INSERT INTO customers VALUES (9, 1), (101, 1) ON CONFLICT (id) DO UPDATE SET score = customers.score + 1");
-    assertThat(queryColumn(connection, "SELECT sum(score) FROM customers c JOIN orders ON c.id = customer_id"))
+    execute(
+        connection,
+        "INSERT INTO customers VALUES (9, 1), (101, 1) ON CONFLICT (id) DO UPDATE SET score = customers.score + 1");
+    assertThat(
+            queryColumn(
+                connection, "SELECT sum(score) FROM customers c JOIN orders ON c.id = customer_id"))
         .containsExactly(String.valueOf(5050 + 3 + 2900 * 8));
-    assertThat(queryColumn(connection, "SELECT * FROM stores ORDER BY 1")).containsExactly("1", "2");
+    assertThat(queryColumn(connection, "SELECT * FROM stores ORDER BY 1"))
+        .containsExactly("1", "2");
   }
 
   @Test
@@ -82,8 +93,14 @@ class PurgeTest {
     List<String> tableNames = List.of("deleted", "updated", "truncated", "dropped", "replicated");
     for (String name : tableNames) {
       String distribution = name.equals("replicated") ? "REPLICATED" : "BY (id)";
-      execute(connection, "CREATE TABLE %s (id bigint PRIMARY KEY, amount bigint) DISTRIBUTED %s".formatted(name, distribution));
-      execute(connection, "INSERT INTO %s VALUES (%d, %d), (0, 5)".formatted(name, name.equals("updated") ? 1 : SECRET_KEY, SECRET_AMOUNT));
+      execute(
+          connection,
+          "CREATE TABLE %s (id bigint PRIMARY KEY, amount bigint) DISTRIBUTED %s"
+              .formatted(name, distribution));
+      execute(
+          connection,
+          "INSERT INTO %s VALUES (%d, %d), (0, 5)"
+              .formatted(name, name.equals("updated") ? 1 : SECRET_KEY, SECRET_AMOUNT));
     }
     execute(connection, "DELETE FROM deleted WHERE id > 0; DELETE FROM replicated WHERE id > 0");
     execute(connection, "UPDATE updated SET amount = 5; TRUNCATE truncated");
@@ -103,8 +120,10 @@ class PurgeTest {
     assertThat(findNumber(SECRET_KEY)).isEmpty();
     assertThat(findNumber(SECRET_AMOUNT)).isEmpty();
     execute(connection, "SET cohash.answer_mode = best_effort; SET cohash.sample_percent = 25");
-    Map<String, String> row = queryRows(connection, "SELECT sum(amount), max(amount) FROM deleted").getFirst();
-    assertThat(expectedSum).isBetween(Long.parseLong(row.get("sum_low")), Long.parseLong(row.get("sum_high")));
+    Map<String, String> row =
+        queryRows(connection, "SELECT sum(amount), max(amount) FROM deleted").getFirst();
+    assertThat(expectedSum)
+        .isBetween(Long.parseLong(row.get("sum_low")), Long.parseLong(row.get("sum_high")));
     assertThat(row).containsEntry("max_high", "7");
   }
 
@@ -112,7 +131,10 @@ class PurgeTest {
     int rowCount = 0;
     try (Connection writer = cluster.openConnection()) {
       do {
-        execute(writer, "INSERT INTO deleted SELECT %d + i, 7 FROM generate_series(1, 50) i".formatted(rowCount));
+        execute(
+            writer,
+            "INSERT INTO deleted SELECT %d + i, 7 FROM generate_series(1, 50) i"
+                .formatted(rowCount));
         rowCount += 50;
       } while (!isPurged.get());
     }
@@ -123,7 +145,8 @@ class PurgeTest {
   private List<Path> findNumber(long number) {
     return Stream.of(number, Double.doubleToLongBits((double) number))
         .flatMap(bits -> Stream.of(bits, Long.reverseBytes(bits)))
-        .flatMap(bits -> findFiles(directory, new String(Longs.toByteArray(bits), ISO_8859_1)).stream())
+        .flatMap(
+            bits -> findFiles(directory, new String(Longs.toByteArray(bits), ISO_8859_1)).stream())
         .toList();
   }
 }
