@@ -3,10 +3,11 @@ package dev.cohash.common.manifest;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -23,21 +24,16 @@ public final class PurgedStatistics {
    */
   public static PartitionStatistics purgeStatistics(
       PartitionStatistics recorded, PartitionStatistics live) {
-    return new PartitionStatistics(
-        ImmutableMap.copyOf(
-            Maps.transformEntries(
-                recorded.tables(), (tableId, table) -> purgeTable(table, live.getTable(tableId)))));
+    return mapTables(recorded, (tableId, table) -> purgeTable(table, live.getTable(tableId)));
   }
 
   /** Returns the statistics of the same rows with NULL in {@code columnIndexesByTableId}. */
   public static PartitionStatistics eraseColumns(
       PartitionStatistics statistics, Map<Integer, Set<Integer>> columnIndexesByTableId) {
-    return new PartitionStatistics(
-        ImmutableMap.copyOf(
-            Maps.transformEntries(
-                statistics.tables(),
-                (tableId, table) ->
-                    eraseColumns(table, columnIndexesByTableId.getOrDefault(tableId, Set.of())))));
+    return mapTables(
+        statistics,
+        (tableId, table) ->
+            eraseColumns(table, columnIndexesByTableId.getOrDefault(tableId, Set.of())));
   }
 
   private static TableStatistics eraseColumns(TableStatistics table, Set<Integer> columnIndexes) {
@@ -103,6 +99,14 @@ public final class PurgedStatistics {
             roundBoundUp(recorded.getColumn(columnIndex).maxFamilyAbsoluteSum()),
             magnitude * (double) Math.max(1, recorded.maxFamilyRowCount()));
     return new ColumnStatistics(live.nullCount(), live.min(), live.max(), live.sum(), familyBound);
+  }
+
+  private static PartitionStatistics mapTables(
+      PartitionStatistics statistics,
+      BiFunction<Integer, TableStatistics, TableStatistics> mapper) {
+    Map<Integer, TableStatistics> tables = new TreeMap<>(statistics.tables());
+    tables.replaceAll(mapper);
+    return new PartitionStatistics(ImmutableMap.copyOf(tables));
   }
 
   private static List<ColumnStatistics> mapColumns(

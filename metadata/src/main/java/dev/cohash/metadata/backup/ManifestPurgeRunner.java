@@ -1,7 +1,6 @@
 package dev.cohash.metadata.backup;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Iterables;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -113,7 +112,7 @@ final class ManifestPurgeRunner {
         throw failure;
       }
       if (statistics.size() > 1) {
-        int middleIndex = Iterables.get(statistics.keySet(), statistics.size() / 2);
+        int middleIndex = List.copyOf(statistics.keySet()).get(statistics.size() / 2);
         commitStatistics(tracker, statistics.headMap(middleIndex, false));
         commitStatistics(tracker, statistics.tailMap(middleIndex, true));
       }
