@@ -21,9 +21,9 @@ def run_probes(endpoints):
     with Connection(endpoint, TIMEOUT_SECONDS) as connection:
         for sql in SETUP:
             connection.execute_simple(sql.replace("{p}", prefix))
-        connection.execute_simple(f"CREATE ROLE {prefix}reader PASSWORD '{password}'")
+        connection.execute_simple(f"CREATE ROLE {prefix}reader PASSWORD '{password}' IN ROLE analysts")
         connection.execute_simple(f"ALTER ROLE {prefix}reader SET cohash.answer_mode = explicit")
-        connection.execute_simple(f"CREATE ROLE {prefix}loader PASSWORD '{password}' ACCESS loader")
+        connection.execute_simple(f"CREATE ROLE {prefix}loader PASSWORD '{password}' ACCESS loader IN ROLE analysts")
         verdicts = [_run_probe(name, steps, endpoint, prefix) for name, steps in PROBES.items()]
         verdicts += [_run_probe(f"role {name}", steps, roles[name], prefix) for name, steps in ROLE_PROBES.items()]
         verdicts += [_probe_open_batches(connection, roles["loader"], prefix), _probe_http(roles["reader"], prefix)]

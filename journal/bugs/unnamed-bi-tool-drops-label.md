@@ -1,6 +1,6 @@
 # A BI tool that does not name itself drops the label
 
-Open. Found by a model, testing clients.
+Fixed. Found by a model, testing clients.
 
 ## How it shows
 
@@ -21,7 +21,11 @@ and the chart must get an error. A rule on the spelling of that `set` would refu
 
 **`explicit` as the default** closes the gap, and takes from every client the answers during an outage that the default mode exists for.
 
-## What remains
+## The fix
 
-Only a person knows that a connection is a chart's. The [role for BI tools](../../docs/answers.md#bi-tools) states that, and
-`test_superset.py` shows that a chart then gets no estimate.
+Only a person knows that a connection is a chart's, so a role states it. What changed is the outcome of forgetting: `explicit` is now the
+default, and the built-in role `analysts` opts in. Clients that are known to print every column keep `best_effort` under any role.
+Roles of earlier formats join `analysts` where they are decoded, which covers snapshots, log entries and backups with one rule.
+
+An earlier cluster may have its own role called `analysts`. Renaming it would break its logins, and making it the group would give
+its access level to every other role. It keeps the name, and the built-in role is `pg_analysts` for as long as it exists.

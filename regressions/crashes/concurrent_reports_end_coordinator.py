@@ -64,7 +64,7 @@ with start_cluster(2, 8) as cluster:
             "INSERT INTO sales SELECT i, i % 100003, md5(i::text)"
             " FROM (SELECT a * 1000 + b AS i FROM generate_series(1, 2000) a, generate_series(0, 999) b) numbers"
         )
-        connection.execute("CREATE ROLE analyst PASSWORD 'analyst-password'")
+        connection.execute("CREATE ROLE analyst PASSWORD 'analyst-password' IN ROLE analysts")
     deadline = time.monotonic() + TEST_SECONDS
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         outcomes = sum(executor.map(lambda index: run_client(cluster, index, deadline), range(CLIENT_COUNT)), Counter())

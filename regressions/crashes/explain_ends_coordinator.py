@@ -18,7 +18,7 @@ os.environ["COHASH_JAVA_OPTIONS"] = "-Dcohash.maxHeapMib=1024"
 with start_cluster(2, 8) as cluster:
     with cluster.open_connection() as connection:
         connection.execute("CREATE TABLE numbers (id integer PRIMARY KEY) DISTRIBUTED BY (id)")
-        connection.execute("CREATE ROLE analyst PASSWORD 'analyst-password'")
+        connection.execute("CREATE ROLE analyst PASSWORD 'analyst-password' IN ROLE analysts")
     outcomes = {}
     with cluster.open_connection(user="analyst", password="analyst-password") as connection:
         connection.execute("SET cohash.deadline = '30s'")

@@ -48,7 +48,7 @@ with start_cluster(2, 8) as cluster:
     with cluster.open_connection() as connection:
         connection.execute("CREATE TABLE numbers (id integer PRIMARY KEY) DISTRIBUTED BY (id)")
         connection.execute("INSERT INTO numbers SELECT generate_series(1, 20000)")
-        connection.execute("CREATE ROLE analyst PASSWORD 'analyst-password'")
+        connection.execute("CREATE ROLE analyst PASSWORD 'analyst-password' IN ROLE analysts")
     outcomes, exited_ids = Counter(), []
     deadline = time.monotonic() + TEST_SECONDS
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:

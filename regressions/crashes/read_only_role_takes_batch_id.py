@@ -9,7 +9,7 @@ from harness import IS_CONTROL, report_result, start_cluster
 
 with start_cluster() as cluster, cluster.open_connection() as admin:
     admin.execute("CREATE TABLE sales (id integer PRIMARY KEY)")
-    admin.execute("CREATE ROLE analyst PASSWORD 'analyst-password'")
+    admin.execute("CREATE ROLE analyst PASSWORD 'analyst-password' IN ROLE analysts")
     with cluster.open_connection(user="analyst", password="analyst-password") as analyst:
         with contextlib.suppress(psycopg.errors.InsufficientPrivilege):
             analyst.execute("INSERT INTO sales VALUES (0)")

@@ -11,4 +11,4 @@ SELECT customer_id, count(DISTINCT order_id), sum(amount) FROM orders JOIN line_
 SELECT count(*), sum(amount) FROM orders JOIN line_items USING (order_id) WHERE placed BETWEEN '2026-02-01' AND '2026-02-15'
 SELECT weight FROM tags WHERE tag = 'tag 42'
 SELECT * FROM cohash.split_keys ORDER BY 1, 2
-SELECT rolname FROM pg_roles ORDER BY rolname
+SELECT rolname FROM pg_roles WHERE rolcanlogin ORDER BY rolname

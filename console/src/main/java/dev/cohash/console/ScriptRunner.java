@@ -51,7 +51,13 @@ final class ScriptRunner implements AutoCloseable {
         sessions.openSession(
             startupParameters,
             new Client(
-                address, notices::add, labelNotices::add, _ -> cancelled = true, memory, writes));
+                address,
+                notices::add,
+                labelNotices::add,
+                _ -> cancelled = true,
+                memory,
+                writes,
+                true));
     this.encoder = encoder;
   }
 

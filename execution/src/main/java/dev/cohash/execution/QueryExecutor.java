@@ -3,6 +3,7 @@ package dev.cohash.execution;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.Hints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -200,7 +201,7 @@ public final class QueryExecutor {
           SqlState.INSUFFICIENT_RESOURCES,
           "no quorum confirms that load version %d is the latest; an exact answer needs one"
               .formatted(environment.manifest().loadVersion()),
-          "Retry, connect to another coordinator, or SET cohash.answer_mode = 'best_effort'.");
+          "Retry, or connect to another coordinator. " + Hints.ACCEPT_ESTIMATES);
     }
     if (status.incompletePartitionCount() > 0) {
       throw new SqlException(

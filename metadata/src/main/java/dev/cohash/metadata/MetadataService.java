@@ -80,6 +80,7 @@ public final class MetadataService implements AutoCloseable {
   private final VersionPublisher publisher;
   private final WriteConfirmer writeConfirmer;
   private final VersionLeaseSender leaseSender;
+  private final QuorumMonitor quorumMonitor;
   private volatile boolean isClosed;
 
   private MetadataService(MetadataConfig config, Transport transport) {
@@ -95,6 +96,7 @@ public final class MetadataService implements AutoCloseable {
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
     writeConfirmer = new WriteConfirmer(store, publisher);
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
+    quorumMonitor = new QuorumMonitor(eventLoop, consensus::readLatestState);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     transport.registerBlockingHandler(
@@ -116,6 +118,11 @@ public final class MetadataService implements AutoCloseable {
   /** Starts the service and returns without waiting for a quorum or for the nodes. */
   public static MetadataService start(MetadataConfig config, Transport transport) {
     return new MetadataService(config, transport);
+  }
+
+  /** Returns the time since a majority of the coordinators last confirmed the local state. */
+  public Duration getUnconfirmedTime() {
+    return quorumMonitor.getUnconfirmedTime();
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  * @param labelListener likewise; gets the label of each answer, whatever {@code
  *     client_min_messages}
  * @param disconnector ends the connection for the given reason; any thread may call it
+ * @param hasLabelField whether the protocol reports the label of an answer beside its columns
  */
 public record Client(
     InetAddress address,
@@ -18,4 +19,5 @@ public record Client(
     Consumer<Notice> labelListener,
     Consumer<SqlException> disconnector,
     ClientMemory.Account memory,
-    WriteListener writeListener) {}
+    WriteListener writeListener,
+    boolean hasLabelField) {}

@@ -221,7 +221,8 @@ public final class PgServer implements AutoCloseable {
                     _ -> {},
                     connection::terminateConnection,
                     memory,
-                    WriteListener.NONE))) {
+                    WriteListener.NONE,
+                    false))) {
       writer.writeBackendKey(session.getCancelKey());
       new QueryProtocol(session, connection, memory, reader, writer).serveMessages();
     } catch (EOFException | FatalProtocolException e) {

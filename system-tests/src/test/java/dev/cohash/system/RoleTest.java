@@ -127,8 +127,40 @@ final class RoleTest {
   }
 
   @Test
+  void memberWritesWithTheAccessOfItsGroupUntilRevoked() throws SQLException {
+    Sql.execute(admin, "CREATE ROLE engineers ACCESS loader; CREATE ROLE team IN ROLE engineers");
+    try (Connection member = createRoleAndConnect("member", "IN ROLE team")) {
+      member.setAutoCommit(false);
+      Sql.execute(member, "INSERT INTO prices VALUES (20)");
+      Sql.execute(admin, "REVOKE engineers FROM team");
+      assertSqlState("42501", member::commit);
+    }
+    Sql.execute(admin, "ALTER ROLE member NOLOGIN");
+    assertSqlState("28000", () -> openConnection("member", PASSWORD));
+  }
+
+  @Test
+  void onlyTheAdminOptionAllowsChangingMembers() throws SQLException {
+    Sql.execute(admin, "CREATE ROLE buyers; CREATE ROLE newcomer");
+    try (Connection manager = createRoleAndConnect("manager", "IN ROLE buyers")) {
+      assertSqlState("42501", () -> Sql.execute(manager, "GRANT buyers TO newcomer"));
+      assertSqlState("42501", () -> Sql.execute(manager, "GRANT pg_write_all_data TO manager"));
+      assertSqlState("42501", () -> Sql.execute(manager, "ALTER ROLE CURRENT_USER SUPERUSER"));
+
+      Sql.execute(admin, "GRANT buyers TO manager WITH ADMIN OPTION");
+      Sql.execute(manager, "GRANT buyers TO newcomer");
+      manager.setAutoCommit(false);
+      Sql.execute(manager, "REVOKE buyers FROM newcomer");
+      Sql.execute(admin, "REVOKE ADMIN OPTION FOR buyers FROM manager");
+      assertSqlState("42501", manager::commit);
+    }
+    assertThat(Sql.queryColumn(admin, "SELECT pg_has_role('newcomer', 'buyers', 'MEMBER')"))
+        .containsExactly("t");
+  }
+
+  @Test
   void roleChangesOwnPasswordAndDefaults() throws SQLException {
-    try (Connection analyst = createRoleAndConnect("analyst", "")) {
+    try (Connection analyst = createRoleAndConnect("analyst", "IN ROLE analysts")) {
       // The driver sends a SCRAM verifier, as psql's password command does.
       analyst.unwrap(PGConnection.class).alterUserPassword("analyst", "new".toCharArray(), null);
       Sql.execute(analyst, "ALTER ROLE analyst SET cohash.answer_mode = explicit");
@@ -160,7 +192,7 @@ final class RoleTest {
     assertSqlState("22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD ''"));
     assertSqlState(
         "22023", () -> Sql.execute(admin, "CREATE ROLE bad PASSWORD 'SCRAM-SHA-256$1:x'"));
-    assertSqlState("0A000", () -> Sql.execute(admin, "CREATE ROLE bad NOLOGIN PASSWORD 'x'"));
+    assertSqlState("0A000", () -> Sql.execute(admin, "CREATE ROLE bad CREATEDB PASSWORD 'x'"));
     Sql.execute(admin, "DROP ROLE IF EXISTS nobody");
   }
 

@@ -46,11 +46,9 @@ public record Catalog(int partitionCount, List<Table> tables, List<View> views, 
     return new Catalog(partitionCount, reducedTables, views, roles);
   }
 
-  /** Finds one of {@code roles}, or {@link Role#BOOTSTRAP}. */
-  public Optional<Role> findRole(String name) {
-    return Stream.concat(Stream.of(Role.BOOTSTRAP), roles.stream())
-        .filter(role -> role.name().equals(name))
-        .findFirst();
+  /** Indexes {@code roles} and the built-in ones, in time linear in their count. */
+  public RoleGraph createRoleGraph() {
+    return new RoleGraph(roles);
   }
 
   public Table getTable(int tableId) {

@@ -11,8 +11,17 @@ public sealed interface RoleChange {
 
   /** A null component keeps its current value. */
   record AlterRole(
-      long roleId, @Nullable AccessLevel accessLevel, @Nullable String passwordVerifier)
+      long roleId,
+      @Nullable AccessLevel accessLevel,
+      @Nullable String passwordVerifier,
+      Role.@Nullable Attributes attributes)
       implements RoleChange {
+    public Role applyTo(Role role) {
+      Role altered = accessLevel == null ? role : role.withAccessLevel(accessLevel);
+      altered = attributes == null ? altered : altered.withAttributes(attributes);
+      return passwordVerifier == null ? altered : altered.withPasswordVerifier(passwordVerifier);
+    }
+
     @Override
     public String toString() {
       return "AlterRole[%d, %s]".formatted(roleId, accessLevel);
@@ -24,4 +33,23 @@ public sealed interface RoleChange {
       implements RoleChange {}
 
   record DropRoles(List<Long> roleIds) implements RoleChange {}
+
+  /**
+   * Applies {@code action} to the membership of each of {@code memberIds} in each of {@code
+   * roleIds}. Fails with 42501 unless the role {@code grantorId} administers those.
+   */
+  record ChangeMembers(
+      MemberAction action, List<Long> roleIds, List<Long> memberIds, long grantorId)
+      implements RoleChange {}
+
+  enum MemberAction {
+    GRANT,
+    GRANT_WITH_ADMIN_OPTION,
+    REVOKE,
+    REVOKE_ADMIN_OPTION;
+
+    public boolean isGrant() {
+      return this == GRANT || this == GRANT_WITH_ADMIN_OPTION;
+    }
+  }
 }

@@ -2,6 +2,7 @@ package dev.cohash.coordinator.role;
 
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
@@ -15,7 +16,25 @@ import java.util.Optional;
 public final class RoleLookup {
   private static final long MAX_QUORUM_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** How long a role that may have been dropped is still served. An election takes seconds. */
+  private static final Duration MAX_UNCONFIRMED_TIME = Duration.ofMinutes(2);
+
   private RoleLookup() {}
+
+  /**
+   * Fails with 57P03 if no quorum has confirmed the catalog for so long, {@code unconfirmedTime},
+   * that {@code role} cannot be trusted to have its access. A built-in role always has it.
+   */
+  public static void checkConfirmed(Role role, Duration unconfirmedTime) {
+    if (!role.isBuiltIn() && unconfirmedTime.compareTo(MAX_UNCONFIRMED_TIME) > 0) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "no quorum of coordinators has confirmed the access of role \"%s\" for %d s; the limit is %d s"
+              .formatted(
+                  role.name(), unconfirmedTime.toSeconds(), MAX_UNCONFIRMED_TIME.toSeconds()),
+          "Connect to another coordinator, or start a majority of them. The role admin has no such limit.");
+    }
+  }
 
   /** Returns the last known role if no quorum responds within its share of the deadline. */
   public static Optional<Role> findRole(
@@ -23,7 +42,7 @@ public final class RoleLookup {
     QueryBudget budget = new QueryBudget(0, getDeadline(metadata, user, settings).toNanos());
     Duration timeout =
         Duration.ofNanos(Math.min(budget.getQuorumEndNanos(), MAX_QUORUM_WAIT_NANOS));
-    return metadata.readState(timeout).state().catalog().findRole(user);
+    return metadata.readState(timeout).state().catalog().createRoleGraph().findRole(user);
   }
 
   /**
@@ -32,9 +51,15 @@ public final class RoleLookup {
   public static Duration getDeadline(
       MetadataService metadata, String user, Map<String, String> settings) {
     Map<String, String> roleDefaults =
-        metadata.getLastKnownState().catalog().findRole(user).map(Role::settings).orElse(Map.of());
+        metadata
+            .getLastKnownState()
+            .catalog()
+            .createRoleGraph()
+            .findRole(user)
+            .map(Role::settings)
+            .orElse(Map.of());
     try {
-      return new SessionSettings(roleDefaults, settings).getDeadline();
+      return new SessionSettings(roleDefaults, settings, false).getDeadline();
     } catch (SqlException _) {
       // Opening the session reports the invalid setting.
       return SettingValues.parseDuration(Setting.DEADLINE.getDefaultValue());

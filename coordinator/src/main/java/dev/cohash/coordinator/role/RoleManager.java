@@ -2,46 +2,53 @@ package dev.cohash.coordinator.role;
 
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
+import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.pgwire.ScramVerifier;
+import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.statement.RoleStatement;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The role of a session as of one catalog: what it may do, and the role changes that it asks for.
  */
-public record RoleManager(Role role, Catalog catalog) {
+public record RoleManager(Role role, RoleGraph roles) {
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_VALUE_LENGTH = 1024;
   private static final Pattern MD5_HASH = Pattern.compile("md5\\p{XDigit}{32}");
 
   /** Looks up {@code loginRole} again, so that a change applies to the next statement. */
   public static RoleManager resolveRole(Role loginRole, Catalog catalog) {
+    RoleGraph roles = catalog.createRoleGraph();
     Role role =
-        catalog
-            .findRole(loginRole.name())
-            .filter(current -> current.id() == loginRole.id())
+        roles
+            .findRole(loginRole.id())
             .orElseThrow(
                 () ->
                     new SqlException(
                         SqlState.INSUFFICIENT_PRIVILEGE,
                         "role \"%s\" was dropped".formatted(loginRole.name())));
-    return new RoleManager(role, catalog);
+    return new RoleManager(role, roles);
   }
 
   boolean isAdmin() {
-    return role.accessLevel() == AccessLevel.ADMIN;
+    return role.isSuperuser();
+  }
+
+  public boolean isAnalyst() {
+    return roles.listGroupIds(role).contains(Role.ANALYSTS.id());
   }
 
   public Viewer createViewer() {
@@ -49,7 +56,7 @@ public record RoleManager(Role role, Catalog catalog) {
   }
 
   public void checkAccess(AccessLevel requiredLevel, String commandName) {
-    if (!role.accessLevel().includesLevel(requiredLevel)) {
+    if (!roles.getAccessLevel(role).includesLevel(requiredLevel)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: %s requires %s access, and role \"%s\" has %s access"
@@ -57,7 +64,7 @@ public record RoleManager(Role role, Catalog catalog) {
                   commandName,
                   requiredLevel.getSqlName(),
                   role.name(),
-                  role.accessLevel().getSqlName()),
+                  roles.getAccessLevel(role).getSqlName()),
           "Every role can use temporary tables. An admin can change its access with ALTER ROLE.");
     }
   }
@@ -67,42 +74,61 @@ public record RoleManager(Role role, Catalog catalog) {
       case RoleStatement.Create _ -> "CREATE ROLE";
       case RoleStatement.Alter _, RoleStatement.SetDefault _ -> "ALTER ROLE";
       case RoleStatement.Drop _ -> "DROP ROLE";
+      case RoleStatement.ChangeMembers change ->
+          change.action().isGrant() ? "GRANT ROLE" : "REVOKE ROLE";
     };
   }
 
+  /** A change of members checks its grantor itself, whenever it is applied. */
   public AccessLevel getRequiredLevel(RoleStatement statement) {
-    boolean changesOwnRole =
+    boolean isUnrestricted =
         switch (statement) {
           case RoleStatement.Alter alter ->
-              alter.name().equals(role.name()) && alter.accessLevel() == null;
+              resolveName(alter.name()).equals(role.name())
+                  && alter.options().accessLevel() == null
+                  && alter.options().attributes().equals(Role.Attributes.NONE);
           case RoleStatement.SetDefault setDefault ->
-              setDefault.name().equals(role.name()) && !changesLimit(setDefault);
+              resolveName(setDefault.name()).equals(role.name()) && !changesLimit(setDefault);
+          case RoleStatement.ChangeMembers _ -> true;
           case RoleStatement.Create _, RoleStatement.Drop _ -> false;
         };
-    return changesOwnRole ? AccessLevel.READ_ONLY : AccessLevel.ADMIN;
+    return isUnrestricted ? AccessLevel.READ_ONLY : AccessLevel.ADMIN;
   }
 
   /** Checks {@code statement}, and replaces its password by a verifier. */
-  public RoleChange createChange(RoleStatement statement) {
+  public CatalogChange createChange(RoleStatement statement) {
+    RoleChange change = createRoleChange(statement);
+    if (!(statement instanceof RoleStatement.Create create
+        && change instanceof RoleChange.CreateRole(Role created))) {
+      return new CatalogChange.ChangeRoles(change);
+    }
+    Function<String, Role> lookup =
+        name -> name.equals(created.name()) ? created : roles.getRole(name);
+    return new CatalogChange.Sequence(
+        Stream.concat(
+                Stream.of(change),
+                create.grants().stream().map(grant -> resolveMembers(grant, lookup)))
+            .<CatalogChange>map(CatalogChange.ChangeRoles::new)
+            .toList());
+  }
+
+  private RoleChange createRoleChange(RoleStatement statement) {
     return switch (statement) {
       case RoleStatement.Create create -> {
-        checkLength("role name", create.name(), MAX_NAME_LENGTH);
+        checkNewName(create.name());
+        Role created =
+            Role.createGroup(new SecureRandom().nextLong(1, Long.MAX_VALUE), create.name());
         yield new RoleChange.CreateRole(
-            new Role(
-                new SecureRandom().nextLong(1, Long.MAX_VALUE),
-                create.name(),
-                Objects.requireNonNullElse(create.accessLevel(), AccessLevel.READ_ONLY),
-                computeVerifier(create.password()),
-                Map.of()));
+            createAlteration(created.id(), create.options()).applyTo(created));
       }
       case RoleStatement.Alter alter ->
-          new RoleChange.AlterRole(
-              getRoleId(alter.name()), alter.accessLevel(), computeVerifier(alter.password()));
+          createAlteration(getRoleId(resolveName(alter.name())), alter.options());
+      case RoleStatement.ChangeMembers change -> resolveMembers(change, roles::getRole);
       case RoleStatement.SetDefault setDefault -> normalizeDefault(setDefault);
       case RoleStatement.Drop(List<String> names, boolean ifExists) ->
           new RoleChange.DropRoles(
               names.stream()
-                  .filter(name -> !ifExists || catalog.findRole(name).isPresent())
+                  .filter(name -> !ifExists || roles.findRole(name).isPresent())
                   .map(this::getRoleId)
                   .toList());
     };
@@ -116,7 +142,7 @@ public record RoleManager(Role role, Catalog catalog) {
   }
 
   private RoleChange normalizeDefault(RoleStatement.SetDefault statement) {
-    long roleId = getRoleId(statement.name());
+    long roleId = getRoleId(resolveName(statement.name()));
     if (statement.settingName() == null) {
       return new RoleChange.SetDefault(roleId, null, null);
     }
@@ -130,20 +156,79 @@ public record RoleManager(Role role, Catalog catalog) {
         roleId, setting.getLowerCaseName(), value == null ? null : setting.normalizeValue(value));
   }
 
+  private String resolveName(RoleReference reference) {
+    return reference.resolveName(role.name(), role.name());
+  }
+
+  private static RoleChange.AlterRole createAlteration(long roleId, RoleStatement.Options options) {
+    return new RoleChange.AlterRole(
+        roleId, options.accessLevel(), computeVerifier(options.password()), options.attributes());
+  }
+
+  private RoleChange resolveMembers(
+      RoleStatement.ChangeMembers change, Function<String, Role> lookup) {
+    return new RoleChange.ChangeMembers(
+        change.action(),
+        change.groups().stream()
+            .map(this::resolveName)
+            .map(lookup)
+            .map(Role::id)
+            .distinct()
+            .toList(),
+        change.members().stream()
+            .map(this::resolveName)
+            .map(lookup)
+            .map(RoleManager::getChangeableId)
+            .distinct()
+            .toList(),
+        role.id());
+  }
+
+  /** The log does not check this, since it replays the roles that earlier releases accepted. */
+  private void checkNewName(String name) {
+    checkLength("role name", name, MAX_NAME_LENGTH);
+    if (name.startsWith(RoleGraph.RESERVED_PREFIX)
+        || name.equals("public")
+        || name.equals("none")) {
+      throw new SqlException(
+          SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
+    }
+    if (roles.findRole(name).filter(Role::isBuiltIn).isPresent()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          "role \"%s\" already exists".formatted(name),
+          "It is built in.");
+    }
+  }
+
   private long getRoleId(String name) {
-    if (name.equals(Role.BOOTSTRAP.name())) {
+    return getChangeableId(roles.getRole(name));
+  }
+
+  private static long getChangeableId(Role target) {
+    if (target.isBuiltIn()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "role \"%s\" cannot be changed or dropped".formatted(name),
-          "Its password is in the file admin.password of each coordinator.");
+          "the built-in role \"%s\" cannot be changed or dropped".formatted(target.name()),
+          target.canLogin()
+              ? "Its password is in the file admin.password of each coordinator."
+              : null);
     }
-    return catalog
-        .findRole(name)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)))
-        .id();
+    return target.id();
+  }
+
+  /** Returns the notice for a new role that can log in, and by default gets no estimates. */
+  public static List<String> listNotices(RoleStatement statement, Catalog changedCatalog) {
+    if (!(statement instanceof RoleStatement.Create create)) {
+      return List.of();
+    }
+    RoleGraph roles = changedCatalog.createRoleGraph();
+    RoleManager created = new RoleManager(roles.getRole(create.name()), roles);
+    return created.isAnalyst() || !created.role().canLogin()
+        ? List.of()
+        : List.of(
+            "role \"%s\" gets an exact answer or an error in clients that may drop the label; for estimates in any client, create it IN ROLE analysts, or GRANT analysts to it"
+                .formatted(create.name()));
   }
 
   private static @Nullable String computeVerifier(RoleStatement.@Nullable Password password) {

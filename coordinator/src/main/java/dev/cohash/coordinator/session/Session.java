@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.session;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
@@ -17,6 +16,7 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.role.RoleLookup;
 import dev.cohash.coordinator.role.RoleManager;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
@@ -96,13 +96,19 @@ public final class Session implements ClientSession {
             .metadata()
             .getLastKnownState()
             .catalog()
+            .createRoleGraph()
             .findRole(user)
             .orElseThrow(
                 () ->
                     new SqlException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
                         "role \"%s\" does not exist".formatted(user)));
-    settings = new SessionSettings(loginRole.settings(), startupParameters);
+    if (!loginRole.canLogin()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"%s\" is not permitted to log in".formatted(user));
+    }
+    settings = new SessionSettings(loginRole.settings(), startupParameters, client.hasLabelField());
     temporaryTables = new TemporaryTables(client.memory());
     Consumer<Notice> filteredListener =
         notice -> {
@@ -146,10 +152,7 @@ public final class Session implements ClientSession {
             client.memory(),
             filteredListener);
     activity = new SessionActivity(user, client, queryRunner::cancelQuery);
-    cancelKey =
-        services
-            .sessions()
-            .addSession(new Viewer(user, loginRole.accessLevel() == AccessLevel.ADMIN), activity);
+    cancelKey = services.sessions().addSession(new Viewer(user, loginRole.isSuperuser()), activity);
   }
 
   @Override
@@ -234,6 +237,9 @@ public final class Session implements ClientSession {
   }
 
   private RoleManager resolveRole(StateRead read) {
+    if (!read.linearizable()) {
+      RoleLookup.checkConfirmed(loginRole, services.metadata().getUnconfirmedTime());
+    }
     return RoleManager.resolveRole(loginRole, read.state().catalog());
   }
 
@@ -265,7 +271,7 @@ public final class Session implements ClientSession {
     if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
       transaction.checkNotFailed();
       RoleManager role = resolveRole(readState(parsed, receiptNanos));
-      settings.applyRoleLimits(role.role().settings());
+      settings.applyRole(role.role().settings(), role.isAnalyst());
       systemTables.addAll(services.monitoring().listViews(role.createViewer()));
       systemTables.add(services.sessions().createView(role.createViewer()));
       systemTables.replaceAll(Session::makeCancelable);

@@ -33,6 +33,7 @@ import dev.cohash.metadata.backup.MaintenanceContext;
 import dev.cohash.metadata.backup.PurgeRunner;
 import dev.cohash.metadata.backup.RestoreRunner;
 import dev.cohash.metadata.cluster.StateRead;
+import dev.cohash.metadata.state.CatalogEditor;
 import dev.cohash.pgwire.ClientSession.TransactionStatus;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
@@ -71,7 +72,7 @@ final class StatementExecutor {
       long receiptNanos,
       boolean inStatementList) {
     RoleManager resolveRole() {
-      return new RoleManager(committedRole.get(), read.state().catalog());
+      return new RoleManager(committedRole.get(), read.state().catalog().createRoleGraph());
     }
   }
 
@@ -449,11 +450,12 @@ final class StatementExecutor {
     String tag = RoleManager.getCommandName(statement);
     RoleManager roles = execution.resolveRole();
     beginWrite(roles.getRequiredLevel(statement), tag, execution);
+    ClusterState state = execution.read().state();
+    CatalogChange change = roles.createChange(statement);
     sendNotices(
-        List.of(),
-        transaction.changeCatalog(
-            new CatalogChange.ChangeRoles(roles.createChange(statement)),
-            execution.read().state()));
+        RoleManager.listNotices(
+            statement, CatalogEditor.previewChange(state.catalog(), change).catalog()),
+        transaction.changeCatalog(change, state));
     return new Command(tag);
   }
 

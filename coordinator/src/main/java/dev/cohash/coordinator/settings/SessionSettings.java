@@ -35,12 +35,6 @@ public final class SessionSettings {
 
   private static final Pattern UNESCAPED_SPACE = Pattern.compile("(?<!\\\\)\\s+");
 
-  /** Tools that chart only the columns which they selected, and so would hide the label. */
-  private static final Pattern BI_TOOL_NAME =
-      Pattern.compile(
-          "superset|metabase|tableau|looker|grafana|redash|power[ _-]?bi|quicksight|qlik|lightdash",
-          Pattern.CASE_INSENSITIVE);
-
   private static final List<Setting> REPORTED_SETTINGS =
       List.of(
           Setting.SERVER_VERSION,
@@ -64,8 +58,19 @@ public final class SessionSettings {
   private final Map<Setting, Optional<String>> uncommittedValues = new EnumMap<>(Setting.class);
   private final Map<Setting, Optional<String>> localValues = new EnumMap<>(Setting.class);
 
-  /** The client's {@code startupParameters} override its {@code roleDefaults}. */
-  public SessionSettings(Map<String, String> roleDefaults, Map<String, String> startupParameters) {
+  private final boolean hasLabelField;
+  private boolean isAnalyst;
+
+  /**
+   * The client's {@code startupParameters} override its {@code roleDefaults}.
+   *
+   * @param hasLabelField whether its protocol reports the label beside the columns
+   */
+  public SessionSettings(
+      Map<String, String> roleDefaults,
+      Map<String, String> startupParameters,
+      boolean hasLabelField) {
+    this.hasLabelField = hasLabelField;
     roleDefaults.forEach((name, value) -> startupValues.put(Setting.parseName(name), value));
     Iterator<String> options =
         Splitter.on(UNESCAPED_SPACE)
@@ -190,8 +195,9 @@ public final class SessionSettings {
     return SettingValues.parseDuration(getValue(Setting.MAX_DEADLINE));
   }
 
-  /** Unlike its defaults, a role's limits also apply to the sessions that are open. */
-  public void applyRoleLimits(Map<String, String> roleSettings) {
+  /** Unlike its defaults, a role's limits and memberships also apply to open sessions. */
+  public void applyRole(Map<String, String> roleSettings, boolean isAnalyst) {
+    this.isAnalyst = isAnalyst;
     startupValues.put(
         Setting.MAX_DEADLINE,
         roleSettings.getOrDefault(
@@ -270,11 +276,19 @@ public final class SessionSettings {
     if (setting == Setting.TRANSACTION_READ_ONLY) {
       return getValue(Setting.DEFAULT_READ_ONLY);
     }
-    boolean dropsLabelColumns =
-        setting == Setting.ANSWER_MODE
-            && BI_TOOL_NAME.matcher(getValue(Setting.APPLICATION_NAME)).find();
     return startupValues.getOrDefault(
-        setting, dropsLabelColumns ? "explicit" : setting.getDefaultValue());
+        setting,
+        setting == Setting.ANSWER_MODE && !acceptsEstimates()
+            ? "explicit"
+            : setting.getDefaultValue());
+  }
+
+  /** Returns whether the label of an estimate is expected to reach the user. */
+  private boolean acceptsEstimates() {
+    List<String> clientNames =
+        List.of(getInitialValue(Setting.APPLICATION_NAME), getValue(Setting.APPLICATION_NAME));
+    return clientNames.stream().noneMatch(ClientNames::dropsLabel)
+        && (isAnalyst || hasLabelField || clientNames.stream().anyMatch(ClientNames::showsLabel));
   }
 
   private void setStartupValue(String name, String value) {

@@ -5,6 +5,7 @@ import static dev.cohash.common.query.QueryFutures.awaitResult;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.error.Hints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Expression;
@@ -424,7 +425,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
                       : "an exact answer needs all of them"),
           scope.needsEstimates()
               ? "Increase cohash.deadline, or retry when more partitions are available."
-              : "Increase cohash.deadline, retry later, or SET cohash.answer_mode = 'best_effort' for a labeled estimate.");
+              : "Increase cohash.deadline, or retry later. " + Hints.ACCEPT_ESTIMATES);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.List;
@@ -58,9 +59,11 @@ public record TransactionChanges(
 
   /** Fails with 42501 if the role has lost the access that the transaction's statements used. */
   public void checkAccess(Catalog catalog) {
-    if (Stream.concat(Stream.of(Role.BOOTSTRAP), catalog.roles().stream())
-        .noneMatch(
-            role -> role.id() == roleId && role.accessLevel().includesLevel(requiredLevel))) {
+    RoleGraph roles = catalog.createRoleGraph();
+    if (roles
+        .findRole(roleId)
+        .filter(role -> roles.getAccessLevel(role).includesLevel(requiredLevel))
+        .isEmpty()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: COMMIT of this transaction requires %s access, and the session's role was demoted or dropped"

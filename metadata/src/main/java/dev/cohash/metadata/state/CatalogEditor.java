@@ -55,7 +55,7 @@ public final class CatalogEditor {
     List<Role> roles = catalog.roles();
     switch (change) {
       case CatalogChange.ChangeRoles(RoleChange roleChange) ->
-          roles = RoleEditor.applyChange(roles, roleChange);
+          roles = RoleEditor.applyChange(roles, roleChange, notices::add);
       case CatalogChange.CreateTable(Table table, boolean ifNotExists) ->
           lastTableId += createTable(table.withId(lastTableId + 1), ifNotExists) ? 1 : 0;
       case CatalogChange.CreateReservedTable(Table table, boolean ifNotExists) ->

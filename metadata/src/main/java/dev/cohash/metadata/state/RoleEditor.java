@@ -1,16 +1,19 @@
 package dev.cohash.metadata.state;
 
-import dev.cohash.common.catalog.AccessLevel;
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
+import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /** Applies one role change to a copy of the roles. */
 final class RoleEditor {
@@ -18,33 +21,107 @@ final class RoleEditor {
 
   private RoleEditor() {}
 
-  static List<Role> applyChange(List<Role> currentRoles, RoleChange change) {
-    List<Role> roles = new ArrayList<>(currentRoles);
+  static List<Role> applyChange(
+      List<Role> currentRoles, RoleChange change, Consumer<String> noticeListener) {
+    RoleGraph graph = new RoleGraph(currentRoles);
+    Map<Long, Role> roles = new LinkedHashMap<>(Maps.uniqueIndex(currentRoles, Role::id));
     switch (change) {
       case RoleChange.CreateRole(Role role) -> {
-        checkNewRole(roles, role.name());
-        roles.add(role);
+        checkNewRole(currentRoles, role.name());
+        roles.put(role.id(), role);
       }
-      case RoleChange.AlterRole(long roleId, AccessLevel accessLevel, String verifier) -> {
-        int index = getRoleIndex(roles, roleId);
-        Role role = roles.get(index);
-        roles.set(
-            index,
-            new Role(
-                roleId,
-                role.name(),
-                Objects.requireNonNullElse(accessLevel, role.accessLevel()),
-                verifier == null ? role.passwordVerifier() : verifier,
-                role.settings()));
+      case RoleChange.AlterRole alter ->
+          roles.put(alter.roleId(), alter.applyTo(graph.getRole(alter.roleId())));
+      case RoleChange.SetDefault set ->
+          roles.put(set.roleId(), setDefaultValue(graph.getRole(set.roleId()), set));
+      case RoleChange.DropRoles(List<Long> roleIds) -> {
+        roleIds.forEach(roles::remove);
+        roles.replaceAll((_, role) -> role.removeMemberships(roleIds));
       }
-      case RoleChange.SetDefault setDefault -> {
-        int index = getRoleIndex(roles, setDefault.roleId());
-        roles.set(index, setDefaultValue(roles.get(index), setDefault));
+      case RoleChange.ChangeMembers members -> {
+        for (long roleId : members.roleIds()) {
+          Role group = graph.getRole(roleId);
+          checkMembers(graph, group, members);
+          for (long memberId : members.memberIds()) {
+            Role member = roles.getOrDefault(memberId, graph.getRole(memberId));
+            roles.put(memberId, changeMembership(member, group, members, noticeListener));
+          }
+        }
       }
-      case RoleChange.DropRoles(List<Long> roleIds) ->
-          roles.removeIf(role -> roleIds.contains(role.id()));
+    }
+    return List.copyOf(roles.values());
+  }
+
+  /**
+   * Returns {@code currentRoles} and the roles of a backup. A current role prevails over a restored
+   * one of the same name, since it may be the one that restores, and gets that one's members.
+   */
+  static List<Role> mergeRoles(List<Role> currentRoles, List<Role> restoredRoles) {
+    Map<String, Role> currentByName = Maps.uniqueIndex(currentRoles, Role::name);
+    Map<Long, Long> newIds = new HashMap<>();
+    restoredRoles.forEach(
+        role -> newIds.put(role.id(), currentByName.getOrDefault(role.name(), role).id()));
+    List<Role> roles = new ArrayList<>(currentRoles);
+    for (Role role : restoredRoles) {
+      if (!currentByName.containsKey(role.name())) {
+        roles.add(
+            role.withMemberships(
+                role.memberships().stream()
+                    .map(
+                        item ->
+                            new Role.Membership(
+                                newIds.getOrDefault(item.roleId(), item.roleId()),
+                                newIds.getOrDefault(item.grantorId(), item.grantorId()),
+                                item.hasAdminOption()))
+                    .toList()));
+      }
     }
     return List.copyOf(roles);
+  }
+
+  /**
+   * Every member joins every group of {@code change}, so any cycle that it creates implies one with
+   * a single new membership, which {@code graph} reveals.
+   */
+  private static void checkMembers(RoleGraph graph, Role group, RoleChange.ChangeMembers change) {
+    Role grantor = graph.getRole(change.grantorId());
+    if (group.isSuperuser() ? !grantor.isSuperuser() : !graph.hasAdminOption(grantor, group)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: changing the members of role \"%s\" requires %s"
+              .formatted(group.name(), group.isSuperuser() ? "a superuser" : "its admin option"));
+    }
+    if (!change.action().isGrant()) {
+      return;
+    }
+    Set<Long> ancestorIds = graph.listGroupIds(group);
+    for (long memberId : change.memberIds()) {
+      if (ancestorIds.contains(memberId)) {
+        throw new SqlException(
+            SqlState.INVALID_GRANT_OPERATION,
+            "role \"%s\" is a member of role \"%s\""
+                .formatted(group.name(), graph.getRole(memberId).name()));
+      }
+    }
+  }
+
+  private static Role changeMembership(
+      Role member, Role group, RoleChange.ChangeMembers change, Consumer<String> noticeListener) {
+    Role.Membership current = member.findMembership(group.id()).orElse(null);
+    boolean grantsOption = change.action() == RoleChange.MemberAction.GRANT_WITH_ADMIN_OPTION;
+    boolean isRedundant =
+        change.action().isGrant()
+            ? current != null && (current.hasAdminOption() || !grantsOption)
+            : current == null;
+    if (isRedundant) {
+      noticeListener.accept(
+          "role \"%s\" is %s a member of role \"%s\""
+              .formatted(member.name(), current == null ? "not" : "already", group.name()));
+      return member;
+    }
+    return change.action() == RoleChange.MemberAction.REVOKE
+        ? member.removeMemberships(List.of(group.id()))
+        : member.addMembership(new Role.Membership(group.id(), change.grantorId(), grantsOption));
   }
 
   private static void checkNewRole(List<Role> roles, String name) {
@@ -69,14 +146,6 @@ final class RoleEditor {
     } else {
       settings.put(change.settingName(), change.value());
     }
-    return new Role(role.id(), role.name(), role.accessLevel(), role.passwordVerifier(), settings);
-  }
-
-  private static int getRoleIndex(List<Role> roles, long roleId) {
-    return IntStream.range(0, roles.size())
-        .filter(index -> roles.get(index).id() == roleId)
-        .findFirst()
-        .orElseThrow(
-            () -> new SqlException(SqlState.UNDEFINED_OBJECT, "the role was dropped concurrently"));
+    return role.withSettings(settings);
   }
 }

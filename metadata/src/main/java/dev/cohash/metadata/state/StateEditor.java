@@ -6,7 +6,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
-import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -37,7 +36,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the next {@link MetadataState}. An editor that has thrown is discarded. */
@@ -419,18 +417,15 @@ final class StateEditor {
         new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(measuredSizes));
   }
 
-  /** Roles that were created in this cluster prevail, since one of them may be restoring it. */
   void restoreBackup(MetadataState backup, String indexFile) {
     original.checkRestorable(backup.catalog().partitionCount());
-    Stream<Role> restoredRoles =
-        backup.catalog().roles().stream()
-            .filter(role -> original.catalog().findRole(role.name()).isEmpty());
+
     catalog =
         new Catalog(
             catalog.partitionCount(),
             backup.catalog().tables(),
             backup.catalog().views(),
-            Stream.concat(catalog.roles().stream(), restoredRoles).toList());
+            RoleEditor.mergeRoles(catalog.roles(), backup.catalog().roles()));
     catalogVersion++;
     lastTableId = backup.lastTableId();
     manifest = backup.manifest();

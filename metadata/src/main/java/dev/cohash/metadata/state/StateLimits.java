@@ -171,6 +171,9 @@ public record StateLimits(long heapByteCount) {
     }
     for (Role role : catalog.roles()) {
       byteCount += 2 * OBJECT_BYTES + estimateBytes(role.name());
+      // Formats 1 to 3 did not count the memberships of built-in roles that their roles now have.
+      byteCount +=
+          STRING_BYTES * role.memberships().stream().filter(item -> item.roleId() > 0).count();
       byteCount += role.settings().values().stream().mapToLong(StateLimits::estimateBytes).sum();
     }
     return byteCount;

@@ -96,7 +96,9 @@ class StoredMetadataTest {
       changeCatalog(
           new CatalogChange.ChangeRoles(
               new RoleChange.CreateRole(
-                  new Role(++lastRequestId, name, AccessLevel.ADMIN, null, Map.of(name, name)))));
+                  Role.createGroup(++lastRequestId, name)
+                      .withAccessLevel(AccessLevel.ADMIN)
+                      .withSettings(Map.of(name, name)))));
     }
 
     assertRoundTrips();

@@ -26,10 +26,14 @@ statement
     | CREATE INDEX ((IF NOT EXISTS)? name)? ON qualifiedName nameList              # createIndex
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
       (CASCADE | RESTRICT)?                                                        # drop
-    | (CREATE | ALTER) (ROLE | USER) name WITH? roleOption*                        # defineRole
-    | ALTER (ROLE | USER) name
+    | CREATE (ROLE | USER | GROUP) name WITH? (roleOption | memberOption)*         # createRole
+    | ALTER (ROLE | USER) role WITH? roleOption*                                   # alterRole
+    | ALTER (ROLE | USER) role
       (SET settingName (TO | '=') settingValue | RESET (ALL | settingName))        # setRoleDefault
-    | DROP (ROLE | USER) (IF EXISTS)? name (',' name)*                             # dropRole
+    | DROP (ROLE | USER | GROUP) (IF EXISTS)? name (',' name)*                     # dropRole
+    | ( GRANT groups=roleList TO members=roleList (WITH ADMIN OPTION)?
+      | REVOKE (ADMIN OPTION FOR)? groups=roleList FROM members=roleList
+        (CASCADE | RESTRICT)?)                                                     # changeMembers
     | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes               # setTransaction
     | SET (SESSION | LOCAL)? (TIME ZONE | settingName (TO | '=')) settingValue     # set
     | SHOW (ALL | settingName)                                                     # show
@@ -91,7 +95,10 @@ distribution
     | COLOCATE WITH qualifiedName nameList onDelete?
     ;
 
-roleOption : LOGIN | ENCRYPTED? PASSWORD string | ACCESS name;
+roleOption : ENCRYPTED? PASSWORD string | ACCESS name | IDENTIFIER;
+memberOption : (IN (ROLE | GROUP) | ROLE | USER | ADMIN) roleList;
+roleList : role (',' role)*;
+role : name | CURRENT_USER | CURRENT_ROLE | SESSION_USER;
 
 settingName : TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATION | name ('.' name)*;
 settingValue : DEFAULT | optionValue (',' optionValue)*;
@@ -248,7 +255,7 @@ unreservedKeyword
     | DAY | DEALLOCATE | DECOMMISSION | DELETE | DELIMITER | DISCARD | DISTRIBUTED | DOUBLE
     | DROP | ENCODING | ENCRYPTED | ESCAPE | EXISTS | EXPLAIN | EXTRACT | FILTER | FIRST
     | FOLLOWING | GROUPING | GROUPS | HEADER | HOUR | IF | INSERT | INTERVAL | ISOLATION | KEY
-    | LAST | LEVEL | LOCAL | LOGIN | MATERIALIZED | MINUTE | MONTH | NEXT | NODE | NOTHING
+    | LAST | LEVEL | LOCAL | MATERIALIZED | MINUTE | MONTH | NEXT | NODE | NOTHING
     | NULLS | OPERATOR | ORDINALITY | OVER | PARTITION | PASSWORD | POSITION | PRECEDING
     | PRECISION | PREPARE | QUOTE | RANGE | READ | RECURSIVE | RELEASE | REPEATABLE | REPLACE
     | REPLICATED | RESET | RESTRICT | ROLE | ROLLBACK | ROLLUP | ROW | ROWS | SAVEPOINT
@@ -258,6 +265,7 @@ unreservedKeyword
     | ZONE | ACCEPT | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
+    | ADMIN | OPTION | REVOKE
     ;
 
 reservedKeyword

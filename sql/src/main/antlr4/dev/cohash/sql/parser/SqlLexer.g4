@@ -52,7 +52,7 @@ DOUBLE: 'double'; DROP: 'drop'; ENCODING: 'encoding'; ENCRYPTED: 'encrypted'; ES
 EXISTS: 'exists'; EXPLAIN: 'explain'; EXTRACT: 'extract'; FILTER: 'filter'; FIRST: 'first';
 FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'groups'; HEADER: 'header'; HOUR: 'hour';
 IF: 'if'; INSERT: 'insert'; INTERVAL: 'interval'; ISOLATION: 'isolation'; KEY: 'key';
-LAST: 'last'; LEVEL: 'level'; LOCAL: 'local'; LOGIN: 'login'; MATERIALIZED: 'materialized';
+LAST: 'last'; LEVEL: 'level'; LOCAL: 'local'; MATERIALIZED: 'materialized';
 MINUTE: 'minute'; MONTH: 'month'; NEXT: 'next'; NODE: 'node'; NOTHING: 'nothing'; NULLS: 'nulls';
 OPERATOR: 'operator'; ORDINALITY: 'ordinality'; OVER: 'over'; PARTITION: 'partition';
 PASSWORD: 'password'; POSITION: 'position'; PRECEDING: 'preceding'; PRECISION: 'precision';
@@ -72,6 +72,7 @@ ACTION: 'action'; NO: 'no'; RENAME: 'rename'; TRUNCATE: 'truncate';
 ABSOLUTE: 'absolute'; BACKWARD: 'backward'; CLOSE: 'close'; CURSOR: 'cursor'; DECLARE: 'declare';
 FORWARD: 'forward'; HOLD: 'hold'; INDEX: 'index'; INSENSITIVE: 'insensitive'; MOVE: 'move';
 PRIOR: 'prior'; RELATIVE: 'relative'; SCROLL: 'scroll'; UNLISTEN: 'unlisten';
+ADMIN: 'admin'; OPTION: 'option'; REVOKE: 'revoke';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';

@@ -4,9 +4,9 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
-import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -106,8 +106,9 @@ public final class CommandBinder {
     boolean isAdmin =
         context
             .getCatalog()
+            .createRoleGraph()
             .findRole(context.getFunctionContext().session().userName())
-            .filter(role -> role.accessLevel() == AccessLevel.ADMIN)
+            .filter(Role::isSuperuser)
             .isPresent();
     if (namesTemporaryTable || !(namesPermanentTable || isAdmin)) {
       return new Statement.DropTemporaryTables(

@@ -51,6 +51,7 @@ final class CatalogFunctions {
     addSessionFunctions(table);
     addDefinitionFunctions(table);
     addAbsentFeatures(table);
+    PrivilegeFunctions.addOverloads(table);
     table.addOverload("pg_get_expr", (arguments, _) -> arguments.getFirst(), TEXT, BIGINT);
     table.addOverload("pg_get_expr", (arguments, _) -> arguments.getFirst(), TEXT, BIGINT, BOOLEAN);
     table.addOverload("format_type", CatalogFunctions::formatType, BIGINT, INTEGER);
@@ -140,7 +141,9 @@ final class CatalogFunctions {
                 arguments.getFirst(),
                 TEXT,
                 Maps.transformValues(
-                    context.systemCatalog().getRoles(), role -> role.accessLevel().getSqlName())),
+                    context.systemCatalog().getRoles(),
+                    role ->
+                        context.systemCatalog().getRoleGraph().getAccessLevel(role).getSqlName())),
         BIGINT,
         TEXT);
     DataType names = DataType.createArray(TEXT);
@@ -225,7 +228,7 @@ final class CatalogFunctions {
     for (Role role : context.systemCatalog().getRoles().values()) {
       patterns.put(
           role.name(),
-          switch (role.accessLevel()) {
+          switch (context.systemCatalog().getRoleGraph().getAccessLevel(role)) {
             case READ_ONLY -> "select|usage|connect|temp";
             case LOADER -> "select|usage|connect|temp|insert|update|delete|truncate";
             case ADMIN -> ".";

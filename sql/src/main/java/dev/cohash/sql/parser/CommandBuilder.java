@@ -114,12 +114,18 @@ final class CommandBuilder {
   private static Statement buildUtility(SqlGrammar.StatementContext context) {
     return switch (context) {
       case SqlGrammar.SetContext set -> buildSet(set);
-      case SqlGrammar.DefineRoleContext role ->
-          new Statement.ChangeRoles(RoleBuilder.buildDefinition(role));
+      case SqlGrammar.CreateRoleContext create ->
+          new Statement.ChangeRoles(RoleBuilder.buildCreation(create));
+      case SqlGrammar.AlterRoleContext alter ->
+          new Statement.ChangeRoles(
+              new RoleStatement.Alter(
+                  RoleBuilder.readRole(alter.role()), RoleBuilder.readOptions(alter.roleOption())));
+      case SqlGrammar.ChangeMembersContext change ->
+          new Statement.ChangeRoles(RoleBuilder.buildMemberChange(change));
       case SqlGrammar.SetRoleDefaultContext role ->
           new Statement.ChangeRoles(
               new RoleStatement.SetDefault(
-                  readName(role.name()),
+                  RoleBuilder.readRole(role.role()),
                   role.ALL() != null ? null : readSettingName(role.settingName()),
                   role.SET() == null ? null : readSettingValue(role.settingValue())));
       case SqlGrammar.DropRoleContext drop ->

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells syntax that PostgreSQL has and the grammar lacks (0A000) from syntax errors (42601). */
 final class SyntaxErrors {
+  /** It does not quote the rejected token, which may be a password. */
+  static final String OTHER_ROLE_OPTION =
+      "a role option other than LOGIN, INHERIT, SUPERUSER, PASSWORD 'text', ACCESS level, IN ROLE, ROLE and ADMIN";
+
   private static final String DEFAULT_HINT = "docs/sql.md lists the supported SQL.";
   private static final int MAX_QUOTED_LENGTH = 60;
 
@@ -118,8 +122,7 @@ final class SyntaxErrors {
       return String.join(" ", words);
     }
     if (DEFINITION_WORDS.contains(first) && Set.of("ROLE", "USER").contains(words.get(1))) {
-      // The rejected token is not quoted, because it may be a password.
-      return "a role option other than LOGIN, PASSWORD 'text' and ACCESS level";
+      return OTHER_ROLE_OPTION;
     }
     if (first.equals("TRUNCATE") && Set.of("ONLY", "RESTART", "CONTINUE").contains(last)) {
       return last + " in TRUNCATE";

@@ -1,6 +1,5 @@
 package dev.cohash.sql.system;
 
-import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
@@ -59,7 +58,9 @@ final class PgCatalogRows {
       case "pg_tablespace" -> Stream.of(new Row());
       case "pg_roles", "pg_user" ->
           catalog.getRoles().entrySet().stream()
+              .filter(entry -> tableName.equals("pg_roles") || entry.getValue().canLogin())
               .map(entry -> describeRole(entry.getKey(), entry.getValue()));
+      case "pg_auth_members" -> describeMemberships();
       case "pg_settings" -> describeSettings();
       case "pg_get_keywords" ->
           Tokens.getReservedWords().stream().map(word -> new Row().setValue("word", word));
@@ -195,8 +196,25 @@ final class PgCatalogRows {
     return new Row()
         .setValue("oid usesysid", oid)
         .setValue("rolname usename", role.name())
-        .setValue("rolsuper usesuper rolcreaterole", role.accessLevel() == AccessLevel.ADMIN)
+        .setValue("rolsuper usesuper rolcreaterole", role.isSuperuser())
+        .setValue("rolcanlogin", role.canLogin())
+        .setValue("rolinherit", role.inheritsPrivileges())
         .setValue("rolconfig useconfig", settings.isEmpty() ? null : settings);
+  }
+
+  private Stream<Row> describeMemberships() {
+    Map<Long, Long> oids = catalog.getRoleOids();
+    return catalog.getRoleGraph().listRoles().stream()
+        .flatMap(
+            member ->
+                member.memberships().stream()
+                    .map(
+                        membership ->
+                            new Row()
+                                .setValue("roleid", oids.get(membership.roleId()))
+                                .setValue("member", oids.get(member.id()))
+                                .setValue("grantor", oids.get(membership.grantorId()))
+                                .setValue("admin_option", membership.hasAdminOption())));
   }
 
   private Stream<Row> describeSettings() {

@@ -2,9 +2,11 @@ package dev.cohash.sql.system;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.sql.context.BindContext;
@@ -18,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives the objects of a catalog PostgreSQL's names and ids, and serves the system tables. */
@@ -39,9 +43,11 @@ public final class SystemCatalog {
   private static final long FIRST_CONSTRAINT_OID = 1_500_000_000;
 
   private final BindContext session;
+  private final Supplier<RoleGraph> roleGraph;
 
   public SystemCatalog(BindContext session) {
     this.session = session;
+    roleGraph = Suppliers.memoize(session.catalog()::createRoleGraph);
   }
 
   BindContext getSession() {
@@ -63,11 +69,24 @@ public final class SystemCatalog {
         : Optional.empty();
   }
 
-  /** Returns the roles by id. {@link Role#BOOTSTRAP} owns every object. */
+  public RoleGraph getRoleGraph() {
+    return roleGraph.get();
+  }
+
+  /** Returns the roles by object id. {@link Role#BOOTSTRAP} owns every object. */
   public Map<Long, Role> getRoles() {
-    Map<Long, Role> roles = new LinkedHashMap<>(Map.of(OWNER_OID, Role.BOOTSTRAP));
-    session.catalog().roles().forEach(role -> roles.put(FIRST_ROLE_OID + roles.size(), role));
+    Map<Long, Role> roles = new LinkedHashMap<>();
+    getRoleGraph()
+        .listRoles()
+        .forEach(
+            role -> roles.put(roles.isEmpty() ? OWNER_OID : FIRST_ROLE_OID + roles.size(), role));
     return roles;
+  }
+
+  /** Returns the object id of each role by {@link Role#id}. */
+  Map<Long, Long> getRoleOids() {
+    return getRoles().entrySet().stream()
+        .collect(Collectors.toMap(entry -> entry.getValue().id(), Map.Entry::getKey));
   }
 
   /** Returns the id of each schema by its name. */

@@ -55,7 +55,7 @@ class DocumentedExampleTest {
   static void startCluster() throws IOException, SQLException {
     cluster = TestCluster.start(directory.resolve("cluster"), 2, 8);
     executeSql(
-        "CREATE ROLE maria PASSWORD '%s' ACCESS admin; ALTER ROLE maria SET cohash.deadline = '2min'"
+        "CREATE ROLE maria PASSWORD '%s' ACCESS admin IN ROLE analysts; ALTER ROLE maria SET cohash.deadline = '2min'"
             .formatted(TestCluster.PASSWORD));
     roleUrl = cluster.getSqlUrl().replace("//admin:", "//maria:");
   }

@@ -185,6 +185,18 @@ class FormatCompatibilityTest {
     try (Connection connection = SqlUrl.openConnection(url)) {
       assertThat(queryColumn(connection, "SHOW cohash.deadline")).containsExactly("7s");
       assertSqlState("42501", () -> execute(connection, "INSERT INTO tags VALUES ('new', 1)"));
+      assertThat(queryColumn(connection, "SHOW cohash.answer_mode")).containsExactly("best_effort");
+      // The snapshot has maria, and the log has nightly.
+      assertThat(
+              queryColumn(
+                  connection,
+                  "SELECT pg_get_userbyid(member) || ' ' || pg_get_userbyid(roleid) FROM pg_auth_members"))
+          .contains(
+              "maria analysts",
+              "maria pg_read_all_data",
+              "nightly analysts",
+              "nightly pg_write_all_data")
+          .doesNotContain("maria pg_write_all_data");
     }
   }
 
