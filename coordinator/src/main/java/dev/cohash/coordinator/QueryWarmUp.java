@@ -80,7 +80,7 @@ final class QueryWarmUp {
         SqlParser.parseStatements(
             Resources.toString(Resources.getResource(QueryWarmUp.class, "warm-up.sql"), UTF_8))) {
       switch (warmUp.bindStatement(parsed)) {
-        case Statement.ChangeCatalog(CatalogChange.CreateTable(Table table, _), _) ->
+        case Statement.ChangeCatalog(_, CatalogChange.CreateTable(Table table, _), _) ->
             warmUp.tables.add(table.withId(warmUp.tables.size() + 1));
         case Statement.Insert insert ->
             (insert.table().isReplicated() ? warmUp.replicatedRows : warmUp.partitionedRows)

@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -88,7 +89,7 @@ class LoadBatchTest {
         cluster.createTable(
             new Table(
                 0,
-                "table_" + tableCount++,
+                RelationName.createPublic("table_" + tableCount++),
                 COLUMNS,
                 List.of(0),
                 List.of(),
@@ -527,7 +528,7 @@ class LoadBatchTest {
     return cluster.createTable(
         new Table(
             0,
-            "table_" + tableCount++,
+            RelationName.createPublic("table_" + tableCount++),
             COLUMNS,
             List.of(0),
             List.of(parentKey),

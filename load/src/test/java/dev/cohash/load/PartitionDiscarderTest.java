@@ -8,6 +8,7 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -130,7 +131,7 @@ class PartitionDiscarderTest {
     return cluster.createTable(
         new Table(
             0,
-            "customers",
+            RelationName.createPublic("customers"),
             COLUMNS,
             List.of(0),
             List.of(),

@@ -3,6 +3,7 @@ package dev.cohash.metadata;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -321,7 +322,7 @@ public final class MetadataService implements AutoCloseable {
   /**
    * Returns the names whose table, or one of its columns, was replaced since {@code loadVersion}.
    */
-  public Set<String> listReplacedNames(long loadVersion) {
+  public Set<RelationName> listReplacedNames(long loadVersion) {
     return store.listReplacedNames(loadVersion);
   }
 

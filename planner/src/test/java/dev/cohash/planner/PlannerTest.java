@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.ColumnStatistics;
@@ -158,7 +159,8 @@ final class PlannerTest {
 
     TableStatistics orders =
         new TableStatistics(9, 1, Collections.nCopies(3, new ColumnStatistics(0, 1, 9, 45, 9)));
-    int ordersId = RETAIL.getCatalog().findTable("orders").orElseThrow().id();
+    int ordersId =
+        RETAIL.getCatalog().findTable(RelationName.createPublic("orders")).orElseThrow().id();
     PartitionEntry partition =
         new PartitionEntry(1, new PartitionStatistics(Map.of(ordersId, orders)));
     assertThat(
@@ -270,9 +272,13 @@ final class PlannerTest {
     List<ColumnStatistics> columns = Collections.nCopies(4, new ColumnStatistics(0, 1, 1000, 0, 0));
     Map<Integer, TableStatistics> tables =
         Map.of(
-            RETAIL.getCatalog().findTable("line_items").orElseThrow().id(),
+            RETAIL
+                .getCatalog()
+                .findTable(RelationName.createPublic("line_items"))
+                .orElseThrow()
+                .id(),
             new TableStatistics(100_000_000, 1, columns),
-            RETAIL.getCatalog().findTable("offers").orElseThrow().id(),
+            RETAIL.getCatalog().findTable(RelationName.createPublic("offers")).orElseThrow().id(),
             new TableStatistics(5_000_000, 1, columns));
     return new Manifest(
         1, List.of(new PartitionEntry(1, new PartitionStatistics(tables))), PartitionEntry.EMPTY);

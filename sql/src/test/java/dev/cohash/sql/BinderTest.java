@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
@@ -20,7 +21,6 @@ import dev.cohash.sql.statement.Statement;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,14 +90,14 @@ final class BinderTest {
     DataType charType = new DataType(TypeKind.CHAR, DataType.UNSPECIFIED, 0, null);
     schema.addView(
         new View(
-            "stored",
+            RelationName.createPublic("stored"),
             List.of(
                 new Column("day", DataType.TIMESTAMP, true), new Column("code", charType, true)),
             """
             SELECT nullif(date '2024-01-02', timestamp '2024-01-01'), code
             FROM (SELECT 'a' AS code UNION SELECT 'b' UNION SELECT 'c'::char(3)) AS codes
             """,
-            Map.of(),
+            List.of(),
             null));
     assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
         .extracting(Variable::type)
@@ -152,8 +152,20 @@ final class BinderTest {
   void replacesViewWhoseModifierAnEarlierReleaseDerived() {
     List<Column> columns = List.of(new Column("price", DataType.createNumeric(8, 2), true));
     String query = "SELECT price FROM products UNION SELECT NULL";
-    schema.addView(new View("computed", columns, query, Map.of(), null));
-    schema.addView(new View("declared", columns, "SELECT price FROM products", Map.of(), null));
+    RelationName products = RelationName.createPublic("products");
+    List<View.Dependency> dependencies =
+        List.of(
+            new View.Dependency(
+                products, true, products, schema.getTable("products").columns().size()));
+    schema.addView(
+        new View(RelationName.createPublic("computed"), columns, query, dependencies, null));
+    schema.addView(
+        new View(
+            RelationName.createPublic("declared"),
+            columns,
+            "SELECT price FROM products",
+            dependencies,
+            null));
     assertThat(schema.bindStatement("CREATE OR REPLACE VIEW computed AS " + query))
         .isInstanceOf(Statement.ChangeCatalog.class);
     assertThatThrownBy(() -> schema.bindStatement("CREATE OR REPLACE VIEW declared AS " + query))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.collect.Iterables;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -65,7 +66,7 @@ final class TestSchema {
   }
 
   Table getTable(String name) {
-    return createContext().catalog().findTable(name).orElseThrow();
+    return createContext().catalog().findTable(RelationName.createPublic(name)).orElseThrow();
   }
 
   void addView(View view) {

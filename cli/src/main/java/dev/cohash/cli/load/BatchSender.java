@@ -90,7 +90,7 @@ final class BatchSender {
     Map<String, Long> rowCounts = new LinkedHashMap<>();
     for (BatchFiles.TableFile file : plan.remainingFiles().files()) {
       long rowCount = readFile(file, rows -> CopyWriter.copyRows(driver, rows, upsert));
-      rowCounts.merge(catalog.getTable(file).name(), rowCount, Long::sum);
+      rowCounts.merge(catalog.getTable(file).name().toString(), rowCount, Long::sum);
     }
     return new Upload(plan.batchId(), rowCounts);
   }

@@ -52,9 +52,10 @@ final class CopyWriter {
       columnNames.add(driver.escapeIdentifier(column.name()));
     }
     String sql =
-        "COPY %s (%s) FROM STDIN (FORMAT csv, NULL '%s', ON_CONFLICT '%s')"
+        "COPY %s.%s (%s) FROM STDIN (FORMAT csv, NULL '%s', ON_CONFLICT '%s')"
             .formatted(
-                driver.escapeIdentifier(rows.getTableName()),
+                driver.escapeIdentifier(rows.getTableName().schemaName()),
+                driver.escapeIdentifier(rows.getTableName().localName()),
                 String.join(", ", columnNames),
                 NULL_STRING,
                 upsert ? "update" : "error");

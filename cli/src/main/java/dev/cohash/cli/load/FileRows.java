@@ -1,6 +1,7 @@
 package dev.cohash.cli.load;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.type.DataType;
@@ -83,7 +84,7 @@ final class FileRows {
     }
   }
 
-  String getTableName() {
+  RelationName getTableName() {
     return table.name();
   }
 

@@ -249,7 +249,7 @@ final class ResumePlanner {
     for (BatchFiles.TableFile file : batch.files()) {
       String contentHash = hashFile(file);
       contentHashes.put(file, contentHash);
-      nameHasher.putString(catalog.getTable(file).name() + '\0' + contentHash, UTF_8);
+      nameHasher.putString(catalog.getTable(file).name().toString() + '\0' + contentHash, UTF_8);
     }
     // Renaming a table and its files can change the order of the files.
     batch.files().stream()

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -14,26 +15,31 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * What the loader reads from the cluster before it starts.
  *
- * @param tables their columns, with the OID as the id; keys are the server's concern
+ * @param tables by {@code schema.table}, and by the name alone if the search path finds that: their
+ *     columns, with the OID as the id; keys are the server's concern
  * @param committedVersions the load version of each recent batch id
  */
 record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersions) {
   private static final String SET_DEADLINE = "SET cohash.deadline = '1min'";
   private static final String COLUMNS_QUERY =
       """
-      SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull AND NOT atthasdef
+      SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull AND NOT atthasdef,
+        nspname, pg_table_is_visible(c.oid)
       FROM pg_catalog.pg_class c
         JOIN pg_catalog.pg_attribute ON attrelid = c.oid
         JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-      WHERE nspname = 'public' AND relkind = 'r' AND attnum > 0 ORDER BY c.oid, attnum""";
+      WHERE nspname NOT IN ('pg_catalog', 'information_schema', 'cohash')
+        AND relkind = 'r' AND attnum > 0 ORDER BY c.oid, attnum""";
   private static final String BATCHES_QUERY =
       "SELECT batch_id, load_version FROM cohash.batches WHERE state = 'committed' AND batch_id IS NOT NULL";
 
@@ -41,19 +47,30 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
     TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());
     try (Statement statement = connection.createStatement()) {
       statement.execute(SET_DEADLINE);
-      Map<String, Integer> oids = new HashMap<>();
-      ListMultimap<String, Column> columns = ArrayListMultimap.create();
+      Map<RelationName, Integer> oids = new HashMap<>();
+      ListMultimap<RelationName, Column> columns = ArrayListMultimap.create();
+      Set<RelationName> visibleNames = new HashSet<>();
       for (ResultSet row = statement.executeQuery(COLUMNS_QUERY); row.next(); ) {
-        oids.put(row.getString(2), row.getInt(1));
+        RelationName name = new RelationName(row.getString(7), row.getString(2));
+        oids.put(name, row.getInt(1));
+        if (row.getBoolean(8)) {
+          visibleNames.add(name);
+        }
         columns.put(
-            row.getString(2),
+            name,
             new Column(
                 row.getString(3),
                 PgType.decodeType(row.getInt(4), row.getInt(5)),
                 !row.getBoolean(6)));
       }
       oids.forEach(
-          (name, oid) -> catalog.tables.put(name, createTable(oid, name, columns.get(name))));
+          (name, oid) -> {
+            Table table = createTable(oid, name, columns.get(name));
+            catalog.tables.putIfAbsent(name.schemaName() + "." + name.localName(), table);
+            if (visibleNames.contains(name)) {
+              catalog.tables.put(name.localName(), table);
+            }
+          });
       for (ResultSet row = statement.executeQuery(BATCHES_QUERY); row.next(); ) {
         catalog.committedVersions.put(row.getString(1), row.getLong(2));
       }
@@ -70,7 +87,7 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
     }
   }
 
-  static Table createTable(int id, String name, List<Column> columns) {
+  static Table createTable(int id, RelationName name, List<Column> columns) {
     return new Table(id, name, columns, List.of(), List.of(), new Distribution.Replicated());
   }
 
@@ -104,13 +121,23 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
         tables.values().stream()
             .filter(
                 other ->
-                    FileHeader.normalizeName(other.name()).equals(FileHeader.normalizeName(name)))
+                    other.equals(tables.get(other.name().localName()))
+                        && FileHeader.normalizeName(other.name().localName())
+                            .equals(FileHeader.normalizeName(name)))
+            .distinct()
             .toList();
     if (similarTables.size() != 1) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
-          "table \"%s\" does not exist; the tables are %s".formatted(name, tables.keySet()),
-          "Create it, or name the file's table as TABLE=FILE.");
+          "table \"%s\" does not exist; the tables are %s"
+              .formatted(
+                  name,
+                  tables.values().stream()
+                      .map(other -> other.name().toString())
+                      .distinct()
+                      .sorted()
+                      .toList()),
+          "Create it, or name the file's table as TABLE=FILE or SCHEMA.TABLE=FILE.");
     }
     return similarTables.getFirst();
   }

@@ -47,7 +47,8 @@ final class ShellSession implements AutoCloseable {
       FROM pg_catalog.pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 ORDER BY attnum""";
   private static final String NAMES_QUERY =
       """
-      SELECT DISTINCT CASE table_schema WHEN 'cohash' THEN 'cohash.' ELSE '' END || quote_ident(table_name),
+      SELECT DISTINCT CASE WHEN table_schema = ANY (current_schemas(true)) THEN ''
+          ELSE quote_ident(table_schema) || '.' END || quote_ident(table_name),
         quote_ident(column_name)
       FROM information_schema.columns WHERE table_schema NOT IN ('pg_catalog', 'information_schema')
       UNION ALL SELECT name, name FROM pg_catalog.pg_settings WHERE name LIKE 'cohash.%'""";

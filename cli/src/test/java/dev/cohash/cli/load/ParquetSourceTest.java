@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import java.io.IOException;
@@ -66,7 +67,7 @@ class ParquetSourceTest {
     Table table =
         TargetCatalog.createTable(
             1,
-            "target",
+            RelationName.createPublic("target"),
             columnNames.stream().map(name -> new Column(name, DataType.TIMESTAMP, true)).toList());
     FileOptions options = new FileOptions();
     try (RowSource source = RowSource.openFile(path, table, options, _ -> {})) {

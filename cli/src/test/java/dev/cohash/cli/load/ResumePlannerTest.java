@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,6 +72,7 @@ class ResumePlannerTest {
   private static TargetCatalog createCatalog(Map<String, Long> committedVersions) {
     List<Column> columns = List.of(new Column("note", DataType.TEXT, true));
     return new TargetCatalog(
-        Map.of("notes", TargetCatalog.createTable(1, "notes", columns)), committedVersions);
+        Map.of("notes", TargetCatalog.createTable(1, RelationName.createPublic("notes"), columns)),
+        committedVersions);
   }
 }

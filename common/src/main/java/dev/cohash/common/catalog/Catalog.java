@@ -11,20 +11,31 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The schema of a cluster. {@code tables} is in creation order, so a parent precedes its children.
+ * The definitions in a cluster. {@code tables} is in creation order, so a parent precedes its
+ * children.
  */
-public record Catalog(int partitionCount, List<Table> tables, List<View> views, List<Role> roles) {
-  /** {@code roles} is null in metadata that was stored before there were roles. */
+public record Catalog(
+    int partitionCount,
+    List<Table> tables,
+    List<View> views,
+    List<Role> roles,
+    List<Schema> schemas) {
+  /** {@code roles} and {@code schemas} are null in metadata that was stored before they existed. */
   public Catalog(
-      int partitionCount, List<Table> tables, List<View> views, @Nullable List<Role> roles) {
+      int partitionCount,
+      List<Table> tables,
+      List<View> views,
+      @Nullable List<Role> roles,
+      @Nullable List<Schema> schemas) {
     this.partitionCount = partitionCount;
     this.tables = tables;
     this.views = views;
     this.roles = roles == null ? List.of() : roles;
+    this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC)) : schemas;
   }
 
   public Catalog(int partitionCount, List<Table> tables, List<View> views) {
-    this(partitionCount, tables, views, List.of());
+    this(partitionCount, tables, views, null, null);
   }
 
   /** Returns this catalog with no foreign keys but the parent keys of colocated tables. */
@@ -43,7 +54,7 @@ public record Catalog(int partitionCount, List<Table> tables, List<View> views, 
                         table.splitThreshold(),
                         table.onParentDelete()))
             .toList();
-    return new Catalog(partitionCount, reducedTables, views, roles);
+    return new Catalog(partitionCount, reducedTables, views, roles, schemas);
   }
 
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */
@@ -60,12 +71,42 @@ public record Catalog(int partitionCount, List<Table> tables, List<View> views, 
     throw new NoSuchElementException("no table has id " + tableId);
   }
 
-  public Optional<Table> findTable(String name) {
+  public Optional<Table> findTable(RelationName name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();
   }
 
-  public Optional<View> findView(String name) {
+  public Optional<View> findView(RelationName name) {
     return views.stream().filter(view -> view.name().equals(name)).findFirst();
+  }
+
+  public boolean containsRelation(RelationName name) {
+    return findTable(name).isPresent() || findView(name).isPresent();
+  }
+
+  /** Returns the names of the tables, and then of the views, in one schema. */
+  public List<RelationName> listRelationNames(String schemaName) {
+    return Stream.concat(tables.stream().map(Table::name), views.stream().map(View::name))
+        .filter(name -> name.schemaName().equals(schemaName))
+        .toList();
+  }
+
+  /** Returns the columns of the existing table or view {@code name}. */
+  public List<Column> getColumns(RelationName name) {
+    return findTable(name)
+        .map(Table::columns)
+        .or(() -> findView(name).map(View::columns))
+        .orElseThrow();
+  }
+
+  public Optional<Schema> findSchema(String name) {
+    return schemas.stream().filter(schema -> schema.name().equals(name)).findFirst();
+  }
+
+  /** Fails with 3F000 if there is no such schema. */
+  public void checkSchema(String name) {
+    if (findSchema(name).isEmpty()) {
+      throw Schema.createUndefinedError(name);
+    }
   }
 
   /** Returns the top of the hierarchy that contains {@code table}. */

@@ -19,13 +19,21 @@ public sealed interface CatalogChange {
    */
   record CheckRelations(List<Table> tables, List<View> views) implements CatalogChange {}
 
-  record DropTables(List<String> names, boolean ifExists, boolean cascade)
+  record DropTables(List<RelationName> names, boolean ifExists, boolean cascade)
       implements CatalogChange {}
 
   /** Existing rows read {@code column} as NULL. */
   record AddColumn(int tableId, Column column, boolean ifNotExists) implements CatalogChange {}
 
-  record RenameTable(int tableId, String name) implements CatalogChange {}
+  /** Also moves the table, if {@code name} has another schema. */
+  record RenameTable(int tableId, RelationName name) implements CatalogChange {}
+
+  record RenameView(RelationName name, RelationName newName) implements CatalogChange {}
+
+  record CreateSchema(String name, boolean ifNotExists) implements CatalogChange {}
+
+  /** Fails with 2BP01 unless the schema is empty. */
+  record DropSchema(String name, boolean ifExists) implements CatalogChange {}
 
   record RenameColumn(int tableId, int columnIndex, String name) implements CatalogChange {}
 
@@ -41,6 +49,6 @@ public sealed interface CatalogChange {
 
   record CreateView(View view, boolean orReplace) implements CatalogChange {}
 
-  record DropViews(List<String> names, boolean ifExists, boolean cascade)
+  record DropViews(List<RelationName> names, boolean ifExists, boolean cascade)
       implements CatalogChange {}
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Table(
     int id,
-    String name,
+    RelationName name,
     List<Column> columns,
     List<Integer> primaryKey,
     List<ForeignKey> foreignKeys,
@@ -32,7 +32,7 @@ public record Table(
   /** {@code onParentDelete} is null in metadata that was stored when every deletion cascaded. */
   public Table(
       int id,
-      String name,
+      RelationName name,
       List<Column> columns,
       List<Integer> primaryKey,
       List<ForeignKey> foreignKeys,
@@ -51,12 +51,23 @@ public record Table(
 
   public Table(
       int id,
-      String name,
+      RelationName name,
       List<Column> columns,
       List<Integer> primaryKey,
       List<ForeignKey> foreignKeys,
       Distribution distribution) {
     this(id, name, columns, primaryKey, foreignKeys, distribution, null, DeleteAction.RESTRICT);
+  }
+
+  /** Creates a table of the schema public. */
+  public Table(
+      int id,
+      String localName,
+      List<Column> columns,
+      List<Integer> primaryKey,
+      List<ForeignKey> foreignKeys,
+      Distribution distribution) {
+    this(id, RelationName.createPublic(localName), columns, primaryKey, foreignKeys, distribution);
   }
 
   public Table withId(int newId) {
@@ -71,7 +82,7 @@ public record Table(
         onParentDelete);
   }
 
-  public Table withName(String newName) {
+  public Table withName(RelationName newName) {
     return new Table(
         id,
         newName,

@@ -10,8 +10,9 @@ const COLUMNS_QUERY = `
   FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_class c ON c.oid = attrelid
     JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-  WHERE nspname IN ('public', 'cohash') AND relkind IN ('r', 'v') AND attnum > 0
-  ORDER BY nspname DESC, relname, attnum`;
+  WHERE nspname NOT IN ('pg_catalog', 'information_schema')
+    AND relkind IN ('r', 'v') AND attnum > 0
+  ORDER BY nspname = 'cohash', nspname <> 'public', nspname, relname, attnum`;
 
 let columns = [];
 const openTableNames = new Set();
@@ -43,10 +44,10 @@ function showSchema() {
   const matches = columns.filter((column) =>
     `${getTableName(column)}.${column.name}`.toLowerCase().includes(filter),
   );
-  const sections = [...Map.groupBy(matches, (column) => column.schema_name)].flatMap(
-    ([schema, schemaColumns]) => [
-      createElement("h2", {}, schema === "public" ? "Tables" : "System views"),
-      ...[...Map.groupBy(schemaColumns, getTableName)].map(([name, tableColumns]) =>
+  const sections = [...Map.groupBy(matches, (column) => column.schema_name === "cohash")].flatMap(
+    ([isSystem, sectionColumns]) => [
+      createElement("h2", {}, isSystem ? "System views" : "Tables"),
+      ...[...Map.groupBy(sectionColumns, getTableName)].map(([name, tableColumns]) =>
         createTableEntry(name, tableColumns, Boolean(filter)),
       ),
     ],

@@ -204,7 +204,7 @@ final class ClusterViews {
               keys ->
                   keys.getRowsByKey()
                       .keySet()
-                      .forEach(key -> rows.add(List.of(table.name(), key.toString()))));
+                      .forEach(key -> rows.add(List.of(table.name().toString(), key.toString()))));
     }
     return rows;
   }

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.query;
 
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.PlanNode;
@@ -10,12 +11,12 @@ import java.util.Set;
  * Refuses to read a table at a load version at which another table had its name, or another column
  * had the name of one of its columns, since the catalog has no versions.
  */
-record PinnedTableCheck(Catalog catalog, long loadVersion, Set<String> replacedNames) {
+record PinnedTableCheck(Catalog catalog, long loadVersion, Set<RelationName> replacedNames) {
   void checkPlan(PlanNode plan) {
     ScannedTables.listTableIds(plan).forEach(id -> checkName(catalog.getTable(id).name()));
   }
 
-  private void checkName(String tableName) {
+  private void checkName(RelationName tableName) {
     if (replacedNames.contains(tableName)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,

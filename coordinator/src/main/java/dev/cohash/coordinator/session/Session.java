@@ -22,6 +22,7 @@ import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.coordinator.transaction.ResendGuard;
 import dev.cohash.coordinator.transaction.StatementRecorder;
+import dev.cohash.coordinator.transaction.StatementScope;
 import dev.cohash.coordinator.transaction.TemporaryTables;
 import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.load.digest.StatementText;
@@ -39,6 +40,7 @@ import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.StatementDescription;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
+import dev.cohash.sql.context.SearchPath;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
@@ -234,6 +236,13 @@ public final class Session implements ClientSession {
 
   private ClusterState applySchemaChanges(ClusterState committed) {
     return transaction.applySchemaChanges(committed);
+  }
+
+  private StatementScope createScope(StateRead committedRead) {
+    Catalog catalog = transaction.applySchemaChanges(committedRead.state()).catalog();
+    return new StatementScope(
+        catalog,
+        SearchPath.parseText(settings.getValue(Setting.SEARCH_PATH)).resolveNames(catalog, user));
   }
 
   private RoleManager resolveRole(StateRead read) {
@@ -487,7 +496,7 @@ public final class Session implements ClientSession {
               transaction,
               parsed,
               describeParameters(parameters, receiptNanos),
-              () -> transaction.applySchemaChanges(committedRead.state()).catalog())
+              () -> createScope(committedRead))
           .executeWrite(
               committedRead.state().getLoadVersion(),
               () -> executeWrite(parameters, receiptNanos, committedRead));
@@ -645,7 +654,8 @@ public final class Session implements ClientSession {
     private SqlException qualifyCatalogError(SqlException error, StateRead read) {
       boolean isAbsence =
           error.getSqlState() == SqlState.UNDEFINED_TABLE
-              || error.getSqlState() == SqlState.UNDEFINED_COLUMN;
+              || error.getSqlState() == SqlState.UNDEFINED_COLUMN
+              || error.getSqlState() == SqlState.INVALID_SCHEMA_NAME;
       return isAbsence && usesTables() && !read.linearizable()
           ? new SqlException(
               SqlState.CANNOT_CONNECT_NOW,

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
@@ -13,7 +14,6 @@ import dev.cohash.rpc.TransportException;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.statement.SessionSignal;
-import dev.cohash.sql.system.SystemCatalog;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -145,7 +145,7 @@ public final class SessionRegistry {
   /** Returns pg_stat_activity, which has the sessions of the coordinators that respond. */
   SystemTable createView(Viewer viewer) {
     return new SystemTable(
-        SystemCatalog.SYSTEM_SCHEMA,
+        Schema.SYSTEM,
         "pg_stat_activity",
         VIEW_COLUMNS,
         () ->

@@ -2,6 +2,7 @@ package dev.cohash.coordinator.session;
 
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -339,7 +340,7 @@ final class StatementExecutor {
 
   private StatementResult createTableAs(Statement.CreateTableAs create, Execution execution) {
     beginWrite(AccessLevel.ADMIN, "CREATE TABLE AS", execution);
-    String name = create.table().table().name();
+    RelationName name = create.table().table().name();
     ClusterState state = execution.read().state();
     // A resend finds the table that its first attempt created.
     Table table =
@@ -460,22 +461,7 @@ final class StatementExecutor {
   }
 
   private StatementResult changeCatalog(Statement.ChangeCatalog statement, Execution execution) {
-    String tag =
-        switch (statement.change()) {
-          case CatalogChange.CreateTable _, CatalogChange.CreateReservedTable _ -> "CREATE TABLE";
-          case CatalogChange.DropTables _ -> "DROP TABLE";
-          case CatalogChange.AddColumn _,
-              CatalogChange.DropColumn _,
-              CatalogChange.RenameColumn _,
-              CatalogChange.RenameTable _,
-              CatalogChange.SetDefault _,
-              CatalogChange.CheckRelations _,
-              CatalogChange.Sequence _ ->
-              "ALTER TABLE";
-          case CatalogChange.CreateView _ -> "CREATE VIEW";
-          case CatalogChange.DropViews _ -> "DROP VIEW";
-          case CatalogChange.ChangeRoles _ -> "ALTER ROLE";
-        };
+    String tag = statement.tag();
     beginWrite(AccessLevel.ADMIN, tag, execution);
     sendNotices(
         statement.notices(),

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -30,7 +31,7 @@ record TemporaryTableWriter(
     Consumer<Notice> noticeListener) {
 
   StatementResult createTable(Statement.CreateTemporaryTable create, StateRead read) {
-    String name = create.table().name();
+    String name = create.table().name().localName();
     if (tables.containsTable(name)) {
       skipOrFail(
           create.ifNotExists(),
@@ -49,11 +50,11 @@ record TemporaryTableWriter(
 
   StatementResult createView(Statement.CreateTemporaryView create) {
     View view = create.view().definition();
-    if (!create.orReplace() && tables.containsTable(view.name())) {
+    if (!create.orReplace() && tables.containsTable(view.name().localName())) {
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(view.name()));
     }
-    checkKind(List.of(view.name()), true);
+    checkKind(List.of(view.name().localName()), true);
     tables.createTable(
         new Table(
             Statement.TEMPORARY_TABLE_ID,
@@ -91,7 +92,7 @@ record TemporaryTableWriter(
   }
 
   private void dropWithDependents(List<String> names, boolean cascade) {
-    List<String> qualifiedNames =
+    List<RelationName> qualifiedNames =
         tables.listTables().stream()
             .filter(table -> names.contains(table.name()))
             .map(SystemTable::getQualifiedName)
@@ -103,7 +104,7 @@ record TemporaryTableWriter(
                 table ->
                     table.view() != null
                         && !Collections.disjoint(
-                            table.view().definition().dependencies(), qualifiedNames))
+                            table.view().definition().listDependencyNames(), qualifiedNames))
             .map(SystemTable::name)
             .toList();
     if (dependents.isEmpty()) {
@@ -120,7 +121,7 @@ record TemporaryTableWriter(
 
   StatementResult insertRows(Statement.Insert insert, StateRead read) {
     Batch rows = queryRunner.runExactQuery(insert.source(), read).rows();
-    tables.appendRows(insert.table().name(), insert.defaults().fillRows(rows));
+    tables.appendRows(insert.table().name().localName(), insert.defaults().fillRows(rows));
     return new Command("INSERT 0 " + rows.rowCount());
   }
 
@@ -137,7 +138,7 @@ record TemporaryTableWriter(
               block -> {
                 Batch rows =
                     block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();
-                tables.appendRows(copy.table().name(), copy.defaults().fillRows(rows));
+                tables.appendRows(copy.table().name().localName(), copy.defaults().fillRows(rows));
                 rowCount.add(rows.rowCount());
               });
           return rowCount.sum();

@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.context.SearchPath;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -33,13 +34,13 @@ public enum Setting {
           "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
   DEFAULT_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", SettingValues::normalizeBoolean),
+  SEARCH_PATH("search_path", SearchPath.DEFAULT_TEXT, SettingValues::normalizeSearchPath),
   APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
 
   // Clients set these routinely. They have one supported value, or no effect.
   CLIENT_ENCODING("client_encoding", "UTF8", SettingValues::normalizeEncoding),
   INTERVAL_STYLE("IntervalStyle", "postgres", SettingValues.requireChoice("postgres")),
   STANDARD_STRINGS("standard_conforming_strings", "on", SettingValues.requireChoice("on")),
-  SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", SettingValues.requireInteger(-15, 3)),
   STATEMENT_TIMEOUT("statement_timeout", "0", UnaryOperator.identity()),
   JIT("jit", "off", SettingValues::normalizeBoolean),

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import dev.cohash.metadata.commit.BatchExclusion;
+import dev.cohash.sql.context.SearchPath;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -75,6 +76,11 @@ public final class SettingValues {
         percent != null && percent > 0 && percent <= 100,
         "expected off, or a percentage such as '1%'");
     return percent + "%";
+  }
+
+  static String normalizeSearchPath(String text) {
+    SearchPath _ = SearchPath.parseText(text);
+    return text;
   }
 
   static String normalizeLoadVersion(String text) {

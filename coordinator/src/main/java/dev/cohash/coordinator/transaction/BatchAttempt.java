@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,16 +66,17 @@ public final class BatchAttempt {
       ParsedStatement statement,
       List<@Nullable Object> parameters,
       long segmentIndex,
-      Predicate<String> tableExists) {
+      StatementScope scope) {
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
     String text =
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
             ? change.statement().toString()
-            : statement.sql();
+            : statement.sql() + scope.formatSearchPath();
     addText(text);
     if (SchemaDigest.changesSchema(statement.command())) {
       schemaDigest =
-          schemaDigest.addStatement(statement.command(), text, segmentIndex, tableExists);
+          schemaDigest.addStatement(
+              statement.command(), text, segmentIndex, scope::containsNewTable);
     }
     for (Object parameter : parameters) {
       addText(formatParameter(StatementText.removeType(parameter)));

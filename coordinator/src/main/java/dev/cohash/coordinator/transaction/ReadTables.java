@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -26,10 +27,10 @@ import java.util.stream.Collectors;
  * @param viewNames the names that were those of views at any read
  */
 record ReadTables(
-    ImmutableMap<String, WrittenTable> tablesByName,
+    ImmutableMap<RelationName, WrittenTable> tablesByName,
     ImmutableMap<Integer, Long> firstReadVersions,
     ImmutableSet<Integer> extendedTableIds,
-    ImmutableSet<String> viewNames) {
+    ImmutableSet<RelationName> viewNames) {
   static final ReadTables EMPTY =
       new ReadTables(ImmutableMap.of(), ImmutableMap.of(), ImmutableSet.of(), ImmutableSet.of());
 
@@ -43,14 +44,14 @@ record ReadTables(
 
   /** A bound plan does not name its views, so a read counts as one of all views of its catalog. */
   ReadTables addViews(Catalog catalog) {
-    List<String> names = Lists.transform(catalog.views(), View::name);
+    List<RelationName> names = Lists.transform(catalog.views(), View::name);
     return viewNames.containsAll(names)
         ? this
         : new ReadTables(
             tablesByName,
             firstReadVersions,
             extendedTableIds,
-            ImmutableSet.<String>builder().addAll(viewNames).addAll(names).build());
+            ImmutableSet.<RelationName>builder().addAll(viewNames).addAll(names).build());
   }
 
   private static <K, V> ImmutableMap<K, V> addEntryIfAbsent(
@@ -84,7 +85,7 @@ record ReadTables(
    * Fails with 40001 if {@code name} was that of a table at its read, and is not in {@code
    * catalog}.
    */
-  void checkNotDropped(String name, Catalog catalog) {
+  void checkNotDropped(RelationName name, Catalog catalog) {
     if (tablesByName.containsKey(name) && catalog.findTable(name).isEmpty()) {
       throw createAlterationError(name);
     }
@@ -105,7 +106,7 @@ record ReadTables(
             && read.columnNames().size() < table.columns().size());
   }
 
-  private static SqlException createAlterationError(String name) {
+  private static SqlException createAlterationError(RelationName name) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access: a concurrent transaction altered or replaced relation \"%s\" after this one had read it"
@@ -115,7 +116,7 @@ record ReadTables(
 
   /** Follows the transaction's own change of the catalog from {@code before} to {@code after}. */
   ReadTables followChange(Catalog before, Catalog after) {
-    Map<String, WrittenTable> followed = new HashMap<>();
+    Map<RelationName, WrittenTable> followed = new HashMap<>();
     tablesByName.forEach(
         (name, read) -> {
           if (before.findTable(name).filter(read::matchesTable).isEmpty()) {
@@ -140,7 +141,7 @@ record ReadTables(
                 .immutableCopy());
   }
 
-  private static Set<String> listTableNames(Catalog catalog) {
+  private static Set<RelationName> listTableNames(Catalog catalog) {
     return catalog.tables().stream().map(Table::name).collect(Collectors.toSet());
   }
 }

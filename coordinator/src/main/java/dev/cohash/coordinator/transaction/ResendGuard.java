@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.transaction;
 
 import dev.cohash.common.catalog.AccessLevel;
-import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.role.RoleManager;
@@ -28,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * attempt has changed the rows and tables that the statement expects, so only the commit, which
  * compares the digests and stores nothing, can tell whether the resend is valid.
  *
- * @param catalogSupplier returns the catalog as the transaction sees it
+ * @param scopeSupplier returns the tables as the transaction sees them
  */
 public record ResendGuard(
     Transaction transaction,
     ParsedStatement parsed,
     List<@Nullable Object> parameters,
-    Supplier<Catalog> catalogSupplier) {
+    Supplier<StatementScope> scopeSupplier) {
   private static final String DATA_EXCEPTION_CLASS = "22";
 
   /** Errors that concern the session, and not the stored rows or tables. */
@@ -75,8 +74,7 @@ public record ResendGuard(
   }
 
   public StatementResult executeWrite(long loadVersion, Supplier<StatementResult> execution) {
-    transaction.recordStatement(
-        parsed, parameters, name -> catalogSupplier.get().findTable(name).isPresent());
+    transaction.recordStatement(parsed, parameters, scopeSupplier.get());
     long digestedCount = transaction.getDigestedStatementCount();
     StatementResult result;
     try {
@@ -126,7 +124,7 @@ public record ResendGuard(
     QualifiedName tableName = findWrittenTable();
     if (tableName != null && transaction.getDigestedStatementCount() == digestedCount) {
       batch.digestStatement(
-          catalogSupplier.get().findTable(tableName.name()).orElse(null),
+          scopeSupplier.get().findTable(tableName).orElse(null),
           transaction.getAttempt().addTemporaryViews(formatStatement(parsed, parameters)),
           null);
     }
@@ -158,6 +156,7 @@ public record ResendGuard(
           case Command.Delete _ -> "DELETE 0";
           case Command.Truncate _ -> "TRUNCATE TABLE";
           case Command.AlterTable _ -> "ALTER TABLE";
+          case Command.Administration statement -> statement.getTag();
           case Command.CreateView _ -> "CREATE VIEW";
           case Command.CreateIndex _ -> "CREATE INDEX";
           case Command.Drop drop -> drop.views() ? "DROP VIEW" : "DROP TABLE";

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.metadata.MetadataService;
@@ -66,13 +67,30 @@ final class SchemaChanges {
    * @param state what the statement was bound against, which includes the earlier changes
    */
   List<String> addChange(CatalogChange change, ClusterState state, @Nullable LoadBatch batch) {
+    List<String> notices = new ArrayList<>();
+    Catalog catalog = state.catalog();
+    for (CatalogChange step :
+        change instanceof CatalogChange.Sequence(var steps) ? steps : List.of(change)) {
+      CatalogEditor.Preview preview =
+          addStep(
+              step,
+              new ClusterState(catalog, state.manifest(), state.placement(), state.nodes()),
+              batch);
+      catalog = preview.catalog();
+      notices.addAll(preview.notices());
+    }
+    return notices;
+  }
+
+  private CatalogEditor.Preview addStep(
+      CatalogChange change, ClusterState state, @Nullable LoadBatch batch) {
     Catalog before = state.catalog();
     CatalogEditor.Preview preview = CatalogEditor.previewChange(before, change);
     if (change instanceof CatalogChange.DropTables drop) {
       drop.names().forEach(name -> readTables.checkNotDropped(name, before));
     }
     if (preview.catalog().equals(before)) {
-      return preview.notices();
+      return preview;
     }
     findAlteredTableId(change).ifPresent(id -> checkTarget(before.getTable(id)));
     if (change instanceof CatalogChange.DropColumn drop) {
@@ -92,7 +110,7 @@ final class SchemaChanges {
       findAlteredTableId(change)
           .ifPresent(id -> batch.alterTable(before.getTable(id), preview.catalog().getTable(id)));
     }
-    return preview.notices();
+    return preview;
   }
 
   /** Records that any statement reads {@code tableIds} while {@code loadVersion} is the latest. */
@@ -267,7 +285,7 @@ final class SchemaChanges {
   }
 
   private void dropTables(
-      List<String> names, ClusterState state, Catalog after, @Nullable LoadBatch batch) {
+      List<RelationName> names, ClusterState state, Catalog after, @Nullable LoadBatch batch) {
     List<Table> namedTables = findRelations(names, state.catalog()).tables();
     CatalogOverlay.checkCascadedTablesEmpty(
         state.catalog(),
@@ -292,22 +310,24 @@ final class SchemaChanges {
             new CatalogChange.CreateReservedTable(
                 table.withId(reservedTableIds.getLast()), ifNotExists));
       }
-      case CatalogChange.DropTables(List<String> names, boolean ifExists, boolean cascade) ->
+      case CatalogChange.DropTables(List<RelationName> names, boolean ifExists, boolean cascade) ->
           List.of(
               findRelations(names, catalog),
               new CatalogChange.DropTables(
                   names.stream().filter(name -> catalog.findTable(name).isPresent()).toList(),
                   ifExists,
                   cascade));
-      case CatalogChange.DropViews(List<String> names, boolean ifExists, boolean cascade) ->
+      case CatalogChange.DropViews(List<RelationName> names, boolean ifExists, boolean cascade) ->
           List.of(
               findRelations(names, catalog),
               new CatalogChange.DropViews(
                   names.stream().filter(name -> catalog.findView(name).isPresent()).toList(),
                   ifExists,
                   cascade));
+      case CatalogChange.RenameView rename ->
+          List.of(findRelations(List.of(rename.name()), catalog), change);
       case CatalogChange.CreateView create -> {
-        List<String> names = new ArrayList<>(create.view().dependencies());
+        List<RelationName> names = new ArrayList<>(create.view().listDependencyNames());
         names.add(create.view().name());
         yield List.of(findRelations(names, catalog), change);
       }
@@ -330,7 +350,8 @@ final class SchemaChanges {
     return new CatalogChange.CheckRelations(isChecked ? List.of() : List.of(table), List.of());
   }
 
-  private static CatalogChange.CheckRelations findRelations(List<String> names, Catalog catalog) {
+  private static CatalogChange.CheckRelations findRelations(
+      List<RelationName> names, Catalog catalog) {
     return new CatalogChange.CheckRelations(
         names.stream().flatMap(name -> catalog.findTable(name).stream()).toList(),
         names.stream().flatMap(name -> catalog.findView(name).stream()).toList());

@@ -1,8 +1,12 @@
 package dev.cohash.coordinator.transaction;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.load.digest.HashSum;
 import dev.cohash.load.digest.SchemaHashes;
 import dev.cohash.sql.statement.Statement;
@@ -42,7 +46,7 @@ record SchemaDigest(
     Creation applyDrop(Command.Drop drop) {
       boolean mayBeRemoved =
           (kind == Kind.VIEW && drop.cascade())
-              || drop.names().stream().anyMatch(name -> name.name().equals(relationName));
+              || drop.names().stream().anyMatch(name -> formatName(name).equals(relationName));
       return isOrdered() && mayBeRemoved
           ? new Creation(SchemaHashes.hashCreation("DROP " + hash), kind, relationName)
           : this;
@@ -55,6 +59,7 @@ record SchemaDigest(
   static boolean changesSchema(Command command) {
     return switch (command) {
       case Command.CreateTable _,
+          Command.Administration _,
           Command.AlterTable _,
           Command.Drop _,
           Command.Utility(Statement.ChangeRoles _) ->
@@ -77,7 +82,7 @@ record SchemaDigest(
    * @param tableExists tests a table name in the transaction's catalog before {@code command}
    */
   SchemaDigest addStatement(
-      Command command, String text, long segmentIndex, Predicate<String> tableExists) {
+      Command command, String text, long segmentIndex, Predicate<QualifiedName> tableExists) {
     String position = segmentIndex + " " + orderedCount + " ";
     return switch (command) {
       case Command.Drop drop -> addDrop(drop, position);
@@ -86,18 +91,24 @@ record SchemaDigest(
       case Command.CreateTableAs create ->
           addCreation(
               create.definition(),
-              position + create.definition().name().name() + create.columnNames(),
+              position + formatName(create.definition().name()) + create.columnNames(),
               tableExists);
       case Command.CreateView create when create.orReplace() ->
-          removeDrop(create.name().name()).addOrderedText(position + text).markRequired();
+          removeDrop(formatName(create.name())).addOrderedText(position + text).markRequired();
       case Command.CreateView create ->
-          removeDrop(create.name().name())
-              .appendCreation(position + text, Creation.Kind.VIEW, create.name().name())
+          removeDrop(formatName(create.name()))
+              .appendCreation(position + text, Creation.Kind.VIEW, formatName(create.name()))
               .markRequired();
-      case Command.AlterTable(_, _, Command.RenameTable(String newName)) ->
-          removeDrop(newName).addOrderedText(position + text).markRequired();
-      case Command.AlterTable(QualifiedName table, _, Command.AddColumn _) ->
-          appendCreation(position + text, Creation.Kind.COLUMN, table.name());
+      case Command.AlterTable(QualifiedName table, _, Command.SetSchema(String schemaName), _) ->
+          removeDrop(formatName(new QualifiedName(schemaName, table.name())))
+              .addOrderedText(position + text)
+              .markRequired();
+      case Command.AlterTable(QualifiedName table, _, Command.RenameTable(String newName), _) ->
+          removeDrop(formatName(new QualifiedName(table.schemaName(), newName)))
+              .addOrderedText(position + text)
+              .markRequired();
+      case Command.AlterTable(QualifiedName table, _, Command.AddColumn _, _) ->
+          appendCreation(position + text, Creation.Kind.COLUMN, formatName(table));
       default -> addOrderedText(position + text).markRequired();
     };
   }
@@ -120,12 +131,20 @@ record SchemaDigest(
     return new SchemaHashes(total, creationHashes).formatDigest();
   }
 
+  /** The texts of the statements cover any search path that is not just public. */
+  private static String formatName(QualifiedName name) {
+    return new RelationName(requireNonNullElse(name.schemaName(), Schema.PUBLIC), name.name())
+        .toString();
+  }
+
   private SchemaDigest addDrop(Command.Drop drop, String position) {
     ImmutableMap.Builder<String, Long> hashes =
         ImmutableMap.<String, Long>builder().putAll(dropHashesByName);
     drop.names()
         .forEach(
-            name -> hashes.put(name.name(), HashSum.hashText(position + "DROP " + name.name())));
+            name ->
+                hashes.put(
+                    formatName(name), HashSum.hashText(position + "DROP " + formatName(name))));
     return new SchemaDigest(
         hashSum,
         orderedCount,
@@ -137,9 +156,9 @@ record SchemaDigest(
   }
 
   private SchemaDigest addCreation(
-      Command.CreateTable create, String text, Predicate<String> tableExists) {
-    String name = create.name().name();
-    return create.ifNotExists() && tableExists.test(name)
+      Command.CreateTable create, String text, Predicate<QualifiedName> tableExists) {
+    String name = formatName(create.name());
+    return create.ifNotExists() && tableExists.test(create.name())
         ? this
         : removeDrop(name).appendCreation(text, Creation.Kind.TABLE, name);
   }

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -16,7 +17,6 @@ import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.StatementResult;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.context.TemporaryView;
-import dev.cohash.sql.system.SystemCatalog;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,8 +62,8 @@ public final class TemporaryTables {
         .map(
             contents ->
                 new SystemTable(
-                    SystemCatalog.TEMPORARY_SCHEMA,
-                    contents.table().name(),
+                    Schema.TEMPORARY,
+                    contents.table().name().localName(),
                     contents.table().columns(),
                     contents.rows()::toRows,
                     contents.view()))
@@ -92,10 +92,10 @@ public final class TemporaryTables {
   /** Returns a digest of what the tables {@code names} had before the transaction. */
   String digestCommittedTables(Set<String> names) {
     return committedTables.values().stream()
-        .filter(contents -> names.contains(contents.table().name()))
+        .filter(contents -> names.contains(contents.table().name().localName()))
         .map(
             contents ->
-                contents.table().name()
+                contents.table().name().localName()
                     + contents.table().columns().stream().map(Column::name).toList()
                     + (contents.view() == null
                         ? HashSum.hashRows(contents.rows(), 0).formatSum()
@@ -113,7 +113,7 @@ public final class TemporaryTables {
 
   private void collectViewDefinitions(String sql, Map<String, String> definitionsByName) {
     for (Contents contents : tables.values()) {
-      String name = contents.table().name();
+      String name = contents.table().name().localName();
       if (contents.view() != null
           && !definitionsByName.containsKey(name)
           && containsName(sql, name)) {
@@ -142,13 +142,13 @@ public final class TemporaryTables {
    */
   public void createTable(Table table, @Nullable TemporaryView view) {
     checkLimit(
-        Sets.union(tables.keySet(), Set.of(table.name())).size(),
+        Sets.union(tables.keySet(), Set.of(table.name().localName())).size(),
         MAX_TABLE_COUNT,
         "tables in a session");
     int byteCount =
         reserveBytes((long) table.toString().length() + Objects.toString(view, "").length());
     tables.put(
-        table.name(),
+        table.name().localName(),
         new Contents(table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount, view));
   }
 
@@ -239,7 +239,7 @@ public final class TemporaryTables {
         throw new SqlException(
             SqlState.NOT_NULL_VIOLATION,
             "null value in column \"%s\" of temporary table \"%s\" violates not-null constraint"
-                .formatted(column.name(), table.name()));
+                .formatted(column.name(), table.name().localName()));
       }
     }
   }
@@ -255,7 +255,7 @@ public final class TemporaryTables {
         throw new SqlException(
             SqlState.UNIQUE_VIOLATION,
             "duplicate key %s in row %d of temporary table \"%s\""
-                .formatted(keys.getRow(rowIndex), rowIndex + 1, table.name()));
+                .formatted(keys.getRow(rowIndex), rowIndex + 1, table.name().localName()));
       }
     }
   }

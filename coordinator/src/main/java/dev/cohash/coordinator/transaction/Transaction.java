@@ -36,7 +36,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -252,15 +251,12 @@ public final class Transaction {
 
   /** Adds a write statement to the digests that need no catalog. Precedes its execution. */
   void recordStatement(
-      ParsedStatement parsed, List<@Nullable Object> parameters, Predicate<String> tableExists) {
+      ParsedStatement parsed, List<@Nullable Object> parameters, StatementScope scope) {
     if (batch != null && SchemaDigest.affectsLaterWrites(parsed.command())) {
       batch.getStatementOrder().endSegment();
     }
     attempt.addStatement(
-        parsed,
-        parameters,
-        batch == null ? 0 : batch.getStatementOrder().getSegmentIndex(),
-        tableExists);
+        parsed, parameters, batch == null ? 0 : batch.getStatementOrder().getSegmentIndex(), scope);
   }
 
   /** Returns {@code query} as it reads the tables after the transaction's writes. */

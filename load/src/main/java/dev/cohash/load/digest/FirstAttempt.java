@@ -115,7 +115,9 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
             .filter(other -> !isCommitted(table, committed) && hasColumnTypesOf(other, table))
             .sorted(
                 Comparator.comparingInt(
-                    other -> countDifferentCharacters(other.name(), table.name())))
+                    other ->
+                        countDifferentCharacters(
+                            other.name().localName(), table.name().localName())))
             .limit(MAX_TABLE_KEY_COUNT / 2)
             .map(Table::id);
     Stream<Integer> droppedIds =

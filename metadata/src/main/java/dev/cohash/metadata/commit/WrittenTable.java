@@ -1,11 +1,12 @@
 package dev.cohash.metadata.commit;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import java.util.List;
 
 /** The names by which a transaction wrote a table. Under others, its rows would be misplaced. */
-public record WrittenTable(int tableId, String name, List<String> columnNames) {
+public record WrittenTable(int tableId, RelationName name, List<String> columnNames) {
   public static WrittenTable fromTable(Table table) {
     return new WrittenTable(
         table.id(), table.name(), table.columns().stream().map(Column::name).toList());

@@ -1,13 +1,16 @@
 package dev.cohash.metadata.state;
 
+import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -24,11 +27,13 @@ import java.util.function.UnaryOperator;
 public final class CatalogEditor {
   static final int MAX_RELATION_COUNT = 10_000;
   static final int MAX_COLUMN_COUNT = 1_600;
+  private static final int MAX_SCHEMA_COUNT = 10_000;
 
   private final Catalog catalog;
   private final IntPredicate tableHasRows;
   private final List<Table> tables;
   private final List<View> views;
+  private final List<Schema> schemas;
   private final List<String> notices = new ArrayList<>();
   private int lastTableId;
 
@@ -38,6 +43,7 @@ public final class CatalogEditor {
     this.tableHasRows = tableHasRows;
     tables = new ArrayList<>(catalog.tables());
     views = new ArrayList<>(catalog.views());
+    schemas = new ArrayList<>(catalog.schemas());
   }
 
   /** The effect that a change would have. */
@@ -63,7 +69,10 @@ public final class CatalogEditor {
       case CatalogChange.CheckRelations expected -> checkRelations(expected);
       case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
           addColumn(getTable(tableId), column, ifNotExists);
-      case CatalogChange.RenameTable(int tableId, String name) ->
+      case CatalogChange.CreateSchema create -> createSchema(create);
+      case CatalogChange.DropSchema drop -> dropSchema(drop);
+      case CatalogChange.RenameView rename -> renameView(rename);
+      case CatalogChange.RenameTable(int tableId, RelationName name) ->
           renameTable(getTable(tableId), name);
       case CatalogChange.RenameColumn(int tableId, int columnIndex, String name) ->
           renameColumn(getTable(tableId), columnIndex, name);
@@ -78,9 +87,9 @@ public final class CatalogEditor {
         return applyChanges(changes);
       }
       case CatalogChange.CreateView(View view, boolean orReplace) -> createView(view, orReplace);
-      case CatalogChange.DropTables(List<String> names, boolean ifExists, boolean cascade) ->
+      case CatalogChange.DropTables(List<RelationName> names, boolean ifExists, boolean cascade) ->
           dropRelations(resolveNames("table", names, ifExists), cascade);
-      case CatalogChange.DropViews(List<String> names, boolean ifExists, boolean cascade) ->
+      case CatalogChange.DropViews(List<RelationName> names, boolean ifExists, boolean cascade) ->
           dropRelations(resolveNames("view", names, ifExists), cascade);
     }
     if (tables.size() + views.size() > MAX_RELATION_COUNT) {
@@ -88,7 +97,12 @@ public final class CatalogEditor {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a cluster can have at most %d tables and views".formatted(MAX_RELATION_COUNT));
     }
-    return new Catalog(catalog.partitionCount(), List.copyOf(tables), List.copyOf(views), roles);
+    return new Catalog(
+        catalog.partitionCount(),
+        List.copyOf(tables),
+        List.copyOf(views),
+        roles,
+        List.copyOf(schemas));
   }
 
   int getLastTableId() {
@@ -117,6 +131,7 @@ public final class CatalogEditor {
       skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, describeDuplicate(table.name()));
       return false;
     }
+    catalog.checkSchema(table.name().schemaName());
     checkColumnCount(table.columns().size());
     table.foreignKeys().forEach(foreignKey -> getTable(foreignKey.referencedTableId()));
     tables.add(table);
@@ -136,7 +151,7 @@ public final class CatalogEditor {
     }
   }
 
-  private static void checkUnchanged(String relationName, boolean isUnchanged) {
+  private static void checkUnchanged(RelationName relationName, boolean isUnchanged) {
     if (!isUnchanged) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -161,12 +176,58 @@ public final class CatalogEditor {
     tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
   }
 
-  private void renameTable(Table table, String name) {
-    if (findKind(name).isPresent()) {
-      throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(name));
+  private void createSchema(CatalogChange.CreateSchema create) {
+    if (catalog.findSchema(create.name()).isPresent()) {
+      skipOrFail(
+          create.ifNotExists(),
+          SqlState.DUPLICATE_SCHEMA,
+          "schema \"%s\" already exists".formatted(create.name()));
+    } else if (schemas.size() >= MAX_SCHEMA_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a cluster can have at most %d schemas".formatted(MAX_SCHEMA_COUNT));
+    } else {
+      schemas.add(new Schema(create.name()));
     }
-    checkNoViews(table, "rename");
+  }
+
+  private void dropSchema(CatalogChange.DropSchema drop) {
+    if (!schemas.removeIf(schema -> schema.name().equals(drop.name()))) {
+      skipOrFail(
+          drop.ifExists(),
+          SqlState.INVALID_SCHEMA_NAME,
+          "schema \"%s\" does not exist".formatted(drop.name()));
+    }
+    Optional<RelationName> member = catalog.listRelationNames(drop.name()).stream().findFirst();
+    if (member.isPresent()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop or rename schema \"%s\" because it still contains \"%s\""
+              .formatted(drop.name(), member.get().localName()),
+          "Use DROP ... CASCADE to drop its tables and views too. If another session has just created one, repeat the transaction.");
+    }
+  }
+
+  private void renameTable(Table table, RelationName name) {
+    renameRelation(table.name(), name);
     tables.set(tables.indexOf(table), table.withName(name));
+  }
+
+  private void renameView(CatalogChange.RenameView rename) {
+    resolveNames("view", List.of(rename.name()), false)
+        .forEach(name -> renameRelation(name, rename.newName()));
+  }
+
+  /** Checks {@code newName}, and gives it to the views and their dependencies. */
+  private void renameRelation(RelationName name, RelationName newName) {
+    catalog.checkSchema(newName.schemaName());
+    if (findKind(newName).isPresent()) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(newName));
+    }
+    if (!name.localName().equals(newName.localName())) {
+      checkNoViews(name, "rename");
+    }
+    views.replaceAll(view -> view.followRename(name, newName));
   }
 
   private void renameColumn(Table table, int columnIndex, String name) {
@@ -175,7 +236,7 @@ public final class CatalogEditor {
           SqlState.DUPLICATE_COLUMN,
           "column \"%s\" of relation \"%s\" already exists".formatted(name, table.name()));
     }
-    checkNoViews(table, "rename a column of");
+    checkNoViews(table.name(), "rename a column of");
     changeColumn(table, columnIndex, column -> column.withName(name));
   }
 
@@ -197,7 +258,7 @@ public final class CatalogEditor {
               .formatted(table.columns().get(columnIndex).name(), table.name()),
           "Create another table, and copy the rows with INSERT ... SELECT.");
     }
-    checkNoViews(table, "drop a column of");
+    checkNoViews(table.name(), "drop a column of");
     Table unconstrained =
         copyTable(
             table,
@@ -223,17 +284,17 @@ public final class CatalogEditor {
   }
 
   /** A view is stored as text, which would then mean something else. */
-  private void checkNoViews(Table table, String action) {
-    List<String> viewNames =
+  private void checkNoViews(RelationName name, String action) {
+    List<RelationName> viewNames =
         views.stream()
-            .filter(view -> view.dependencies().contains(table.name()))
+            .filter(view -> view.listDependencyNames().contains(name))
             .map(View::name)
             .toList();
     if (!viewNames.isEmpty()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot %s table \"%s\" because the views %s depend on it"
-              .formatted(action, table.name(), viewNames),
+          "cannot %s %s \"%s\" because the views %s depend on it"
+              .formatted(action, findKind(name).orElseThrow(), name, viewNames),
           "Drop the views and create them again, in the same transaction.");
     }
   }
@@ -243,9 +304,10 @@ public final class CatalogEditor {
       throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(view.name()));
     }
     checkKind("view", view.name());
-    Set<String> dependents = findDependents(Set.of(view.name()));
-    for (String dependency : view.dependencies()) {
-      if (findKind(dependency).isEmpty()) {
+    catalog.checkSchema(view.name().schemaName());
+    Set<RelationName> dependents = findDependents(Set.of(view.name()));
+    for (RelationName dependency : view.listDependencyNames()) {
+      if (findKind(dependency).isEmpty() && !Schema.isReservedName(dependency.schemaName())) {
         throw new SqlException(
             SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(dependency));
       }
@@ -270,9 +332,9 @@ public final class CatalogEditor {
     views.set(views.indexOf(replacedView.get()), view);
   }
 
-  private Set<String> resolveNames(String kind, List<String> names, boolean ifExists) {
-    Set<String> existingNames = new LinkedHashSet<>();
-    for (String name : names) {
+  private Set<RelationName> resolveNames(String kind, List<RelationName> names, boolean ifExists) {
+    Set<RelationName> existingNames = new LinkedHashSet<>();
+    for (RelationName name : names) {
       checkKind(kind, name);
       if (findKind(name).isPresent()) {
         existingNames.add(name);
@@ -285,10 +347,10 @@ public final class CatalogEditor {
   }
 
   /** Cascades to views and colocated tables. Any other table only loses its foreign key. */
-  private void dropRelations(Set<String> names, boolean cascade) {
-    Set<String> droppedNames = new LinkedHashSet<>(names);
+  private void dropRelations(Set<RelationName> names, boolean cascade) {
+    Set<RelationName> droppedNames = new LinkedHashSet<>(names);
     List<String> dependents = new ArrayList<>();
-    for (String name : findDependents(names)) {
+    for (RelationName name : findDependents(names)) {
       droppedNames.add(name);
       dependents.add(findKind(name).orElseThrow() + " " + name);
     }
@@ -309,15 +371,15 @@ public final class CatalogEditor {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop %s because other objects depend on it: %s"
-              .formatted(String.join(", ", names), String.join(", ", dependents)),
+              .formatted(Joiner.on(", ").join(names), String.join(", ", dependents)),
           "Use DROP ... CASCADE to drop the dependent objects too.");
     }
     dependents.forEach(dependent -> notices.add("drop cascades to " + dependent));
   }
 
   /** Returns the other relations that cannot exist without {@code names}, transitively. */
-  private Set<String> findDependents(Set<String> names) {
-    Set<String> closure = new LinkedHashSet<>(names);
+  private Set<RelationName> findDependents(Set<RelationName> names) {
+    Set<RelationName> closure = new LinkedHashSet<>(names);
     for (Table table : catalog.tables()) {
       if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
           && closure.contains(getTable(parentKey.referencedTableId()).name())) {
@@ -328,7 +390,7 @@ public final class CatalogEditor {
     do {
       previousSize = closure.size();
       for (View view : catalog.views()) {
-        if (view.dependencies().stream().anyMatch(closure::contains)) {
+        if (view.listDependencyNames().stream().anyMatch(closure::contains)) {
           closure.add(view.name());
         }
       }
@@ -337,14 +399,14 @@ public final class CatalogEditor {
     return closure;
   }
 
-  private Optional<String> findKind(String name) {
+  private Optional<String> findKind(RelationName name) {
     return catalog
         .findTable(name)
         .map(_ -> "table")
         .or(() -> catalog.findView(name).map(_ -> "view"));
   }
 
-  private void checkKind(String expectedKind, String name) {
+  private void checkKind(String expectedKind, RelationName name) {
     if (!findKind(name).orElse(expectedKind).equals(expectedKind)) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name, expectedKind));
@@ -370,7 +432,7 @@ public final class CatalogEditor {
     notices.add(message + ", skipping");
   }
 
-  private static String describeDuplicate(String name) {
+  private static String describeDuplicate(RelationName name) {
     return "relation \"%s\" already exists".formatted(name);
   }
 

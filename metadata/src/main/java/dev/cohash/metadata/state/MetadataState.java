@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -109,10 +110,13 @@ public record MetadataState(
    * Fails with 55000 unless this cluster can take a backup of {@code partitionCount} partitions.
    */
   public void checkRestorable(int partitionCount) {
-    if (lastTableId > 0 || !catalog.views().isEmpty() || getLoadVersion() > 0) {
+    if (lastTableId > 0
+        || !catalog.views().isEmpty()
+        || catalog.schemas().stream().anyMatch(schema -> !schema.name().equals(Schema.PUBLIC))
+        || getLoadVersion() > 0) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a backup can be restored only into a cluster that has never had a table",
+          "a backup can be restored only into a cluster that has never had a table, and has no view or added schema",
           "Start a new cluster.");
     }
     if (partitionCount != catalog.partitionCount()) {

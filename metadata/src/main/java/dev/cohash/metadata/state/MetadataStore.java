@@ -3,6 +3,7 @@ package dev.cohash.metadata.state;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -128,7 +129,7 @@ public final class MetadataStore {
   /**
    * Returns the names whose table, or one of its columns, was replaced since {@code loadVersion}.
    */
-  public synchronized Set<String> listReplacedNames(long loadVersion) {
+  public synchronized Set<RelationName> listReplacedNames(long loadVersion) {
     return replacedNames.listTableNames(loadVersion, state.catalog());
   }
 

@@ -1,7 +1,11 @@
 package dev.cohash.metadata.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,8 +25,9 @@ final class ReplacedNames {
    * The name of a table, or of a column.
    *
    * @param tableId the table of the column, or null
+   * @param schemaName that of the table; null for a column, and in format 3
    */
-  record Name(String text, @Nullable Integer tableId) {}
+  record Name(String text, @Nullable Integer tableId, @Nullable String schemaName) {}
 
   /** The last load version at which each name had its earlier meaning, in ascending order. */
   private final SequencedMap<Name, Long> lastVersionsByName = new LinkedHashMap<>();
@@ -36,7 +41,9 @@ final class ReplacedNames {
     for (Table table : before.tables()) {
       Table successor = tablesById.get(table.id());
       if (successor == null || !successor.name().equals(table.name())) {
-        addName(new Name(table.name(), null), previousLoadVersion);
+        addName(
+            new Name(table.name().localName(), null, table.name().schemaName()),
+            previousLoadVersion);
       }
       if (successor != null && successor != table) {
         recordColumnChanges(table, successor, previousLoadVersion);
@@ -57,13 +64,14 @@ final class ReplacedNames {
   }
 
   /** Returns the replaced table names, and those of the tables that use a replaced column name. */
-  Set<String> listTableNames(long loadVersion, Catalog catalog) {
+  Set<RelationName> listTableNames(long loadVersion, Catalog catalog) {
     Map<Integer, Table> tablesById = Maps.uniqueIndex(catalog.tables(), Table::id);
-    Set<String> tableNames = new HashSet<>();
+    Set<RelationName> tableNames = new HashSet<>();
     for (Name name : listNames(loadVersion)) {
       Table table = tablesById.get(name.tableId());
       if (name.tableId() == null) {
-        tableNames.add(name.text());
+        tableNames.add(
+            new RelationName(requireNonNullElse(name.schemaName(), Schema.PUBLIC), name.text()));
       } else if (table != null && table.findColumnIndex(name.text()).isPresent()) {
         tableNames.add(table.name());
       }
@@ -77,7 +85,7 @@ final class ReplacedNames {
       // The catalog of a snapshot from another log need not have the column.
       if (index >= successor.columns().size()
           || !successor.columns().get(index).name().equals(columnName)) {
-        addName(new Name(columnName, table.id()), previousLoadVersion);
+        addName(new Name(columnName, table.id(), null), previousLoadVersion);
       }
     }
   }

@@ -425,7 +425,8 @@ final class StateEditor {
             catalog.partitionCount(),
             backup.catalog().tables(),
             backup.catalog().views(),
-            RoleEditor.mergeRoles(catalog.roles(), backup.catalog().roles()));
+            RoleEditor.mergeRoles(catalog.roles(), backup.catalog().roles()),
+            backup.catalog().schemas());
     catalogVersion++;
     lastTableId = backup.lastTableId();
     manifest = backup.manifest();

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
@@ -159,13 +160,16 @@ public record StateLimits(long heapByteCount) {
   private static long estimateBytes(Catalog catalog) {
     long byteCount = 0;
     for (Table table : catalog.tables()) {
-      byteCount += OBJECT_BYTES + estimateBytes(table.name()) + estimateBytes(table.columns());
+      byteCount +=
+          OBJECT_BYTES + estimateBytes(table.name().toString()) + estimateBytes(table.columns());
     }
     for (View view : catalog.views()) {
-      byteCount += OBJECT_BYTES + estimateBytes(view.name()) + estimateBytes(view.columns());
+      byteCount +=
+          OBJECT_BYTES + estimateBytes(view.name().toString()) + estimateBytes(view.columns());
       byteCount += estimateBytes(view.querySql());
       byteCount +=
-          view.dependencyColumnCounts().keySet().stream()
+          view.listDependencyNames().stream()
+              .map(RelationName::toString)
               .mapToLong(StateLimits::estimateBytes)
               .sum();
     }

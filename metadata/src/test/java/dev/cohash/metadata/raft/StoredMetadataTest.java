@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.catalog.View;
@@ -90,9 +91,16 @@ class StoredMetadataTest {
     for (String name : List.of("n".repeat(length), createText(length, random))) {
       Column column = new Column(name, DataType.BIGINT, true);
       changeCatalog(Fixtures.createRootTable(name));
+      RelationName table = RelationName.createPublic(name);
       changeCatalog(
           new CatalogChange.CreateView(
-              new View("view of " + name, List.of(column), name, Map.of(name, 1), null), false));
+              new View(
+                  RelationName.createPublic("view of " + name),
+                  List.of(column),
+                  name,
+                  List.of(new View.Dependency(table, true, table, 1)),
+                  null),
+              false));
       changeCatalog(
           new CatalogChange.ChangeRoles(
               new RoleChange.CreateRole(

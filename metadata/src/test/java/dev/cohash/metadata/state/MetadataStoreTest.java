@@ -13,6 +13,7 @@ import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
@@ -262,10 +263,19 @@ class MetadataStoreTest {
     BatchCommit late = createCommit(null, 1, createInsert(2));
     assertSqlState(
         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-        () -> changeCatalog(new CatalogChange.DropTables(List.of("customers"), false, false)));
+        () ->
+            changeCatalog(
+                new CatalogChange.DropTables(
+                    List.of(RelationName.createPublic("customers")), false, false)));
 
     assertThat(
-            changeCatalog(new CatalogChange.DropTables(List.of("customers", "absent"), true, true)))
+            changeCatalog(
+                new CatalogChange.DropTables(
+                    List.of(
+                        RelationName.createPublic("customers"),
+                        RelationName.createPublic("absent")),
+                    true,
+                    true)))
         .containsExactly(
             "table \"absent\" does not exist, skipping",
             "drop cascades to table orders",
@@ -434,13 +444,15 @@ class MetadataStoreTest {
     assertThat(store.listReplacedNames(0)).isEmpty();
     changeCatalog(
         new CatalogChange.AddColumn(TABLE_ID, new Column(columnName, DataType.TEXT, true), false));
-    changeCatalog(new CatalogChange.RenameTable(TABLE_ID, "clients"));
+    changeCatalog(new CatalogChange.RenameTable(TABLE_ID, RelationName.createPublic("clients")));
     Path file = directory.resolve("snapshot");
     store.writeSnapshot(file);
     store = new MetadataStore();
     store.loadSnapshot(file);
 
-    assertThat(store.listReplacedNames(0)).containsExactlyInAnyOrder("customers", "clients");
+    assertThat(store.listReplacedNames(0))
+        .map(RelationName::toString)
+        .containsExactlyInAnyOrder("customers", "clients");
     assertThat(store.listReplacedNames(1)).isEmpty();
   }
 
@@ -456,12 +468,13 @@ class MetadataStoreTest {
   }
 
   private static CatalogChange createView(String name, String dependency) {
+    RelationName source = RelationName.createPublic(dependency);
     return new CatalogChange.CreateView(
         new View(
-            name,
+            RelationName.createPublic(name),
             List.of(new Column("id", DataType.BIGINT, true)),
             "TABLE " + dependency,
-            Map.of(dependency, 1),
+            List.of(new View.Dependency(source, true, source, 1)),
             null),
         true);
   }

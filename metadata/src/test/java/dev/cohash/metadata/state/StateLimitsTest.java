@@ -5,6 +5,7 @@ import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
@@ -54,7 +55,8 @@ class StateLimitsTest {
     limits = SMALL_LIMITS;
 
     commitBatch("second", 0, Fixtures.createRowStatistics(1_000, 1));
-    changeCatalog(new CatalogChange.DropTables(List.of("sales"), false, false));
+    changeCatalog(
+        new CatalogChange.DropTables(List.of(RelationName.createPublic("sales")), false, false));
 
     assertThat(store.getState().getLoadVersion()).isEqualTo(2);
   }

@@ -21,7 +21,10 @@ statement
       '(' tableElement (',' tableElement)* ')' distribution?                       # createTable
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query
       distribution?                                                                # createTableAs
-    | ALTER TABLE (IF EXISTS)? qualifiedName alteration                            # alterTable
+    | ALTER (TABLE | VIEW) (IF EXISTS)? qualifiedName alteration                   # alterTable
+    | CREATE SCHEMA (IF NOT EXISTS)? name                                          # createSchema
+    | ALTER SCHEMA name RENAME TO name                                             # renameSchema
+    | DROP SCHEMA (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)?              # dropSchema
     | CREATE (OR REPLACE)? temporary? VIEW qualifiedName nameList? AS query        # createView
     | CREATE INDEX ((IF NOT EXISTS)? name)? ON qualifiedName nameList              # createIndex
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
@@ -79,6 +82,7 @@ alteration
     | DROP COLUMN? (IF EXISTS)? name (CASCADE | RESTRICT)?                         # dropColumn
     | ALTER COLUMN? name (SET DEFAULT operand | DROP DEFAULT)                      # setDefault
     | RENAME TO name                                                               # renameTable
+    | SET SCHEMA name                                                              # setSchema
     | RENAME COLUMN? name TO name                                                  # renameColumn
     ;
 
@@ -265,7 +269,7 @@ unreservedKeyword
     | ZONE | ACCEPT | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
-    | ADMIN | OPTION | REVOKE
+    | ADMIN | OPTION | REVOKE | SCHEMA
     ;
 
 reservedKeyword

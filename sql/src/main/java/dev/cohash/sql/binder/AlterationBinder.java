@@ -1,37 +1,49 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.QualifiedName;
 import java.util.List;
 
-/** Binds ALTER TABLE. */
+/** Binds ALTER TABLE and ALTER VIEW. */
 record AlterationBinder(StatementContext context) {
   Statement bindAlterTable(Command.AlterTable alter) {
-    if (alter.ifExists()
-        && context.findTemporaryTable(alter.table()).isEmpty()
-        && context.getCatalog().findTable(alter.table().name()).isEmpty()) {
-      return skipChange("relation \"%s\" does not exist".formatted(alter.table()));
+    String tag = alter.isView() ? "ALTER VIEW" : "ALTER TABLE";
+    RelationResolver resolver = context.getResolver();
+    if (alter.ifExists() && resolver.findRelation(alter.table()).isEmpty()) {
+      return skipChange(tag, "relation \"%s\" does not exist".formatted(alter.table()));
     }
-    Table table = context.resolvePermanentTarget(alter.table(), "ALTER TABLE");
+    RelationName relation = resolver.resolveRelation(alter.table());
+    if (context.getCatalog().findView(relation).isPresent()) {
+      return new Statement.ChangeCatalog(
+          tag, bindRelationChange(relation, alter.alteration()), List.of());
+    }
+    Table table = resolver.resolvePermanentTarget(alter.table(), tag);
+    if (alter.isView()) {
+      throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", relation);
+    }
     if (alter.alteration() instanceof Command.DropColumn(String name, boolean ifExists)
         && ifExists
         && table.findColumnIndex(name).isEmpty()) {
       return skipChange(
-          "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name()));
+          tag, "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name()));
     }
     CatalogChange change =
         switch (alter.alteration()) {
           case Command.AddColumn add -> bindAddColumn(table, add);
           case Command.DropColumn drop ->
               new CatalogChange.DropColumn(table.id(), resolveColumn(table, drop.name()));
-          case Command.RenameTable(String newName) ->
-              new CatalogChange.RenameTable(table.id(), newName);
+          case Command.RenameTable _, Command.SetSchema _ ->
+              bindRelationChange(relation, alter.alteration());
           case Command.RenameColumn(String name, String newName) ->
               new CatalogChange.RenameColumn(table.id(), resolveColumn(table, name), newName);
           case Command.SetDefault set -> {
@@ -42,7 +54,34 @@ record AlterationBinder(StatementContext context) {
             yield new CatalogChange.SetDefault(table.id(), index, column.defaultValue());
           }
         };
-    return new Statement.ChangeCatalog(change, List.of());
+    return new Statement.ChangeCatalog(tag, change, List.of());
+  }
+
+  /** Binds an alteration that applies to tables and views alike. */
+  private CatalogChange bindRelationChange(RelationName name, Command.Alteration alteration) {
+    return switch (alteration) {
+      case Command.RenameTable(String newName) ->
+          createRename(name, new RelationName(name.schemaName(), newName));
+      case Command.SetSchema(String schemaName) -> {
+        RelationName newName =
+            context.getResolver().resolveNewName(new QualifiedName(schemaName, name.localName()));
+        yield newName.equals(name)
+            ? new CatalogChange.Sequence(List.of())
+            : createRename(name, newName);
+      }
+      default ->
+          throw createUnsupportedError(
+              "changing a column of view \"%s\"".formatted(name),
+              "Drop the view, and create it again.");
+    };
+  }
+
+  CatalogChange createRename(RelationName name, RelationName newName) {
+    return context
+        .getCatalog()
+        .findTable(name)
+        .<CatalogChange>map(table -> new CatalogChange.RenameTable(table.id(), newName))
+        .orElse(new CatalogChange.RenameView(name, newName));
   }
 
   private CatalogChange bindAddColumn(Table table, Command.AddColumn add) {
@@ -62,8 +101,8 @@ record AlterationBinder(StatementContext context) {
     return SchemaNames.resolveColumns(table, List.of(name)).getFirst();
   }
 
-  private static Statement skipChange(String reason) {
+  private static Statement skipChange(String tag, String reason) {
     return new Statement.ChangeCatalog(
-        new CatalogChange.Sequence(List.of()), List.of(reason + ", skipping"));
+        tag, new CatalogChange.Sequence(List.of()), List.of(reason + ", skipping"));
   }
 }

@@ -6,7 +6,9 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -62,8 +64,8 @@ public final class CommandBinder {
           new CopyBinder(copy.options())
               .bindCopyFrom(
                   copy.options().containsKey("on_conflict")
-                      ? context.resolvePermanentTarget(copy.table(), "ON_CONFLICT")
-                      : context.resolveTarget(copy.table()),
+                      ? context.getResolver().resolvePermanentTarget(copy.table(), "ON_CONFLICT")
+                      : context.getResolver().resolveTarget(copy.table()),
                   copy.columnNames(),
                   new DefaultBinder(context));
       case Command.CopyTo copy ->
@@ -75,12 +77,26 @@ public final class CommandBinder {
       case Command.CreateTableAs create -> bindCreateTableAs(create);
       case Command.CreateView create -> bindCreateView(create);
       case Command.Drop drop -> bindDrop(drop);
+      case Command.Administration statement ->
+          new Statement.ChangeCatalog(
+              statement.getTag(),
+              new CatalogChange.Sequence(bindAdministration(statement)),
+              List.of());
+    };
+  }
+
+  private List<CatalogChange> bindAdministration(Command.Administration statement) {
+    return switch (statement) {
+      case Command.CreateSchema create -> new SchemaBinder(context).bindCreation(create);
+      case Command.RenameSchema rename -> new SchemaBinder(context).bindRename(rename);
+      case Command.DropSchemas drop -> new SchemaBinder(context).bindDrop(drop);
     };
   }
 
   /** An index that is not unique changes no result, and pandas creates one by default. */
   private Statement bindCreateIndex(Command.CreateIndex create) {
-    SchemaNames.resolveColumns(context.resolveTarget(create.table()), create.columnNames());
+    SchemaNames.resolveColumns(
+        context.getResolver().resolveTarget(create.table()), create.columnNames());
     return new Statement.NoOperation(
         "CREATE INDEX",
         List.of(
@@ -88,16 +104,10 @@ public final class CommandBinder {
   }
 
   private Statement bindDrop(Command.Drop drop) {
-    List<QualifiedName> others =
-        drop.names().stream().filter(name -> context.findTemporaryTable(name).isEmpty()).toList();
-    boolean namesPermanentTable =
-        others.stream()
-            .anyMatch(
-                name ->
-                    SchemaNames.isUserSchema(name)
-                        && (context.getCatalog().findTable(name.name()).isPresent()
-                            || context.getCatalog().findView(name.name()).isPresent()));
-    boolean namesTemporaryTable = others.size() < drop.names().size();
+    List<RelationName> names =
+        drop.names().stream().map(name -> resolveDroppedName(name, drop.ifExists())).toList();
+    boolean namesPermanentTable = names.stream().anyMatch(context.getCatalog()::containsRelation);
+    boolean namesTemporaryTable = names.stream().anyMatch(RelationName::isTemporary);
     if (namesTemporaryTable && namesPermanentTable) {
       throw createUnsupportedError(
           "dropping temporary and permanent tables together", "Use two statements.");
@@ -105,26 +115,43 @@ public final class CommandBinder {
     // Scripts begin with DROP TABLE IF EXISTS, which must not need admin access to do nothing.
     boolean isAdmin =
         context
-            .getCatalog()
-            .createRoleGraph()
+            .getSystemCatalog()
+            .getRoleGraph()
             .findRole(context.getFunctionContext().session().userName())
             .filter(Role::isSuperuser)
             .isPresent();
     if (namesTemporaryTable || !(namesPermanentTable || isAdmin)) {
       return new Statement.DropTemporaryTables(
           drop.views(),
-          drop.names().stream()
-              .map(name -> others.contains(name) ? name.toString() : name.name())
+          names.stream()
+              .map(name -> (name.isTemporary() ? "" : name.schemaName() + ".") + name.localName())
               .toList(),
           drop.ifExists(),
           drop.cascade());
     }
-    List<String> names = drop.names().stream().map(SchemaNames::getUserObjectName).toList();
     return new Statement.ChangeCatalog(
+        drop.views() ? "DROP VIEW" : "DROP TABLE",
         drop.views()
             ? new CatalogChange.DropViews(names, drop.ifExists(), drop.cascade())
             : new CatalogChange.DropTables(names, drop.ifExists(), drop.cascade()),
         List.of());
+  }
+
+  /** The catalog reports or skips a missing relation, under the name that a new one would get. */
+  private RelationName resolveDroppedName(QualifiedName name, boolean ifExists) {
+    RelationResolver resolver = context.getResolver();
+    RelationName resolved =
+        resolver
+            .findRelation(name)
+            .orElseGet(
+                () ->
+                    new RelationName(
+                        resolver.findDefaultSchema(name).orElse(Schema.TEMPORARY), name.name()));
+    if (!resolved.isTemporary() && (!ifExists || resolver.findRelation(name).isPresent())) {
+      resolver.checkUserSchema(resolved.schemaName());
+      context.getCatalog().checkSchema(resolved.schemaName());
+    }
+    return resolved;
   }
 
   private Statement bindCreateTableAs(Command.CreateTableAs create) {
@@ -212,10 +239,10 @@ public final class CommandBinder {
   }
 
   private Statement bindCreateView(Command.CreateView create) {
-    String name =
+    RelationName name =
         create.temporary()
-            ? SchemaNames.getTemporaryName(create.name())
-            : SchemaNames.getUserObjectName(create.name());
+            ? RelationResolver.getTemporaryName(create.name())
+            : context.getResolver().resolveNewName(create.name());
     if (!context.getParameters().getTypes().isEmpty()) {
       throw createUnsupportedError("a parameter in a view", "Write the value in the query.");
     }
@@ -232,11 +259,12 @@ public final class CommandBinder {
             name,
             columns,
             create.querySql(),
-            context.getDependencyColumnCounts(),
+            context.getDependencies(),
             context.getFunctionContext().session().getInputSettings());
     if (create.temporary()) {
       context
-          .findTemporaryTable(create.name())
+          .getSystemCatalog()
+          .findTable(name)
           .filter(_ -> create.orReplace())
           .map(SystemTable::view)
           .ifPresent(existing -> checkReplacement(existing.definition(), view));
@@ -247,7 +275,7 @@ public final class CommandBinder {
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }
     return new Statement.ChangeCatalog(
-        new CatalogChange.CreateView(view, create.orReplace()), List.of());
+        "CREATE VIEW", new CatalogChange.CreateView(view, create.orReplace()), List.of());
   }
 
   /** Other views may read the existing columns, so a replacement can only add columns. */

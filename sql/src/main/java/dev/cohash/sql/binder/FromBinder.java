@@ -2,9 +2,13 @@ package dev.cohash.sql.binder;
 
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.type.Constants.createInteger;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -116,67 +120,95 @@ final class FromBinder {
       return nameSource(name.name(), projectQuery(commonTable.bindReference()));
     }
 
-    // A name in a view keeps the meaning that it had when the view was created.
-    Optional<SystemTable> temporaryTable =
-        context
-            .findTemporaryTable(name)
-            .filter(
-                table ->
-                    outer.view() == null
-                        || outer.view().dependencies().contains(table.getQualifiedName()));
-    if (temporaryTable.isPresent()) {
-      return bindTemporaryTable(temporaryTable.get());
-    }
-    Optional<SystemTable> systemTable =
-        context.getFunctionContext().systemCatalog().findTable(name);
-    if (systemTable.isPresent()) {
-      return bindSystemTable(systemTable.get());
-    }
-    Optional<View> view =
-        context.getCatalog().findView(name.name()).filter(_ -> SchemaNames.isUserSchema(name));
+    View.Dependency dependency = resolveDependency(name);
+    Optional<List<String>> originalNames = findOriginalColumnNames(dependency.name());
     Source source =
-        view.isPresent()
-            ? bindView(
-                view.get(), getVisibleColumnCount(name.name(), view.get().columns().size()), false)
-            : bindTable(SchemaNames.resolveTable(context.getCatalog(), name));
+        bindRelation(
+            dependency.name(),
+            originalNames.isPresent() ? Integer.MAX_VALUE : dependency.columnCount());
+    Namespace.Relation relation = source.namespace().relations().getFirst();
     if (outer.view() == null) {
-      context.recordColumnNames(
-          name.name(), Lists.transform(source.namespace().fields(), Field::name));
+      context.recordDependency(dependency);
+      if (!dependency.name().isTemporary()) {
+        context.recordColumnNames(
+            dependency.name(), Lists.transform(relation.fields(), Field::name));
+      }
     }
-    return findOriginalColumnNames(name.name())
-        .map(names -> selectColumns(source, names))
-        .orElse(source);
+    List<Field> fields =
+        originalNames
+            .map(names -> selectFields(relation.fields(), names))
+            .orElse(relation.fields());
+    return new Source(
+        source.plan(),
+        Namespace.fromRelation(
+            new Namespace.Relation(
+                dependency.originalName().schemaName(),
+                name.name(),
+                fields,
+                relation.primaryKey())));
+  }
+
+  /**
+   * A name in a view keeps the meaning that it had when the view was created. Formats 1 to 3 do not
+   * record that of a system table.
+   */
+  private View.Dependency resolveDependency(QualifiedName name) {
+    View view = outer.view();
+    boolean isUnqualified = name.schemaName() == null;
+    if (view == null) {
+      RelationName resolved = context.getResolver().resolveRelation(name);
+      return new View.Dependency(
+          resolved,
+          isUnqualified,
+          resolved,
+          context.getSystemCatalog().getColumns(resolved).size());
+    }
+    RelationName systemName =
+        new RelationName(requireNonNullElse(name.schemaName(), Schema.SYSTEM), name.name());
+    return view.dependencies().stream()
+        .filter(dependency -> dependency.matchesReference(name.schemaName(), name.name()))
+        .findFirst()
+        .orElse(new View.Dependency(systemName, isUnqualified, systemName, Integer.MAX_VALUE));
+  }
+
+  /** Binds the first {@code maxColumnCount} columns of a relation of any kind. */
+  private Source bindRelation(RelationName name, int maxColumnCount) {
+    if (name.isTemporary()) {
+      context.recordTemporaryTable();
+    }
+    Catalog catalog = context.getCatalog();
+    return catalog
+        .findTable(name)
+        .map(table -> bindTable(table, maxColumnCount))
+        .or(() -> catalog.findView(name).map(view -> bindView(view, maxColumnCount)))
+        .or(
+            () ->
+                context
+                    .getSystemCatalog()
+                    .findTable(name)
+                    .map(
+                        table ->
+                            table.view() == null
+                                ? bindSystemTable(table)
+                                : bindView(table.view().definition(), maxColumnCount)))
+        .orElseThrow(
+            () -> createError(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
   }
 
   /**
    * Returns the columns that {@code relationName} had when the temporary view that is being bound
    * was created. The relation may have been replaced since, so its column count means nothing.
    */
-  private Optional<List<String>> findOriginalColumnNames(String relationName) {
+  private Optional<List<String>> findOriginalColumnNames(RelationName relationName) {
     return Optional.ofNullable(outer.view())
-        .flatMap(view -> context.findTemporaryTable(new QualifiedName(null, view.name())))
+        .flatMap(view -> context.getSystemCatalog().findTable(view.name()))
         .map(SystemTable::view)
-        .filter(view -> view.definition().equals(outer.view()))
         .map(view -> view.dependencyColumnNames().get(relationName));
   }
 
-  /** Returns the only relation of {@code source} with those of {@code names} that it still has. */
-  private static Source selectColumns(Source source, List<String> names) {
-    Namespace.Relation relation = source.namespace().relations().getFirst();
-    List<Field> fields =
-        names.stream()
-            .flatMap(name -> Namespace.findField(relation.fields(), name).stream())
-            .toList();
-    return new Source(
-        source.plan(), Namespace.fromRelation(relation.name(), fields, relation.primaryKey()));
-  }
-
-  private Source bindTemporaryTable(SystemTable table) {
-    context.recordTemporaryTable();
-    int columnCount = getVisibleColumnCount(table.getQualifiedName(), table.columns().size());
-    return table.view() == null
-        ? bindSystemTable(table)
-        : bindView(table.view().definition(), columnCount, true);
+  /** Returns those of {@code names} that {@code fields} still has. */
+  private static List<Field> selectFields(List<Field> fields, List<String> names) {
+    return names.stream().flatMap(name -> Namespace.findField(fields, name).stream()).toList();
   }
 
   private Source bindSystemTable(SystemTable table) {
@@ -186,9 +218,9 @@ final class FromBinder {
         Namespace.fromRelation(table.name(), Field.fromColumns(outputs), List.of()));
   }
 
-  Source bindTable(Table table) {
+  Source bindTable(Table table, int maxColumnCount) {
     context.recordUserTable();
-    int columnCount = getVisibleColumnCount(table.name(), table.columns().size());
+    int columnCount = Math.min(maxColumnCount, table.columns().size());
     List<Integer> columnIndexes =
         table.listColumnIndexes().stream().filter(index -> index < columnCount).toList();
     List<Variable> outputs =
@@ -196,7 +228,7 @@ final class FromBinder {
     return new Source(
         new PlanNode.Scan(table.id(), columnIndexes, outputs),
         Namespace.fromRelation(
-            table.name(),
+            table.name().localName(),
             Field.fromColumns(outputs),
             table.primaryKey().stream()
                 .map(columnIndexes::indexOf)
@@ -215,10 +247,11 @@ final class FromBinder {
                     .bindQuery(((Command.Query) command).query(), Scope.createRoot(view)));
   }
 
-  private Source bindView(View view, int columnCount, boolean isTemporary) {
+  private Source bindView(View view, int maxColumnCount) {
+    int columnCount = Math.min(maxColumnCount, view.columns().size());
     BoundQuery query = bindViewQuery(context, view);
     // The catalog does not know a temporary view, so it lets the view's tables change.
-    if (isTemporary
+    if (view.name().isTemporary()
         && !Lists.transform(
                 query.fields(),
                 field -> context.getCoercer().convertForOutput(field.value()).type())
@@ -236,7 +269,8 @@ final class FromBinder {
             .mapToObj(
                 index -> restoreStoredType(fields.get(index), view.columns().get(index).type()))
             .toList();
-    return nameSource(view.name(), projectQuery(new BoundQuery(query.plan(), typedFields)));
+    return nameSource(
+        view.name().localName(), projectQuery(new BoundQuery(query.plan(), typedFields)));
   }
 
   /**
@@ -255,22 +289,11 @@ final class FromBinder {
         : field;
   }
 
-  /** A view does not see the columns that its tables and views gained after it was created. */
-  private int getVisibleColumnCount(String relationName, int columnCount) {
-    if (outer.view() != null) {
-      return findOriginalColumnNames(relationName).isPresent()
-          ? columnCount
-          : outer.view().dependencyColumnCounts().getOrDefault(relationName, columnCount);
-    }
-    context.recordDependency(relationName, columnCount);
-    return columnCount;
-  }
-
   private Source bindFunction(TableReference.Function function, String alias, Namespace preceding) {
     ParsedExpression.FunctionCall call = function.call();
     String name = call.name().name();
     if (name.equals("pg_get_keywords")) {
-      return bindNamed(call.name());
+      return bindNamed(new QualifiedName(Schema.SYSTEM, name));
     }
     CallBinder binder = new CallBinder(context, outer.enterQuery(preceding, Clause.FROM, null));
     SetFunctionRows rows = new SetFunctionRows(context);

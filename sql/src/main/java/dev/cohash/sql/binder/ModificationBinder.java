@@ -30,7 +30,6 @@ import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.syntax.TableReference;
-import dev.cohash.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -61,8 +60,8 @@ final class ModificationBinder {
   Statement bindInsert(Command.Insert insert) {
     Table table =
         insert.onConflict() == null
-            ? context.resolveTarget(insert.table())
-            : context.resolvePermanentTarget(insert.table(), "ON CONFLICT");
+            ? context.getResolver().resolveTarget(insert.table())
+            : context.getResolver().resolvePermanentTarget(insert.table(), "ON CONFLICT");
     List<Integer> targets = SchemaNames.resolveColumns(table, insert.columnNames());
     BoundQuery source = bindSource(insert, table, targets);
     List<Integer> givenIndexes = targets.subList(0, source.fields().size());
@@ -136,15 +135,16 @@ final class ModificationBinder {
             context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
     // As in PostgreSQL, WHERE decides the type of a parameter that SET also uses.
     Expression condition = binder.bindCondition(update.where(), "WHERE");
-    Map<String, ParsedExpression> values = new LinkedHashMap<>(update.assignments());
-    for (Column column : table.columns()) {
-      values.putIfAbsent(
-          column.name(),
-          column.isDropped() ? new DefaultValue() : createReference(update.alias(), column));
-    }
+    Map<Integer, Expression> assignments = bindAssignments(binder, table, update.assignments());
+    List<Field> storedFields = source.namespace().relations().getFirst().fields();
     List<Field> fields = new ArrayList<>();
-    bindAssignments(binder, table, values)
-        .forEach((index, value) -> fields.add(new Field(table.columns().get(index).name(), value)));
+    for (Column column : table.columns()) {
+      Expression stored =
+          Namespace.findField(storedFields, column.name())
+              .map(Field::value)
+              .orElse(Expressions.createNull(column.type()));
+      fields.add(new Field(column.name(), assignments.getOrDefault(fields.size(), stored)));
+    }
     PlanNode rows = context.projectFields(Plans.createFilter(source.plan(), condition), fields);
     // A row may match several rows of FROM. If they give it different values, the batch fails.
     PlanNode distinctRows =
@@ -175,9 +175,7 @@ final class ModificationBinder {
             .map(table.columns()::get)
             .map(
                 column ->
-                    new Field(
-                        column.name(),
-                        binder.bindExpression(createReference(delete.alias(), column))))
+                    Namespace.findField(target.namespace().fields(), column.name()).orElseThrow())
             .toList();
     return new Statement.Delete(table, context.createQueryPlan(rows, keys));
   }
@@ -185,7 +183,7 @@ final class ModificationBinder {
   Statement bindTruncate(Command.Truncate truncate) {
     Map<Integer, Table> tablesById = new TreeMap<>();
     for (QualifiedName name : truncate.tables()) {
-      Table table = context.resolvePermanentTarget(name, "TRUNCATE");
+      Table table = context.getResolver().resolvePermanentTarget(name, "TRUNCATE");
       tablesById.put(table.id(), table);
     }
     List<String> notices = new ArrayList<>();
@@ -206,7 +204,7 @@ final class ModificationBinder {
   }
 
   private Table resolveKeyedTarget(QualifiedName name, String commandName) {
-    Table table = context.resolvePermanentTarget(name, commandName);
+    Table table = context.getResolver().resolvePermanentTarget(name, commandName);
     if (table.primaryKey().isEmpty()) {
       throw createUnsupportedError(
           "%s on table \"%s\", which has no primary key,".formatted(commandName, table.name()),
@@ -216,10 +214,12 @@ final class ModificationBinder {
   }
 
   private static TableReference createTarget(Table table, String alias) {
-    return new TableReference.Aliased(
-        new TableReference.Named(new QualifiedName(SystemCatalog.USER_SCHEMA, table.name())),
-        alias,
-        List.of());
+    TableReference target =
+        new TableReference.Named(
+            new QualifiedName(table.name().schemaName(), table.name().localName()));
+    return alias.equals(table.name().localName())
+        ? target
+        : new TableReference.Aliased(target, alias, List.of());
   }
 
   /**
@@ -378,14 +378,17 @@ final class ModificationBinder {
   private BoundQuery mergeStoredRows(
       Table table, String alias, BoundQuery rows, Command.OnConflict onConflict) {
     PlanNode proposedPlan = context.projectFields(rows.plan(), rows.fields());
-    PlanNode storedPlan = new FromBinder(context, rootScope).bindTable(table).plan();
+    PlanNode storedPlan =
+        new FromBinder(context, rootScope).bindTable(table, table.columns().size()).plan();
     List<Variable> proposed = proposedPlan.getOutputs();
     // The scan omits dropped columns, which are NULL in the proposed row.
     List<Variable> stored = new ArrayList<>(proposed);
     Iterator<Variable> scanned = storedPlan.getOutputs().iterator();
     table.listColumnIndexes().forEach(index -> stored.set(index, scanned.next()));
     Namespace namespace =
-        Namespace.fromRelation(alias, listFields(table, stored), List.of())
+        Namespace.fromRelation(
+                new Namespace.Relation(
+                    table.name().schemaName(), alias, listFields(table, stored), List.of()))
             .appendNamespace(
                 Namespace.fromRelation(PROPOSED_ROW_NAME, listFields(table, proposed), List.of()));
     ExpressionBinder binder =

@@ -7,6 +7,7 @@ import dev.cohash.common.plan.Expression;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that FROM items make visible.
@@ -19,17 +20,30 @@ record Namespace(List<Relation> relations, List<Field> fields) {
   /**
    * A FROM item that has a name.
    *
+   * @param schemaName by which a reference may qualify a table or view without an alias, or null
    * @param primaryKey the values of a table's primary key; empty for any other item
    */
-  record Relation(String name, List<Field> fields, List<Expression> primaryKey) {}
+  record Relation(
+      @Nullable String schemaName, String name, List<Field> fields, List<Expression> primaryKey) {
+    boolean conflictsWith(Relation other) {
+      return name.equals(other.name)
+          && (schemaName == null
+              || other.schemaName == null
+              || schemaName.equals(other.schemaName));
+    }
+  }
 
   static Namespace fromRelation(String name, List<Field> fields, List<Expression> primaryKey) {
-    return new Namespace(List.of(new Relation(name, fields, primaryKey)), fields);
+    return fromRelation(new Relation(null, name, fields, primaryKey));
+  }
+
+  static Namespace fromRelation(Relation relation) {
+    return new Namespace(List.of(relation), relation.fields());
   }
 
   Namespace appendNamespace(Namespace other) {
     for (Relation relation : other.relations) {
-      if (findRelation(relation.name()).isPresent()) {
+      if (relations.stream().anyMatch(relation::conflictsWith)) {
         throw createError(
             SqlState.DUPLICATE_ALIAS,
             "table name \"%s\" specified more than once",

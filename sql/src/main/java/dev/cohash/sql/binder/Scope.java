@@ -84,16 +84,31 @@ record Scope(
 
   /** Resolves {@code [schema.]table}. */
   Namespace.Relation resolveRelation(List<String> qualifier) {
+    String name = qualifier.getLast();
+    String schemaName = qualifier.size() > 1 ? qualifier.get(qualifier.size() - 2) : null;
     for (Scope scope = this; scope != null; scope = scope.parent) {
-      Optional<Namespace.Relation> relation = scope.namespace.findRelation(qualifier.getLast());
-      if (relation.isPresent()) {
-        return relation.get();
+      List<Namespace.Relation> matches =
+          scope.namespace.relations().stream()
+              .filter(
+                  relation ->
+                      relation.name().equals(name)
+                          && (schemaName == null || schemaName.equals(relation.schemaName())))
+              .toList();
+      if (matches.size() > 1) {
+        throw createError(SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", name);
       }
+      if (!matches.isEmpty()) {
+        return matches.getFirst();
+      }
+    }
+    if (schemaName != null && view != null) {
+      // A view of format 1 to 3 may have any schema before a table name or alias.
+      return resolveRelation(List.of(name));
     }
     throw createError(
         SqlState.UNDEFINED_TABLE,
         "missing FROM-clause entry for table \"%s\"",
-        qualifier.getLast());
+        String.join(".", qualifier));
   }
 
   /** Returns the innermost scope that defines one of {@code variables}, or else this one. */

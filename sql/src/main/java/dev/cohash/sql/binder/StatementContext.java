@@ -1,12 +1,9 @@
 package dev.cohash.sql.binder;
 
-import static dev.cohash.sql.syntax.Errors.createError;
-import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
-
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Table;
-import dev.cohash.common.error.SqlState;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -23,11 +20,9 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
-import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.function.FunctionContext;
 import dev.cohash.sql.function.Operators;
 import dev.cohash.sql.syntax.Limits;
-import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
@@ -36,11 +31,12 @@ import dev.cohash.sql.type.PseudoTypeEraser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -52,11 +48,11 @@ final class StatementContext {
   private final List<PlanNode> fromItems = new ArrayList<>();
   private final VariableAllocator variables = new VariableAllocator();
   private final Set<Variable> aggregateDependents = new HashSet<>();
-  private final Map<String, Integer> dependencyColumnCounts = new TreeMap<>();
+  private final Set<View.Dependency> dependencies = new LinkedHashSet<>();
   private final Set<Variable> groupingSetInputs = new HashSet<>();
   private final SharedDependences sharedDependences = new SharedDependences();
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
-  private final Map<String, List<String>> dependencyColumnNames = new TreeMap<>();
+  private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -129,27 +125,12 @@ final class StatementContext {
     readsUserTable = true;
   }
 
-  Optional<SystemTable> findTemporaryTable(QualifiedName name) {
-    return functionContext.systemCatalog().findTemporaryTable(name);
+  SystemCatalog getSystemCatalog() {
+    return functionContext.systemCatalog();
   }
 
-  /** Resolves the table that a statement writes; a temporary table hides a permanent one. */
-  Table resolveTarget(QualifiedName name) {
-    if (findTemporaryTable(name).map(SystemTable::view).isPresent()) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);
-    }
-    return findTemporaryTable(name)
-        .map(table -> TableBinder.createTemporaryTable(table.name(), table.columns(), List.of()))
-        .orElseGet(() -> SchemaNames.resolveTable(getCatalog(), name));
-  }
-
-  /** Resolves the target of {@code construct}, which temporary tables do not support. */
-  Table resolvePermanentTarget(QualifiedName name, String construct) {
-    if (findTemporaryTable(name).isPresent()) {
-      throw createUnsupportedError(
-          construct + " on a temporary table", "Drop the table and create it again.");
-    }
-    return SchemaNames.resolveTable(getCatalog(), name);
+  RelationResolver getResolver() {
+    return new RelationResolver(getSystemCatalog(), getCatalog());
   }
 
   void recordTemporaryTable() {
@@ -162,20 +143,20 @@ final class StatementContext {
   }
 
   /** Records a table or view that the statement's own text names. */
-  void recordDependency(String name, int columnCount) {
-    dependencyColumnCounts.put(name, columnCount);
+  void recordDependency(View.Dependency dependency) {
+    dependencies.add(dependency);
   }
 
-  Map<String, Integer> getDependencyColumnCounts() {
-    return dependencyColumnCounts;
+  List<View.Dependency> getDependencies() {
+    return List.copyOf(dependencies);
   }
 
-  void recordColumnNames(String relationName, List<String> columnNames) {
+  void recordColumnNames(RelationName relationName, List<String> columnNames) {
     dependencyColumnNames.put(relationName, List.copyOf(columnNames));
   }
 
   /** Returns the columns of each permanent table or view that the statement's own text names. */
-  Map<String, List<String>> getDependencyColumnNames() {
+  Map<RelationName, List<String>> getDependencyColumnNames() {
     return dependencyColumnNames;
   }
 

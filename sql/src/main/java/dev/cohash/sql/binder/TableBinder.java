@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -22,6 +23,7 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.system.Definitions;
 import dev.cohash.sql.type.PseudoTypes;
 import dev.cohash.sql.type.Types;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +48,12 @@ final class TableBinder {
   Statement bindCreateTable(Command.CreateTable create) {
     Table table =
         bindLayout(
-            bindColumnsAndKey(SchemaNames.getUserObjectName(create.name()), create, false), create);
+            bindColumnsAndKey(context.getResolver().resolveNewName(create.name()), create, false),
+            create);
     return new Statement.ChangeCatalog(
-        new CatalogChange.CreateTable(table, create.ifNotExists()), listNotices(table, create));
+        "CREATE TABLE",
+        new CatalogChange.CreateTable(table, create.ifNotExists()),
+        listNotices(table, create));
   }
 
   /** Binds CREATE TABLE AS, whose query is {@code source}. */
@@ -59,14 +65,16 @@ final class TableBinder {
     if (temporary) {
       checkTemporaryLayout(create);
       return new Statement.CreateTemporaryTable(
-          createTemporaryTable(SchemaNames.getTemporaryName(create.name()), columns, List.of()),
+          createTemporaryTable(
+              RelationResolver.getTemporaryName(create.name()), columns, List.of()),
           create.ifNotExists(),
           source);
     }
     columns.forEach(column -> checkColumnType(column.name(), column.type(), true));
     Table table =
         bindLayout(
-            createTemporaryTable(SchemaNames.getUserObjectName(create.name()), columns, List.of()),
+            createTemporaryTable(
+                context.getResolver().resolveNewName(create.name()), columns, List.of()),
             create);
     return new Statement.CreateTableAs(
         new CatalogChange.CreateTable(table, create.ifNotExists()),
@@ -115,7 +123,8 @@ final class TableBinder {
                 .formatted(table.name(), Definitions.describeDistribution(catalog, table)));
   }
 
-  static Table createTemporaryTable(String name, List<Column> columns, List<Integer> primaryKey) {
+  static Table createTemporaryTable(
+      RelationName name, List<Column> columns, List<Integer> primaryKey) {
     return new Table(
         Statement.TEMPORARY_TABLE_ID,
         name,
@@ -128,7 +137,7 @@ final class TableBinder {
   Statement bindTemporaryTable(Command.CreateTable create) {
     checkTemporaryLayout(create);
     return new Statement.CreateTemporaryTable(
-        bindColumnsAndKey(SchemaNames.getTemporaryName(create.name()), create, true),
+        bindColumnsAndKey(RelationResolver.getTemporaryName(create.name()), create, true),
         create.ifNotExists(),
         null);
   }
@@ -144,7 +153,8 @@ final class TableBinder {
   }
 
   /** Returns as much of the table as a temporary one has. */
-  private Table bindColumnsAndKey(String name, Command.CreateTable create, boolean temporary) {
+  private Table bindColumnsAndKey(
+      RelationName name, Command.CreateTable create, boolean temporary) {
     Limits.COLUMN_COUNT.checkCount(create.columns().size());
     SchemaNames.checkDistinctColumns(
         Lists.transform(create.columns(), Command.ColumnDefinition::name));
@@ -210,11 +220,12 @@ final class TableBinder {
   }
 
   private ForeignKey bindForeignKey(Table table, Command.References references) {
-    if (references.table().name().equals(table.name())) {
+    if (isSelfReference(table.name(), references.table())) {
       throw createUnsupportedError(
           "a foreign key from table \"" + table.name() + "\" to itself", "Omit the constraint.");
     }
-    Table referenced = SchemaNames.resolveTable(catalog, references.table());
+    Table referenced =
+        context.getResolver().resolvePermanentTarget(references.table(), "REFERENCES");
     List<Integer> columnIndexes = resolveKey(table, references.columnNames());
     List<Integer> referencedIndexes =
         references.referencedNames().isEmpty()
@@ -239,6 +250,19 @@ final class TableBinder {
       orderedIndexes.add(index);
     }
     return new ForeignKey(List.copyOf(orderedIndexes), referenced.id());
+  }
+
+  /** Returns whether {@code reference} would find the new table {@code name} if that existed. */
+  private boolean isSelfReference(RelationName name, QualifiedName reference) {
+    List<String> schemaNames =
+        reference.schemaName() == null
+            ? context.getSystemCatalog().listSchemas(false)
+            : List.of(reference.schemaName());
+    return schemaNames.stream()
+        .map(schemaName -> new RelationName(schemaName, reference.name()))
+        .filter(candidate -> candidate.equals(name) || catalog.containsRelation(candidate))
+        .findFirst()
+        .equals(Optional.of(name));
   }
 
   /** Keys are hashed and compared in their stored encoding, so both sides must have the same. */

@@ -1,6 +1,7 @@
 package dev.cohash.sql.context;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,7 @@ public record SystemTable(
     this(schemaName, name, columns, rows, null);
   }
 
-  /** Returns the name under which a temporary view depends on this table. */
-  public String getQualifiedName() {
-    return schemaName + "." + name;
+  public RelationName getQualifiedName() {
+    return new RelationName(schemaName, name);
   }
 }

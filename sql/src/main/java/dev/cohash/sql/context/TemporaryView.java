@@ -1,5 +1,6 @@
 package dev.cohash.sql.context;
 
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.View;
 import java.util.List;
 import java.util.Map;
@@ -11,4 +12,5 @@ import java.util.Map;
  * @param dependencyColumnNames the columns, when the view was created, of each permanent table and
  *     view that it names
  */
-public record TemporaryView(View definition, Map<String, List<String>> dependencyColumnNames) {}
+public record TemporaryView(
+    View definition, Map<RelationName, List<String>> dependencyColumnNames) {}

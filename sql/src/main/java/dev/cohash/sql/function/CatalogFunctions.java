@@ -14,7 +14,9 @@ import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
 
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
@@ -26,6 +28,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.parser.Tokens;
 import dev.cohash.sql.statement.SessionSignal;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.Constraint;
@@ -39,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The system information functions, which clients call to inspect the session and the schema. */
@@ -57,12 +61,15 @@ final class CatalogFunctions {
     table.addOverload("format_type", CatalogFunctions::formatType, BIGINT, INTEGER);
     table.addOverload(
         "pg_table_is_visible",
-        (arguments, context) ->
-            createLookup(
-                arguments.getFirst(),
-                BOOLEAN,
-                context.systemCatalog().getRelations().stream()
-                    .collect(Collectors.toMap(Relation::oid, Relation::isVisible))),
+        (arguments, context) -> {
+          Set<RelationName> visibleNames = context.systemCatalog().listVisibleNames();
+          return createLookup(
+              arguments.getFirst(),
+              BOOLEAN,
+              context.systemCatalog().getRelations().stream()
+                  .collect(
+                      Collectors.toMap(Relation::oid, item -> visibleNames.contains(item.name()))));
+        },
         BIGINT);
     for (String name : List.of("regclass", "regtype", "regnamespace")) {
       table.addOverload(
@@ -85,7 +92,11 @@ final class CatalogFunctions {
     addConstant(
         table, "version", createText("PostgreSQL " + BindContext.SERVER_VERSION + " (Cohash)"));
     addConstant(table, "current_database current_catalog", createText(BindContext.DATABASE_NAME));
-    addConstant(table, "current_schema", createText(SystemCatalog.USER_SCHEMA));
+    table.addOverload(
+        "current_schema",
+        (_, context) ->
+            createText(
+                context.systemCatalog().listSchemas(false).stream().findFirst().orElse(null)));
     addConstant(table, "pg_encoding_to_char", createText("UTF8"), INTEGER);
     addConstant(table, "pg_client_encoding getdatabaseencoding", createText("UTF8"));
     addConstant(table, "pg_is_in_recovery", Literal.FALSE);
@@ -96,10 +107,7 @@ final class CatalogFunctions {
         (_, context) ->
             new Literal(
                 DataType.OID,
-                context
-                    .systemCatalog()
-                    .getSchemaOids()
-                    .getOrDefault(SystemCatalog.TEMPORARY_SCHEMA, 0L)));
+                context.systemCatalog().getSchemaOids().getOrDefault(Schema.TEMPORARY, 0L)));
     table.addOverload(
         "set_config",
         (_, _) -> {
@@ -149,11 +157,11 @@ final class CatalogFunctions {
     DataType names = DataType.createArray(TEXT);
     table.addOverload(
         "current_schemas",
-        (arguments, _) ->
+        (arguments, context) ->
             Expressions.createCase(
                 arguments.getFirst(),
-                new Literal(names, SystemCatalog.SEARCH_PATH),
-                new Literal(names, List.of(SystemCatalog.USER_SCHEMA))),
+                new Literal(names, context.systemCatalog().listSchemas(true)),
+                new Literal(names, context.systemCatalog().listSchemas(false))),
         BOOLEAN);
     table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT);
     table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT, BOOLEAN);
@@ -161,12 +169,15 @@ final class CatalogFunctions {
 
   private static void addDefinitionFunctions(Overloads table) {
     Overloads.Implementation getConstraint =
-        (arguments, context) ->
-            createLookup(
-                arguments.getFirst(),
-                TEXT,
-                context.systemCatalog().getConstraints().stream()
-                    .collect(Collectors.toMap(Constraint::oid, Constraint::getDefinition)));
+        (arguments, context) -> {
+          Set<RelationName> visibleNames = context.systemCatalog().listVisibleNames();
+          return createLookup(
+              arguments.getFirst(),
+              TEXT,
+              context.systemCatalog().getConstraints().stream()
+                  .collect(
+                      Collectors.toMap(Constraint::oid, item -> item.getDefinition(visibleNames))));
+        };
     table.addOverload("pg_get_constraintdef", getConstraint, BIGINT);
     table.addOverload("pg_get_constraintdef", getConstraint, BIGINT, BOOLEAN);
     table.addOverload("pg_get_indexdef", CatalogFunctions::getIndexDefinition, BIGINT);
@@ -289,7 +300,7 @@ final class CatalogFunctions {
       for (int index = 0; index < table.primaryKey().size(); index++) {
         definitions.put(
             oid + "." + (index + 1),
-            Definitions.quoteName(table.columns().get(table.primaryKey().get(index)).name()));
+            Tokens.quoteName(table.columns().get(table.primaryKey().get(index)).name()));
       }
     }
     Expression columnNumber = arguments.size() == 1 ? createInteger(0) : arguments.get(1);

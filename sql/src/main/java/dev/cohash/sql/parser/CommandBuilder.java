@@ -107,6 +107,15 @@ final class CommandBuilder {
               drop.qualifiedName().stream().map(Tokens::readQualifiedName).toList(),
               drop.EXISTS() != null,
               drop.CASCADE() != null);
+      case SqlGrammar.CreateSchemaContext create ->
+          new Command.CreateSchema(readName(create.name()), create.EXISTS() != null);
+      case SqlGrammar.RenameSchemaContext rename ->
+          new Command.RenameSchema(readName(rename.name(0)), readName(rename.name(1)));
+      case SqlGrammar.DropSchemaContext drop ->
+          new Command.DropSchemas(
+              drop.name().stream().map(Tokens::readName).distinct().toList(),
+              drop.EXISTS() != null,
+              drop.CASCADE() != null);
       default -> new Command.Utility(buildUtility(context));
     };
   }
@@ -127,7 +136,9 @@ final class CommandBuilder {
               new RoleStatement.SetDefault(
                   RoleBuilder.readRole(role.role()),
                   role.ALL() != null ? null : readSettingName(role.settingName()),
-                  role.SET() == null ? null : readSettingValue(role.settingValue())));
+                  role.SET() == null
+                      ? null
+                      : readSettingValue(role.settingName(), role.settingValue())));
       case SqlGrammar.DropRoleContext drop ->
           new Statement.ChangeRoles(
               new RoleStatement.Drop(
@@ -238,17 +249,22 @@ final class CommandBuilder {
   }
 
   private static Statement buildSet(SqlGrammar.SetContext set) {
-    String value = readSettingValue(set.settingValue());
+    String value = readSettingValue(set.settingName(), set.settingValue());
     return set.ZONE() != null
         ? new Statement.Set("timezone", "local".equals(value) ? null : value, set.LOCAL() != null)
         : new Statement.Set(readSettingName(set.settingName()), value, set.LOCAL() != null);
   }
 
-  /** Returns null for DEFAULT. */
-  private static @Nullable String readSettingValue(SqlGrammar.SettingValueContext value) {
+  /** Returns null for DEFAULT. Each item of a search path is one name, even if it is a string. */
+  private static @Nullable String readSettingValue(
+      SqlGrammar.@Nullable SettingNameContext setting, SqlGrammar.SettingValueContext value) {
+    boolean listsNames = setting != null && readSettingName(setting).equals("search_path");
     return value.DEFAULT() != null
         ? null
-        : value.optionValue().stream().map(CommandBuilder::readOptionValue).collect(joining(", "));
+        : value.optionValue().stream()
+            .map(CommandBuilder::readOptionValue)
+            .map(item -> listsNames ? Tokens.quoteName(item) : item)
+            .collect(joining(", "));
   }
 
   private static String readSettingName(SqlGrammar.SettingNameContext setting) {

@@ -128,7 +128,12 @@ final class SyntaxErrors {
       return last + " in TRUNCATE";
     }
     if (first.equals("ALTER")) {
-      return "ALTER TABLE ... " + last;
+      return "ALTER %s ... %s".formatted(words.get(1), last);
+    }
+    if (first.equals("CREATE")
+        && words.get(1).equals("SCHEMA")
+        && Set.of("CREATE", "GRANT").contains(last)) {
+      return "a statement inside CREATE SCHEMA";
     }
     if (first.equals("CREATE")
         && Set.of("ON UPDATE", "DELETE SET").contains(previous + " " + last)) {

@@ -61,13 +61,17 @@ final class TableBuilder {
               new Command.SetDefault(readName(set.name()), readDefault(set.operand()));
           case SqlGrammar.RenameTableContext rename ->
               new Command.RenameTable(readName(rename.name()));
+          case SqlGrammar.SetSchemaContext set -> new Command.SetSchema(readName(set.name()));
           case SqlGrammar.RenameColumnContext rename ->
               new Command.RenameColumn(readName(rename.name(0)), readName(rename.name(1)));
           default ->
               throw new IllegalArgumentException("unhandled " + alter.alteration().getClass());
         };
     return new Command.AlterTable(
-        readQualifiedName(alter.qualifiedName()), alter.EXISTS() != null, alteration);
+        readQualifiedName(alter.qualifiedName()),
+        alter.EXISTS() != null,
+        alteration,
+        alter.VIEW() != null);
   }
 
   private static Command.@Nullable DistributionClause buildDistribution(

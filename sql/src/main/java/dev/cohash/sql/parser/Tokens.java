@@ -1,13 +1,19 @@
 package dev.cohash.sql.parser;
 
+import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+import static dev.cohash.sql.type.Constants.createText;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.QualifiedName;
@@ -18,6 +24,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -32,6 +39,8 @@ public final class Tokens {
       Pattern.compile(
           "''|\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|((?:u\\p{XDigit}{4}(?:\\\\u[dD][c-fC-F]\\p{XDigit}{2})?)|U\\p{XDigit}{8})|(.))",
           Pattern.DOTALL);
+
+  private static final Set<String> RESERVED_WORDS = Set.copyOf(getReservedWords());
 
   private Tokens() {}
 
@@ -209,5 +218,15 @@ public final class Tokens {
           throw createError(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid Unicode escape");
       default -> letter;
     };
+  }
+
+  public static String quoteName(String name) {
+    if (RESERVED_WORDS.contains(name)) {
+      return '"' + name + '"';
+    }
+    return (String)
+        requireNonNull(
+            ConstantEvaluator.evaluateConstant(
+                createCall(DataType.TEXT, ScalarFunction.QUOTE_IDENT, createText(name))));
   }
 }

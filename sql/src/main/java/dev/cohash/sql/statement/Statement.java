@@ -36,8 +36,12 @@ public sealed interface Statement {
 
   record Explain(QueryPlan plan, boolean analyze) implements Statement {}
 
-  /** DDL. {@code notices} are messages for the client, such as the choice of a default. */
-  record ChangeCatalog(CatalogChange change, List<String> notices) implements Statement {}
+  /**
+   * DDL with the command tag {@code tag}. {@code notices} are messages for the client, such as the
+   * choice of a default.
+   */
+  record ChangeCatalog(String tag, CatalogChange change, List<String> notices)
+      implements Statement {}
 
   /**
    * Adds the rows of {@code source}, which outputs every column of {@code table} in its declared

@@ -104,7 +104,8 @@ public sealed interface Command {
 
   record ColocateWith(References parentKey) implements DistributionClause {}
 
-  record AlterTable(QualifiedName table, boolean ifExists, Alteration alteration)
+  /** ALTER TABLE, which also accepts a view, or ALTER VIEW if {@code isView}. */
+  record AlterTable(QualifiedName table, boolean ifExists, Alteration alteration, boolean isView)
       implements Command {}
 
   sealed interface Alteration {}
@@ -117,6 +118,8 @@ public sealed interface Command {
   record SetDefault(String columnName, @Nullable String defaultSql) implements Alteration {}
 
   record RenameTable(String newName) implements Alteration {}
+
+  record SetSchema(String schemaName) implements Alteration {}
 
   record RenameColumn(String name, String newName) implements Alteration {}
 
@@ -131,4 +134,31 @@ public sealed interface Command {
 
   record Drop(boolean views, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements Command {}
+
+  /** A statement that changes the catalog, and defines no table or view. */
+  sealed interface Administration extends Command {
+    String getTag();
+  }
+
+  record CreateSchema(String name, boolean ifNotExists) implements Administration {
+    @Override
+    public String getTag() {
+      return "CREATE SCHEMA";
+    }
+  }
+
+  record RenameSchema(String name, String newName) implements Administration {
+    @Override
+    public String getTag() {
+      return "ALTER SCHEMA";
+    }
+  }
+
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade)
+      implements Administration {
+    @Override
+    public String getTag() {
+      return "DROP SCHEMA";
+    }
+  }
 }

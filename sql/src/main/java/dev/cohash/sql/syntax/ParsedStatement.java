@@ -79,6 +79,7 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Command.Truncate _,
           Command.CreateView _,
           Command.CreateIndex _,
+          Command.Administration _,
           Command.Drop _ ->
           Category.WRITE;
     };

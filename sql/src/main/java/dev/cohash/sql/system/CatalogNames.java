@@ -5,18 +5,22 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.type.Constants.createText;
 
 import com.google.common.primitives.Longs;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
+import dev.cohash.sql.parser.Tokens;
 import dev.cohash.sql.type.ObjectNames;
 import dev.cohash.sql.type.PseudoTypes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Converts between object names and ids, with lookup tables that become array literals. */
@@ -61,6 +65,9 @@ public final class CatalogNames implements ObjectNames {
       if (oid != null) {
         return new Literal(referenceType, oid);
       }
+      if (referenceType.equals(PseudoTypes.REGNAMESPACE)) {
+        throw Schema.createUndefinedError(text);
+      }
       throw referenceType.equals(PseudoTypes.REGCLASS)
           ? createError(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", text)
           : createError(SqlState.UNDEFINED_OBJECT, "object \"%s\" does not exist", text);
@@ -72,11 +79,12 @@ public final class CatalogNames implements ObjectNames {
   public Expression findReference(Expression name, DataType referenceType) {
     Map<String, Long> oids = new HashMap<>();
     if (referenceType.equals(PseudoTypes.REGCLASS)) {
+      Set<RelationName> visibleNames = catalog.listVisibleNames();
       for (Relation relation : catalog.getRelations()) {
-        for (String spelling : getSpellings(relation.name())) {
-          getSpellings(relation.schemaName())
+        for (String spelling : getSpellings(relation.name().localName())) {
+          getSpellings(relation.name().schemaName())
               .forEach(schema -> oids.put(schema + "." + spelling, relation.oid()));
-          if (relation.isVisible()) {
+          if (visibleNames.contains(relation.name())) {
             oids.putIfAbsent(spelling, relation.oid());
           }
         }
@@ -91,8 +99,7 @@ public final class CatalogNames implements ObjectNames {
       }
     }
     if (referenceType.equals(PseudoTypes.REGTYPE) || referenceType.equals(PseudoTypes.REGPROC)) {
-      Map.copyOf(oids)
-          .forEach((text, oid) -> oids.put(SystemCatalog.SYSTEM_SCHEMA + "." + text, oid));
+      Map.copyOf(oids).forEach((text, oid) -> oids.put(Schema.SYSTEM + "." + text, oid));
     }
     return createLookup(
         name instanceof Literal(_, String text) && !text.contains("\"")
@@ -109,9 +116,13 @@ public final class CatalogNames implements ObjectNames {
   private Map<Long, String> getNames(DataType referenceType) {
     Map<Long, String> names = new TreeMap<>();
     if (referenceType.equals(PseudoTypes.REGCLASS)) {
-      catalog.getRelations().forEach(item -> names.put(item.oid(), item.getDisplayName()));
+      Set<RelationName> visibleNames = catalog.listVisibleNames();
+      for (Relation item : catalog.getRelations()) {
+        names.put(
+            item.oid(), Definitions.quoteName(item.name(), visibleNames.contains(item.name())));
+      }
     } else if (referenceType.equals(PseudoTypes.REGNAMESPACE)) {
-      catalog.getSchemaOids().forEach((name, oid) -> names.put(oid, name));
+      catalog.getSchemaOids().forEach((name, oid) -> names.put(oid, Tokens.quoteName(name)));
     } else if (referenceType.equals(PseudoTypes.REGPROC)) {
       TypeFunctions.NAMES.forEach(name -> names.put(TypeFunctions.getOid(name), name));
     } else {

@@ -1,8 +1,10 @@
 package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +19,16 @@ public record Constraint(
     List<Integer> columnIndexes,
     @Nullable Table referencedTable) {
 
-  /** Returns the text of {@code pg_get_constraintdef}. */
-  public String getDefinition() {
+  /** Returns the text of {@code pg_get_constraintdef}, with {@code visibleNames} unqualified. */
+  public String getDefinition(Set<RelationName> visibleNames) {
     String columns = Definitions.listColumns(table, columnIndexes);
     return referencedTable == null
         ? "PRIMARY KEY " + columns
         : "FOREIGN KEY %s REFERENCES %s%s%s"
             .formatted(
                 columns,
-                Definitions.quoteName(referencedTable.name()),
+                Definitions.quoteName(
+                    referencedTable.name(), visibleNames.contains(referencedTable.name())),
                 Definitions.listColumns(referencedTable, referencedTable.primaryKey()),
                 cascadesDeletes() ? " ON DELETE CASCADE" : "");
   }

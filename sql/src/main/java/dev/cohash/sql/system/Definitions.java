@@ -1,24 +1,18 @@
 package dev.cohash.sql.system;
 
-import static dev.cohash.common.plan.Call.createCall;
-import static dev.cohash.sql.type.Constants.createText;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.plan.ScalarFunction;
-import dev.cohash.common.type.DataType;
-import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.sql.parser.Tokens;
 import java.util.List;
-import java.util.Set;
 
 /** Writes parts of table definitions as SQL. */
 public final class Definitions {
-  private static final Set<String> RESERVED_WORDS = Set.copyOf(Tokens.getReservedWords());
 
   private Definitions() {}
 
@@ -31,7 +25,7 @@ public final class Definitions {
       case Distribution.Colocated(ForeignKey key) ->
           "COLOCATE WITH %s %s%s"
               .formatted(
-                  quoteName(catalog.getTable(key.referencedTableId()).name()),
+                  quoteParentName(catalog.getTable(key.referencedTableId()).name()),
                   listColumns(table, key.columnIndexes()),
                   table.cascadesDeletes(key) ? " ON DELETE CASCADE" : "");
     };
@@ -50,17 +44,16 @@ public final class Definitions {
     return columnIndexes.stream()
         .map(table.columns()::get)
         .filter(column -> !column.isDropped())
-        .map(column -> quoteName(column.name()))
+        .map(column -> Tokens.quoteName(column.name()))
         .collect(joining(", ", "(", ")"));
   }
 
-  public static String quoteName(String name) {
-    if (RESERVED_WORDS.contains(name)) {
-      return '"' + name + '"';
-    }
-    return (String)
-        requireNonNull(
-            ConstantEvaluator.evaluateConstant(
-                createCall(DataType.TEXT, ScalarFunction.QUOTE_IDENT, createText(name))));
+  static String quoteName(RelationName name, boolean omitsSchema) {
+    return (omitsSchema ? "" : Tokens.quoteName(name.schemaName()) + ".")
+        + Tokens.quoteName(name.localName());
+  }
+
+  private static String quoteParentName(RelationName name) {
+    return quoteName(name, name.schemaName().equals(Schema.PUBLIC));
   }
 }

@@ -1,6 +1,7 @@
 package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
@@ -36,8 +37,7 @@ final class InformationSchemaRows {
               catalog.getSession().catalog().views().stream()
                   .map(
                       view ->
-                          new Row()
-                              .setValue("table_name", view.name())
+                          setName(new Row(), view.name())
                               .setValue("view_definition", view.querySql()));
           case "table_constraints" ->
               catalog.getConstraints().stream().map(InformationSchemaRows::describeConstraint);
@@ -70,14 +70,12 @@ final class InformationSchemaRows {
   }
 
   private static Row describeRelation(Relation relation) {
-    return new Row()
-        .setValue("table_schema", relation.schemaName())
-        .setValue("table_name", relation.name())
+    return setName(new Row(), relation.name())
         .setValue(
             "table_type",
             relation.kind().equals("v")
                 ? "VIEW"
-                : relation.isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE")
+                : relation.name().isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE")
         .setValue("is_insertable_into is_updatable", formatFlag(relation.table() != null));
   }
 
@@ -123,9 +121,11 @@ final class InformationSchemaRows {
 
   private static Row describeConstraint(Constraint constraint) {
     Table referenced = constraint.referencedTable();
-    return new Row()
+    return setName(new Row(), constraint.table().name())
         .setValue("constraint_name", constraint.name())
-        .setValue("table_name", constraint.table().name())
+        .setValue("constraint_schema", constraint.table().name().schemaName())
+        .setValue(
+            "unique_constraint_schema", referenced == null ? null : referenced.name().schemaName())
         .setValue("delete_rule", constraint.cascadesDeletes() ? "CASCADE" : null)
         .setValue("constraint_type", referenced == null ? "PRIMARY KEY" : "FOREIGN KEY")
         .setValue(
@@ -138,8 +138,7 @@ final class InformationSchemaRows {
     return IntStream.range(0, columnIndexes.size())
         .mapToObj(
             index ->
-                describeConstraint(constraint)
-                    .setValue("table_name", table.name())
+                setName(describeConstraint(constraint), table.name())
                     .setValue("column_name", table.columns().get(columnIndexes.get(index)).name())
                     .setValue("ordinal_position", index + 1)
                     .setValue(
@@ -149,5 +148,9 @@ final class InformationSchemaRows {
 
   private static String formatFlag(boolean value) {
     return value ? "YES" : "NO";
+  }
+
+  private static Row setName(Row row, RelationName name) {
+    return row.setValue("table_schema", name.schemaName()).setValue("table_name", name.localName());
   }
 }

@@ -40,8 +40,7 @@ final class PgCatalogRows {
           catalog.getRelations().stream().flatMap(PgCatalogRows::describeColumns);
       case "pg_attrdef" -> catalog.getRelations().stream().flatMap(PgCatalogRows::describeDefaults);
       case "pg_type" -> Arrays.stream(PgType.values()).flatMap(PgCatalogRows::describeType);
-      case "pg_constraint" ->
-          catalog.getConstraints().stream().map(PgCatalogRows::describeConstraint);
+      case "pg_constraint" -> catalog.getConstraints().stream().map(this::describeConstraint);
       case "pg_index", "pg_indexes" ->
           session.catalog().tables().stream()
               .filter(table -> !table.primaryKey().isEmpty())
@@ -74,10 +73,10 @@ final class PgCatalogRows {
 
   private Row describeRelation(Relation relation) {
     Table table = relation.kind().equals("r") ? relation.table() : null;
-    return createNamedRow(relation.oid(), "relname", relation.name())
-        .setValue("relnamespace", schemaOids.get(relation.schemaName()))
+    return createNamedRow(relation.oid(), "relname", relation.name().localName())
+        .setValue("relnamespace", schemaOids.get(relation.name().schemaName()))
         .setValue("relkind", relation.kind())
-        .setValue("relpersistence", relation.isTemporary() ? "t" : "p")
+        .setValue("relpersistence", relation.name().isTemporary() ? "t" : "p")
         .setValue("relam", Map.of("r", HEAP_OID, "i", BTREE_OID).get(relation.kind()))
         .setValue("relnatts", relation.columns().size())
         .setValue("relhasindex", table != null && !table.primaryKey().isEmpty())
@@ -142,10 +141,11 @@ final class PgCatalogRows {
             .setValue("typelem", type.getOid()));
   }
 
-  private static Row describeConstraint(Constraint constraint) {
+  private Row describeConstraint(Constraint constraint) {
     Table referenced = constraint.referencedTable();
     Row row =
         createNamedRow(constraint.oid(), "conname", constraint.name())
+            .setValue("connamespace", schemaOids.get(constraint.table().name().schemaName()))
             .setValue("conrelid", SystemCatalog.getTableOid(constraint.table()))
             .setValue("conkey", getColumnNumbers(constraint.columnIndexes()));
     return referenced == null
@@ -168,7 +168,8 @@ final class PgCatalogRows {
         .setValue("indkey", getColumnNumbers(table.primaryKey()))
         .setValue(
             "indoption indcollation indclass", Collections.nCopies(table.primaryKey().size(), 0L))
-        .setValue("tablename", table.name())
+        .setValue("schemaname", table.name().schemaName())
+        .setValue("tablename", table.name().localName())
         .setValue("indexname", SystemCatalog.getKeyName(table))
         .setValue("indexdef", SystemCatalog.getIndexDefinition(table));
   }
@@ -179,14 +180,16 @@ final class PgCatalogRows {
         .setValue("relid objoid", SystemCatalog.getTableOid(table))
         .setValue("classoid", catalog.getRelationOid("pg_class"))
         .setValue("description", Definitions.describeDistribution(session.catalog(), table))
-        .setValue("tablename relname", table.name())
+        .setValue("schemaname", table.name().schemaName())
+        .setValue("tablename relname", table.name().localName())
         .setValue("tableowner", Role.BOOTSTRAP.name())
         .setValue("hasindexes", !table.primaryKey().isEmpty());
   }
 
   private Row describeView(View view) {
     return new Row()
-        .setValue("viewname", view.name())
+        .setValue("schemaname", view.name().schemaName())
+        .setValue("viewname", view.name().localName())
         .setValue("viewowner", Role.BOOTSTRAP.name())
         .setValue("definition", view.querySql());
   }

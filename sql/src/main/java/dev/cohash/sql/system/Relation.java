@@ -1,6 +1,7 @@
 package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,17 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param table the user table that this relation is or indexes
  */
 public record Relation(
-    long oid,
-    String schemaName,
-    String name,
-    String kind,
-    List<Column> columns,
-    @Nullable Table table) {
-
-  /** Returns whether the search path finds this relation by its name alone. */
-  public boolean isVisible() {
-    return isTemporary() || SystemCatalog.SEARCH_PATH.contains(schemaName);
-  }
+    long oid, RelationName name, String kind, List<Column> columns, @Nullable Table table) {
 
   /** Omits the dropped columns. */
   IntStream streamColumnIndexes() {
@@ -33,14 +24,5 @@ public record Relation(
   @Nullable String findDefaultSql(int columnIndex) {
     Column.Default defaultValue = columns.get(columnIndex).defaultValue();
     return defaultValue == null || kind.equals("i") ? null : defaultValue.expressionSql();
-  }
-
-  boolean isTemporary() {
-    return schemaName.equals(SystemCatalog.TEMPORARY_SCHEMA);
-  }
-
-  /** Returns the name that regclass displays. */
-  String getDisplayName() {
-    return (isVisible() ? "" : schemaName + ".") + Definitions.quoteName(name);
   }
 }

@@ -3,21 +3,28 @@ package dev.cohash.sql.system;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleGraph;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.context.SearchPath;
 import dev.cohash.sql.context.SystemTable;
+import dev.cohash.sql.parser.Tokens;
 import dev.cohash.sql.syntax.QualifiedName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -26,17 +33,10 @@ import java.util.stream.Stream;
 
 /** Gives the objects of a catalog PostgreSQL's names and ids, and serves the system tables. */
 public final class SystemCatalog {
-  public static final String USER_SCHEMA = "public";
-  public static final String SYSTEM_SCHEMA = "pg_catalog";
-
-  /** The schema of the session's temporary tables, which an unqualified name finds first. */
-  public static final String TEMPORARY_SCHEMA = "pg_temp";
-
-  public static final List<String> SEARCH_PATH = List.of(SYSTEM_SCHEMA, USER_SCHEMA);
 
   private static final long OWNER_OID = 10;
   private static final long FIRST_ROLE_OID = 2_000_000_000;
-  private static final long FIRST_SCHEMA_OID = 9_000;
+  private static final long FIRST_SCHEMA_OID = 1_900_000_000;
   private static final long FIRST_SYSTEM_TABLE_OID = 10_000;
   private static final long FIRST_TABLE_OID = 16_384;
   private static final long FIRST_VIEW_OID = 1_000_000_000;
@@ -44,6 +44,7 @@ public final class SystemCatalog {
 
   private final BindContext session;
   private final Supplier<RoleGraph> roleGraph;
+  private final Supplier<List<String>> searchPath = Suppliers.memoize(() -> listSchemas(true));
 
   public SystemCatalog(BindContext session) {
     this.session = session;
@@ -55,18 +56,65 @@ public final class SystemCatalog {
   }
 
   /** Finds a system table. One that the session supplies overrides the built-in one. */
-  public Optional<SystemTable> findTable(QualifiedName name) {
-    String schemaName = Objects.requireNonNullElse(name.schemaName(), SYSTEM_SCHEMA);
-    return streamSystemTables()
-        .filter(table -> table.name().equals(name.name()) && table.schemaName().equals(schemaName))
-        .findFirst();
+  public Optional<SystemTable> findTable(RelationName name) {
+    return streamSystemTables().filter(table -> table.getQualifiedName().equals(name)).findFirst();
   }
 
-  /** Finds the temporary table that {@code name} refers to. */
-  public Optional<SystemTable> findTemporaryTable(QualifiedName name) {
-    return name.schemaName() == null || name.schemaName().equals(TEMPORARY_SCHEMA)
-        ? findTable(new QualifiedName(TEMPORARY_SCHEMA, name.name()))
-        : Optional.empty();
+  /**
+   * Returns the existing schemas of the search path.
+   *
+   * @param includesImplicit whether pg_temp and pg_catalog come first, unless the path has them
+   */
+  public List<String> listSchemas(boolean includesImplicit) {
+    List<String> names =
+        SearchPath.parseText(
+                session.settings().getOrDefault("search_path", SearchPath.DEFAULT_TEXT))
+            .resolveNames(session.catalog(), session.userName());
+    return Stream.concat(
+            Stream.of(Schema.TEMPORARY, Schema.SYSTEM)
+                .filter(name -> includesImplicit && !names.contains(name)),
+            names.stream())
+        .filter(this::containsSchema)
+        .toList();
+  }
+
+  public boolean containsSchema(String name) {
+    return Schema.isReservedName(name)
+        ? streamSystemTables().anyMatch(table -> table.schemaName().equals(name))
+        : session.catalog().findSchema(name).isPresent();
+  }
+
+  /** Finds the table or view that {@code name} refers to, in its schema or on the search path. */
+  public Optional<RelationName> findRelation(QualifiedName name) {
+    return (name.schemaName() == null ? searchPath.get() : List.of(name.schemaName()))
+        .stream()
+            .map(schemaName -> new RelationName(schemaName, name.name()))
+            .filter(
+                candidate ->
+                    Schema.isReservedName(candidate.schemaName())
+                        ? findTable(candidate).isPresent()
+                        : session.catalog().containsRelation(candidate))
+            .findFirst();
+  }
+
+  /** Returns the columns of an existing table or view of any schema, dropped ones included. */
+  public List<Column> getColumns(RelationName name) {
+    return findTable(name)
+        .map(SystemTable::columns)
+        .orElseGet(() -> session.catalog().getColumns(name));
+  }
+
+  /** Returns the relations that the search path finds by their local names. */
+  public Set<RelationName> listVisibleNames() {
+    ListMultimap<String, RelationName> namesBySchema =
+        Multimaps.index(Lists.transform(getRelations(), Relation::name), RelationName::schemaName);
+    Map<String, RelationName> visibleNames = new HashMap<>();
+    for (String schemaName : searchPath.get()) {
+      namesBySchema
+          .get(schemaName)
+          .forEach(name -> visibleNames.putIfAbsent(name.localName(), name));
+    }
+    return Set.copyOf(visibleNames.values());
   }
 
   public RoleGraph getRoleGraph() {
@@ -91,8 +139,12 @@ public final class SystemCatalog {
 
   /** Returns the id of each schema by its name. */
   public Map<String, Long> getSchemaOids() {
-    Map<String, Long> oids = new LinkedHashMap<>(Map.of(SYSTEM_SCHEMA, 11L));
-    oids.put(USER_SCHEMA, 2_200L);
+    Map<String, Long> oids = new LinkedHashMap<>(Map.of(Schema.SYSTEM, 11L));
+    for (Schema schema : session.catalog().schemas()) {
+      oids.put(
+          schema.name(),
+          schema.name().equals(Schema.PUBLIC) ? 2_200L : FIRST_SCHEMA_OID + oids.size());
+    }
     streamSystemTables()
         .forEach(table -> oids.putIfAbsent(table.schemaName(), FIRST_SCHEMA_OID + oids.size()));
     return oids;
@@ -100,32 +152,34 @@ public final class SystemCatalog {
 
   public List<Relation> getRelations() {
     List<Relation> relations = new ArrayList<>();
-    Set<String> systemNames = new HashSet<>();
+    Set<RelationName> systemNames = new HashSet<>();
     for (SystemTable table : streamSystemTables().toList()) {
       if (systemNames.add(table.getQualifiedName())) {
         long oid = FIRST_SYSTEM_TABLE_OID + relations.size();
         relations.add(
             new Relation(
                 oid,
-                table.schemaName(),
-                table.name(),
+                table.getQualifiedName(),
                 table.view() == null ? "r" : "v",
                 table.columns(),
                 null));
       }
     }
     for (Table table : session.catalog().tables()) {
-      relations.add(
-          new Relation(getTableOid(table), USER_SCHEMA, table.name(), "r", table.columns(), table));
+      relations.add(new Relation(getTableOid(table), table.name(), "r", table.columns(), table));
       if (!table.primaryKey().isEmpty()) {
         List<Column> key = table.primaryKey().stream().map(table.columns()::get).toList();
         relations.add(
-            new Relation(getIndexOid(table), USER_SCHEMA, getKeyName(table), "i", key, table));
+            new Relation(
+                getIndexOid(table),
+                new RelationName(table.name().schemaName(), getKeyName(table)),
+                "i",
+                key,
+                table));
       }
     }
     for (View view : session.catalog().views()) {
-      relations.add(
-          new Relation(getViewOid(view), USER_SCHEMA, view.name(), "v", view.columns(), null));
+      relations.add(new Relation(getViewOid(view), view.name(), "v", view.columns(), null));
     }
     return relations;
   }
@@ -143,7 +197,7 @@ public final class SystemCatalog {
                 FIRST_CONSTRAINT_OID + constraints.size(),
                 key.columnIndexes().stream()
                     .map(index -> table.columns().get(index).name())
-                    .collect(joining("_", table.name() + "_", "_fkey")),
+                    .collect(joining("_", table.name().localName() + "_", "_fkey")),
                 table,
                 key.columnIndexes(),
                 session.catalog().getTable(key.referencedTableId())));
@@ -154,7 +208,7 @@ public final class SystemCatalog {
 
   long getRelationOid(String name) {
     return getRelations().stream()
-        .filter(item -> item.name().equals(name))
+        .filter(item -> item.name().localName().equals(name))
         .findFirst()
         .orElseThrow()
         .oid();
@@ -174,17 +228,16 @@ public final class SystemCatalog {
 
   /** Returns the text of {@code pg_get_indexdef} for the primary key of {@code table}. */
   public static String getIndexDefinition(Table table) {
-    return "CREATE UNIQUE INDEX %s ON %s.%s USING btree %s"
+    return "CREATE UNIQUE INDEX %s ON %s USING btree %s"
         .formatted(
-            Definitions.quoteName(getKeyName(table)),
-            USER_SCHEMA,
-            Definitions.quoteName(table.name()),
+            Tokens.quoteName(getKeyName(table)),
+            Definitions.quoteName(table.name(), false),
             Definitions.listColumns(table, table.primaryKey()));
   }
 
   /** Returns the name of the primary key constraint, and of its index. */
   static String getKeyName(Table table) {
-    return table.name() + "_pkey";
+    return table.name().localName() + "_pkey";
   }
 
   private Stream<SystemTable> streamSystemTables() {
@@ -201,7 +254,7 @@ public final class SystemCatalog {
   }
 
   private Stream<Row> computeRows(TableDefinition definition) {
-    return definition.schemaName().equals(SYSTEM_SCHEMA)
+    return definition.schemaName().equals(Schema.SYSTEM)
         ? new PgCatalogRows(this).streamRows(definition.name())
         : new InformationSchemaRows(this).streamRows(definition.name());
   }

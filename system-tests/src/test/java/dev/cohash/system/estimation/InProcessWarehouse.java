@@ -150,8 +150,9 @@ public final class InProcessWarehouse implements AutoCloseable {
       case Statement.Insert insert ->
           loadRows(Map.of(insert.table().id(), selectRows(insert.source()).toRows()));
       case Statement.Delete delete -> deleteRows(delete.table(), selectRows(delete.keys()));
-      case Statement.ChangeCatalog(CatalogChange.CreateView change, _) -> views.add(change.view());
-      case Statement.ChangeCatalog(CatalogChange.CreateTable change, _) ->
+      case Statement.ChangeCatalog(_, CatalogChange.CreateView change, _) ->
+          views.add(change.view());
+      case Statement.ChangeCatalog(_, CatalogChange.CreateTable change, _) ->
           tables.add(change.table().withId(tables.size()));
       default ->
           throw new IllegalArgumentException(
@@ -185,7 +186,8 @@ public final class InProcessWarehouse implements AutoCloseable {
       rowsByTable.put(
           table.id(),
           Lists.transform(
-              linesByTable.getOrDefault(table.name(), List.of()), line -> parseRow(types, line)));
+              linesByTable.getOrDefault(table.name().localName(), List.of()),
+              line -> parseRow(types, line)));
     }
     loadRows(rowsByTable);
   }

@@ -1,0 +1,41 @@
+package dev.cohash.coordinator.transaction;
+
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.sql.syntax.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The meaning of the table names in a write, for its digests. A resend may not be bindable.
+ *
+ * @param catalog as the transaction sees it before the statement
+ * @param schemaNames those of the search path, existing or not
+ */
+public record StatementScope(Catalog catalog, List<String> schemaNames) {
+  Optional<Table> findTable(QualifiedName name) {
+    return streamCandidates(name).flatMap(item -> catalog.findTable(item).stream()).findFirst();
+  }
+
+  /** Returns whether the table that {@code CREATE TABLE name} would create exists. */
+  boolean containsNewTable(QualifiedName name) {
+    return streamCandidates(name).findFirst().flatMap(catalog::findTable).isPresent();
+  }
+
+  /** Empty if names mean what they did before there were schemas, so that digests stay equal. */
+  String formatSearchPath() {
+    List<String> userSchemas =
+        schemaNames.stream().filter(name -> !Schema.isReservedName(name)).toList();
+    return userSchemas.equals(List.of(Schema.PUBLIC)) ? "" : userSchemas.toString();
+  }
+
+  private Stream<RelationName> streamCandidates(QualifiedName name) {
+    return (name.schemaName() == null ? schemaNames : List.of(name.schemaName()))
+        .stream()
+            .filter(schemaName -> catalog.findSchema(schemaName).isPresent())
+            .map(schemaName -> new RelationName(schemaName, name.name()));
+  }
+}
