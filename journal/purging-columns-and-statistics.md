@@ -27,6 +27,10 @@ A replica cannot measure families where the root key is not unique. The bound of
 
 The live keys are not known without another scan, and the range of all keys would cost a lookup for every later key. Each set of ranges becomes one range, rounded outward to four bits.
 
-## Not measured
+## Measurements
 
-The time that the scans add to a purge of large partitions, and the delay of batches during the second scan.
+One run of 2.4 million rows in 2 partitions, with 3 nodes and 3 coordinators on 3 shared cores: erasing four of six columns took 15.4 s, while two writers committed 90 batches, the slowest in 1.0 s.
+A second purge, which had only to scan, took 2.4 s.
+
+Before this change, a purge of three customers among 100 million lines in 8 partitions took 8.3 s on 32 cores. That was not measured again, and the scan must now dominate it.
+The scan could skip a table without removed rows or dropped columns, if a replica recorded whether its count of removed rows is complete; formats 1 and 2 did not count them.
