@@ -33,6 +33,8 @@
 
   <properties>
     <antlr.version>4.13.2</antlr.version>
+    <!-- Builds that run side by side each set their own. -->
+    <cohash.buildDirectory>target</cohash.buildDirectory>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -235,6 +237,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${cohash.buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

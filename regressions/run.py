@@ -1,12 +1,11 @@
 #!/usr/bin/python3
-"""Runs regression scripts side by side, each on its own cluster and cores. See README.md."""
+"""Runs regression scripts side by side, each on its own cluster. See README.md."""
 
 import argparse
 import collections
 import concurrent.futures
 import contextlib
 import os
-import queue
 import signal
 import subprocess
 import sys
@@ -15,12 +14,16 @@ import time
 import tomllib
 from pathlib import Path
 
+import psutil
+
 DIRECTORY = Path(__file__).resolve().parent
 COHASH = os.environ.get("COHASH", str(DIRECTORY.parent / "bin" / "cohash"))
 EXPECTATIONS = tomllib.loads((DIRECTORY / "expectations.toml").read_text())
 NOT_TESTED_EXIT_CODE = 2
 CLEANUP_TIMEOUT_SECONDS = 60
 FAILURE_LINE_COUNT = 30
+POLL_INTERVAL_SECONDS = 0.7
+MIN_AVAILABLE_BYTES = 16 << 30
 # A port is unbound between its selection and its process's start, when another script's cluster could take it.
 NAMESPACE_COMMAND = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
@@ -67,15 +70,12 @@ def classify_exit_code(exit_code, is_open_bug):
     return "expected failure" if is_open_bug else "failed"
 
 
-def run_script(path, options, core_sets):
+def run_script(path, options, cores):
     name = get_name(path)
     log_path = options.log_directory / f"{name.replace('/', '-')}.log"
-    cores, start_time = core_sets.get(), time.monotonic()
-    try:
-        with open(log_path, "w") as log:
-            exit_code = execute_script(path, options, cores, log)
-    finally:
-        core_sets.put(cores)
+    start_time = time.monotonic()
+    with open(log_path, "w") as log:
+        exit_code = execute_script(path, options, cores, log)
     is_open_bug = name in EXPECTATIONS["open_bugs"] and not options.control
     verdict = classify_exit_code(exit_code, is_open_bug)
     lines = log_path.read_text(errors="replace").strip().splitlines()
@@ -83,6 +83,40 @@ def run_script(path, options, core_sets):
     remark = ", although it is listed as an open bug" if is_open_bug and verdict == "passed" else ""
     print(f"{verdict}{remark}: {name} ({time.monotonic() - start_time:.0f} s): {excerpt}", flush=True)
     return verdict
+
+
+def choose_cores(core_count: int, max_scripts_per_core: int, assignments: list[list[int]]) -> list[int] | None:
+    """Returns `core_count` cores for one more script, or None if it must wait. `assignments` are the running scripts'.
+
+    Scripts wait for timeouts about half of the time, and CI runs other tests beside them. So like `make -l`, this
+    admits a script by the measured load. On a busy machine, scripts still get a third of the cores.
+    """
+    busy_percents = psutil.cpu_percent(POLL_INTERVAL_SECONDS, percpu=True)
+    all_cores = os.sched_getaffinity(0)
+    script_counts = collections.Counter(core for cores in assignments for core in cores)
+    candidates = [core for core in all_cores if script_counts[core] < max_scripts_per_core]
+    if len(candidates) < min(core_count, len(all_cores)):
+        return None
+    if assignments and psutil.virtual_memory().available < MIN_AVAILABLE_BYTES:
+        return None
+    idle_core_count = sum(1 - busy_percents[core] / 100 for core in candidates)
+    if idle_core_count < core_count and 3 * len(script_counts) >= len(all_cores):
+        return None
+    return sorted(candidates, key=lambda core: (script_counts[core], busy_percents[core]))[:core_count]
+
+
+def run_scripts(scripts: list[Path], options: argparse.Namespace) -> collections.Counter[str]:
+    """Returns the count of each verdict. No core is shared if a script depends on timing."""
+    depends_on_timing = any(get_name(path) in EXPECTATIONS["timing_dependent"] for path in scripts)
+    cores_by_future: dict[concurrent.futures.Future[str], list[int]] = {}
+    with concurrent.futures.ThreadPoolExecutor(len(scripts) + 1) as executor:
+        for path in scripts:
+            cores = None
+            while cores is None:
+                assignments = [assigned for future, assigned in cores_by_future.items() if not future.done()]
+                cores = choose_cores(options.cores, 1 if depends_on_timing else 2, assignments)
+            cores_by_future[executor.submit(run_script, path, options, cores)] = cores
+    return collections.Counter(future.result() for future in cores_by_future)
 
 
 def parse_options():
@@ -102,12 +136,7 @@ def main():
     scripts = list_scripts(options.paths)
     # Builds a stale checkout once, before the scripts would do so concurrently.
     subprocess.run([COHASH, "--version"], check=True, stdout=subprocess.DEVNULL)
-    available_cores, core_sets = sorted(os.sched_getaffinity(0)), queue.Queue()
-    job_count = max(1, len(available_cores) // options.cores)
-    for job_index in range(job_count):
-        core_sets.put(available_cores[job_index * options.cores : (job_index + 1) * options.cores])
-    with concurrent.futures.ThreadPoolExecutor(job_count) as executor:
-        counts = collections.Counter(executor.map(lambda path: run_script(path, options, core_sets), scripts))
+    counts = run_scripts(scripts, options)
     print(f"Logs are in {options.log_directory}. Open bugs that failed as expected: {counts['expected failure']}.")
     print(f"regressions: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
     return int(counts["failed"] > 0 or not scripts)

@@ -10,7 +10,7 @@
   <description>Tests that span modules, most of them against real processes.</description>
 
   <properties>
-    <!-- One test class at a time for every eight cores. -->
+    <!-- One test class at a time for every eight cores. bin/test also considers the memory. -->
     <forkCount>0.125C</forkCount>
   </properties>
 
