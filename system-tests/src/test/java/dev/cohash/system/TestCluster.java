@@ -125,9 +125,12 @@ public final class TestCluster implements AutoCloseable {
     return "http://127.0.0.1:" + coordinator.getHttpPort();
   }
 
-  /** Opens a connection whose deadline is long enough for any busy test machine. */
   public Connection openConnection() throws SQLException {
-    Properties properties = new Properties();
+    return openConnection(new Properties());
+  }
+
+  /** Adds to {@code properties} a deadline that is long enough for any busy test machine. */
+  public Connection openConnection(Properties properties) throws SQLException {
     properties.setProperty("options", "-c cohash.deadline=2min");
     return SqlUrl.openConnection(getSqlUrl(), properties);
   }

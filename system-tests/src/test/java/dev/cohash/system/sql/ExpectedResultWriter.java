@@ -22,7 +22,7 @@ final class ExpectedResultWriter {
     try (PostgresServer server = new PostgresServer();
         Connection postgres = server.openConnection()) {
       SyntheticSchema.createRetailSchema(SqlLogicRecord.RETAIL_SEED).loadTables(postgres, false);
-      for (Path file : SqlLogicRecord.listFiles()) {
+      for (Path file : SqlLogicRecord.listFiles(SqlLogicRecord.DIRECTORY)) {
         List<String> records = new ArrayList<>();
         for (SqlLogicRecord record : SqlLogicRecord.readFile(file)) {
           records.add(

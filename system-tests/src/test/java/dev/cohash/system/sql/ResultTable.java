@@ -28,7 +28,11 @@ record ResultTable(List<String> typeNames, List<List<String>> rows) {
   static ResultTable executeQuery(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
-      int columnCount = result.getMetaData().getColumnCount();
+      return readResult(result, result.getMetaData().getColumnCount());
+    }
+  }
+
+  static ResultTable readResult(ResultSet result, int columnCount) throws SQLException {
       List<String> typeNames = new ArrayList<>();
       for (int column = 1; column <= columnCount; column++) {
         typeNames.add(result.getMetaData().getColumnTypeName(column));
@@ -42,7 +46,6 @@ record ResultTable(List<String> typeNames, List<List<String>> rows) {
         rows.add(row);
       }
       return new ResultTable(typeNames, rows);
-    }
   }
 
   /** Returns the first {@code columnCount} columns, without the bounds and labels that follow. */

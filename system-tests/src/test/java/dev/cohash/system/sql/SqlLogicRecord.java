@@ -1,9 +1,15 @@
 package dev.cohash.system.sql;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.cohash.system.Sql;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +21,7 @@ import java.util.stream.Stream;
  * <pre>
  * # comment lines
  * [onlyif cohash]                     not run on PostgreSQL
+ * [connection NAME]                   the session, in a file of {@link SqlScenarioTest}
  * statement ok | statement error SQLSTATE | query TYPE,TYPE... [rowsort]
  * SQL lines
  * [----
@@ -29,10 +36,11 @@ record SqlLogicRecord(
   static final long RETAIL_SEED = 1;
 
   private static final String ONLY_COHASH = "onlyif cohash";
+  private static final String CONNECTION_PREFIX = "connection ";
   private static final String ROW_SEPARATOR = "----";
 
-  static List<Path> listFiles() throws IOException {
-    try (Stream<Path> files = Files.list(DIRECTORY)) {
+  static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
       return files.sorted(Comparator.naturalOrder()).toList();
     }
   }
@@ -48,7 +56,7 @@ record SqlLogicRecord(
   private static SqlLogicRecord parseRecord(String text) {
     List<String> lines = text.lines().toList();
     List<String> preamble =
-        lines.stream().takeWhile(line -> line.startsWith("#") || line.equals(ONLY_COHASH)).toList();
+        lines.stream().takeWhile(line -> line.startsWith("#") || line.equals(ONLY_COHASH) || line.startsWith(CONNECTION_PREFIX)).toList();
     int separatorIndex =
         lines.contains(ROW_SEPARATOR) ? lines.indexOf(ROW_SEPARATOR) : lines.size();
     return new SqlLogicRecord(
@@ -68,6 +76,28 @@ record SqlLogicRecord(
 
   boolean runsOnPostgres() {
     return !preamble.contains(ONLY_COHASH);
+  }
+
+  /** Returns the empty string for the default session. */
+  String getConnectionName() {
+    return preamble.stream()
+        .filter(line -> line.startsWith(CONNECTION_PREFIX))
+        .map(line -> line.substring(CONNECTION_PREFIX.length()))
+        .findFirst()
+        .orElse("");
+  }
+
+  void checkStatement(Connection connection) {
+    if (directive.equals("statement ok")) {
+      assertThatCode(() -> Sql.execute(connection, sql)).as("%s", sql).doesNotThrowAnyException();
+    } else {
+      assertThatExceptionOfType(SQLException.class)
+          .as("%s", sql)
+          .isThrownBy(() -> Sql.execute(connection, sql))
+          .extracting(error -> "statement error " + error.getSQLState())
+          .as("%s", sql)
+          .isEqualTo(directive);
+    }
   }
 
   ResultTable getExpectedResult() {

@@ -1,7 +1,6 @@
 package dev.cohash.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
@@ -39,7 +38,7 @@ final class SqlLogicTest {
   @TestFactory
   List<DynamicContainer> createTests() throws IOException {
     List<DynamicContainer> containers = new ArrayList<>();
-    for (Path file : SqlLogicRecord.listFiles()) {
+    for (Path file : SqlLogicRecord.listFiles(SqlLogicRecord.DIRECTORY)) {
       containers.add(
           DynamicContainer.dynamicContainer(
               file.getFileName().toString(),
@@ -53,15 +52,8 @@ final class SqlLogicTest {
   private static void checkRecord(SqlLogicRecord record) throws SQLException {
     if (record.isQuery()) {
       checkQuery(record);
-    } else if (record.directive().equals("statement ok")) {
-      Sql.execute(connection, record.sql());
     } else {
-      assertThatExceptionOfType(SQLException.class)
-          .as(record.sql())
-          .isThrownBy(() -> Sql.execute(connection, record.sql()))
-          .extracting(error -> "statement error " + error.getSQLState())
-          .as(record.sql())
-          .isEqualTo(record.directive());
+      record.checkStatement(connection);
     }
   }
 
