@@ -30,7 +30,7 @@ TYPED_ROWS = [
         uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
         datetime.date(1999, 12, 31),
         datetime.datetime(2024, 2, 29, 1, 2, 3, 4),
-        datetime.datetime(2024, 2, 29, tzinfo=datetime.UTC),
+        datetime.datetime(2024, 2, 29, tzinfo=datetime.timezone.utc),
     ),
     (2, *[None] * 13),
 ]

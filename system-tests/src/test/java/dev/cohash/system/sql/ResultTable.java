@@ -33,19 +33,19 @@ record ResultTable(List<String> typeNames, List<List<String>> rows) {
   }
 
   static ResultTable readResult(ResultSet result, int columnCount) throws SQLException {
-      List<String> typeNames = new ArrayList<>();
+    List<String> typeNames = new ArrayList<>();
+    for (int column = 1; column <= columnCount; column++) {
+      typeNames.add(result.getMetaData().getColumnTypeName(column));
+    }
+    List<List<String>> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> row = new ArrayList<>();
       for (int column = 1; column <= columnCount; column++) {
-        typeNames.add(result.getMetaData().getColumnTypeName(column));
+        row.add(readValue(result, column));
       }
-      List<List<String>> rows = new ArrayList<>();
-      while (result.next()) {
-        List<String> row = new ArrayList<>();
-        for (int column = 1; column <= columnCount; column++) {
-          row.add(readValue(result, column));
-        }
-        rows.add(row);
-      }
-      return new ResultTable(typeNames, rows);
+      rows.add(row);
+    }
+    return new ResultTable(typeNames, rows);
   }
 
   /** Returns the first {@code columnCount} columns, without the bounds and labels that follow. */

@@ -3,8 +3,8 @@ package dev.cohash.system.sql;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.cohash.system.Sql;
 import com.google.common.base.Splitter;
+import dev.cohash.system.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +56,13 @@ record SqlLogicRecord(
   private static SqlLogicRecord parseRecord(String text) {
     List<String> lines = text.lines().toList();
     List<String> preamble =
-        lines.stream().takeWhile(line -> line.startsWith("#") || line.equals(ONLY_COHASH) || line.startsWith(CONNECTION_PREFIX)).toList();
+        lines.stream()
+            .takeWhile(
+                line ->
+                    line.startsWith("#")
+                        || line.equals(ONLY_COHASH)
+                        || line.startsWith(CONNECTION_PREFIX))
+            .toList();
     int separatorIndex =
         lines.contains(ROW_SEPARATOR) ? lines.indexOf(ROW_SEPARATOR) : lines.size();
     return new SqlLogicRecord(

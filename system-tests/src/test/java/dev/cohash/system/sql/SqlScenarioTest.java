@@ -40,7 +40,11 @@ final class SqlScenarioTest {
     List<SqlLogicRecord> records = SqlLogicRecord.readFile(file);
     assertThat(records.getFirst().directive()).matches(CLUSTER_DIRECTIVE);
     MatchResult counts =
-        CLUSTER_DIRECTIVE.matcher(records.getFirst().directive()).results().findFirst().orElseThrow();
+        CLUSTER_DIRECTIVE
+            .matcher(records.getFirst().directive())
+            .results()
+            .findFirst()
+            .orElseThrow();
     Map<String, Connection> connections = new HashMap<>();
     try (TestCluster cluster =
         TestCluster.start(
