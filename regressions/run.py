@@ -88,8 +88,8 @@ def run_script(path, options, cores):
 def choose_cores(core_count: int, max_scripts_per_core: int, assignments: list[list[int]]) -> list[int] | None:
     """Returns `core_count` cores for one more script, or None if it must wait. `assignments` are the running scripts'.
 
-    Scripts wait for timeouts about half of the time, and CI runs other tests beside them. So like `make -l`, this
-    admits a script by the measured load. On a busy machine, scripts still get a third of the cores.
+    Scripts wait for timeouts about half of the time, and CI runs other tests beside them. So once each core
+    has a script, this admits a further one only if enough cores are idle, like `make -l`.
     """
     busy_percents = psutil.cpu_percent(POLL_INTERVAL_SECONDS, percpu=True)
     all_cores = os.sched_getaffinity(0)
@@ -100,7 +100,7 @@ def choose_cores(core_count: int, max_scripts_per_core: int, assignments: list[l
     if assignments and psutil.virtual_memory().available < MIN_AVAILABLE_BYTES:
         return None
     idle_core_count = sum(1 - busy_percents[core] / 100 for core in candidates)
-    if idle_core_count < core_count and 3 * len(script_counts) >= len(all_cores):
+    if assignments and max(idle_core_count, len(all_cores) - len(script_counts)) < core_count:
         return None
     return sorted(candidates, key=lambda core: (script_counts[core], busy_percents[core]))[:core_count]
 
