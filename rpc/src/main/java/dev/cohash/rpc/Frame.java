@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * </pre>
  *
  * The length counts the bytes after it. The payload is a {@link WireCodec} value. The client's
- * first frame is a {@code HELLO}.
+ * first frame is a {@code HELLO}, whose {@code requestId} is its {@link Transport#PROTOCOL_VERSION}.
  */
 record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   enum Kind {
@@ -37,9 +37,8 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   }
 
   /** The payload of a {@code HELLO}: the address at which the client accepts connections. */
-  record Hello(int protocolVersion, Address address, boolean isBulk) {}
+  record Hello(Address address, boolean isBulk) {}
 
-  static final int PROTOCOL_VERSION = 3;
   static final int HEADER_BYTES = 17;
   static final Frame KEEPALIVE = new Frame(Kind.KEEPALIVE, 0, 0, new byte[0]);
 
@@ -110,7 +109,7 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
     return result;
   }
 
-  @SuppressWarnings("EnumOrdinal") // PROTOCOL_VERSION covers the order of Kind.
+  @SuppressWarnings("EnumOrdinal") // MessageCompatibilityTest fixes the order of Kind.
   ByteBuf toBuffer(ByteBufAllocator allocator) {
     boolean isCopied = payload.length <= MAX_COPIED_BYTES;
     ByteBuf header =

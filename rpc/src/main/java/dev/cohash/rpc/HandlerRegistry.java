@@ -1,5 +1,6 @@
 package dev.cohash.rpc;
 
+import dev.cohash.common.codec.WireCodec;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
@@ -33,7 +34,7 @@ public final class HandlerRegistry {
       new ClassValue<>() {
         @Override
         protected Long computeValue(Class<?> type) {
-          return Hashing.farmHashFingerprint64().hashUnencodedChars(type.getName()).asLong();
+          return Hashing.farmHashFingerprint64().hashUnencodedChars(WireCodec.getTypeName(type)).asLong();
         }
       };
 

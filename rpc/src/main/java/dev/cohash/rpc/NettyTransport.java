@@ -1,5 +1,7 @@
 package dev.cohash.rpc;
 
+import dev.cohash.common.codec.UnsupportedValueException;
+import com.google.common.util.concurrent.RateLimiter;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cohash.common.codec.WireCodec;
@@ -45,6 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyTransport implements Transport {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+  private static final double WARNINGS_PER_SECOND = 0.1;
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
   private static final Duration RETIREMENT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -72,6 +75,7 @@ public final class NettyTransport implements Transport {
   private final List<Consumer<Address>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final AtomicLong lastRequestId = new AtomicLong();
   private final MessageTraffic traffic = new MessageTraffic(new LongAdder(), new LongAdder());
+  private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
   private final ChannelSecurity security;
   private final Address localAddress;
 
@@ -272,8 +276,8 @@ public final class NettyTransport implements Transport {
       (route.isBulk() ? bulkGroup : controlGroup).register(channel);
       Connection connection = createConnection(channel, true);
       connection.setRoute(route);
-      Hello hello = new Hello(Frame.PROTOCOL_VERSION, localAddress, route.isBulk());
-      connection.writeFrame(Frame.encodeFrame(Kind.HELLO, 0, hello));
+      Hello hello = new Hello(localAddress, route.isBulk());
+      connection.writeFrame(Frame.encodeFrame(Kind.HELLO, PROTOCOL_VERSION, hello));
       connections.put(route, connection);
       // Resolving a host name blocks, so it stays off the event loop.
       ChannelPromise connected =
@@ -338,7 +342,11 @@ public final class NettyTransport implements Transport {
     }
     PendingRequest<?> pending = pendingRequests.get(frame.requestId());
     if (pending != null && pending.connection() == connection) {
-      receiveResponse(pending, frame);
+      try {
+        receiveResponse(pending, frame);
+      } catch (UnsupportedValueException exception) {
+        pending.failRequest("its response is unsupported: " + exception.getMessage());
+      }
     }
     return CompletableFuture.completedFuture(null);
   }
@@ -355,12 +363,11 @@ public final class NettyTransport implements Transport {
 
   private void acceptHello(Connection connection, Frame frame) {
     checkState(frame.kind() == Kind.HELLO, "the first frame is %s, not HELLO", frame.kind());
-    Hello hello = WireCodec.decodeValue(frame.payload(), Hello.class);
     checkState(
-        hello.protocolVersion() == Frame.PROTOCOL_VERSION,
-        "the peer's protocol version is %s, not %s",
-        hello.protocolVersion(),
-        Frame.PROTOCOL_VERSION);
+        frame.requestId() == PROTOCOL_VERSION,
+        "the peer runs an incompatible release: its protocol version is not %s",
+        PROTOCOL_VERSION);
+    Hello hello = WireCodec.decodeValue(frame.payload(), Hello.class);
     Route route = new Route(hello.address(), hello.isBulk());
     connection.setRoute(route);
     // The newest connection wins, because an older one may lead to a previous incarnation.
@@ -390,13 +397,17 @@ public final class NettyTransport implements Transport {
   private CompletableFuture<?> receiveCall(Connection connection, Address peer, Frame frame) {
     Handler handler = handlers.findHandler(frame.typeId());
     if (handler == null) {
-      if (frame.kind() == Kind.REQUEST) {
-        RemoteError error = createMissingHandlerError(frame.typeId());
-        connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
-      }
-      return CompletableFuture.completedFuture(null);
+      return refuseCall(connection, frame, createMissingHandlerError(frame.typeId()));
     }
-    Object value = frame.decodePayload(handler.type()).orElse(null);
+    Object value;
+    try {
+      value = frame.decodePayload(handler.type()).orElse(null);
+    } catch (UnsupportedValueException exception) {
+      if (warningLimiter.tryAcquire()) {
+        LOGGER.warn("Refusing a message from {}: {}", peer, exception.getMessage());
+      }
+      return refuseCall(connection, frame, RemoteError.fromThrowable(exception));
+    }
     if (value == null) {
       return CompletableFuture.completedFuture(null);
     }
@@ -413,6 +424,14 @@ public final class NettyTransport implements Transport {
         .exceptionally(
             failure -> Frame.encodeFrame(Kind.ERROR, requestId, RemoteError.fromThrowable(failure)))
         .thenAccept(connection::writeFrame);
+  }
+
+  /** Fails a request with {@code error}, or drops a message. The connection stays open. */
+  private static CompletableFuture<?> refuseCall(Connection connection, Frame frame, RemoteError error) {
+    if (frame.kind() == Kind.REQUEST) {
+      connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   private static void handleMessage(Handler handler, Address sender, Object message) {

@@ -13,6 +13,9 @@ import java.util.function.Function;
  * response futures complete, on {@link #getEventLoop}, unless a method says otherwise.
  */
 public interface Transport extends AutoCloseable {
+  /** Peers connect only if they agree on this. It increases with each incompatible change. */
+  int PROTOCOL_VERSION = 4;
+
   /** The limit on one encoded message, request or response; a larger one fails with 54000. */
   int MAX_MESSAGE_BYTES = 64 << 20;
 

@@ -176,7 +176,7 @@ class MalformedFrameTest {
   private static byte[] encodeHello(boolean isBulk) {
     return encodeFrame(
         Frame.encodeFrame(
-            Kind.HELLO, 0, new Hello(Frame.PROTOCOL_VERSION, Address.createLoopback(0), isBulk)));
+            Kind.HELLO, Transport.PROTOCOL_VERSION, new Hello(Address.createLoopback(0), isBulk)));
   }
 
   private static byte[] encodeFrame(Frame frame) {

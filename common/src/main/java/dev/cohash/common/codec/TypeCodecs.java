@@ -22,12 +22,12 @@ import java.util.function.IntFunction;
  * boolean, int, long   a varint
  * double               its bits with the bytes reversed, as a varint
  * String, byte[]       the byte count, then the bytes
- * enum                 the ordinal
+ * enum                 the tag of its name ({@link NameTags})
  * array, List, Set     the element count, then the elements
  * Map                  the entry count, then each key and value
  * record               see {@link RecordCodec}
  * {@link Interned} record      0 and the record, or 1 + the index of an earlier value
- * sealed interface     the index among the permitted subtypes, then the subtype
+ * sealed interface     the tag of the subtype's simple name, then the subtype
  * </pre>
  */
 final class TypeCodecs {
@@ -67,10 +67,10 @@ final class TypeCodecs {
       return type.isAnnotationPresent(Interned.class) ? new InternedCodec(type, codec) : codec;
     }
     if (type.isEnum()) {
-      return new EnumCodec((Enum<?>[]) type.getEnumConstants());
+      return new EnumCodec(new NameTags<Enum<?>>(type, List.of((Enum<?>[]) type.getEnumConstants()), Enum::name));
     }
     if (type.isSealed()) {
-      return new SealedCodec(type.getPermittedSubclasses());
+      return new SealedCodec(type);
     }
     if (type.isArray() && !type.componentType().isPrimitive()) {
       return new ArrayCodec(type.componentType(), getCodec(type.componentType()));
@@ -119,49 +119,45 @@ final class TypeCodecs {
     }
   }
 
-  private static final class EnumCodec implements TypeCodec<Enum<?>> {
-    private final Enum<?>[] constants;
-
-    EnumCodec(Enum<?>[] constants) {
-      this.constants = constants;
-    }
-
+  private record EnumCodec(NameTags<Enum<?>> tags) implements TypeCodec<Enum<?>> {
     @Override
-    @SuppressWarnings("EnumOrdinal") // The schema fingerprint covers the order.
     public void writeValue(WireWriter writer, Enum<?> value) {
-      writer.writeInt(value.ordinal());
+      tags.writeMember(writer, value);
     }
 
     @Override
     public Enum<?> readValue(WireReader reader) {
-      return constants[reader.readIndex(constants.length)];
+      return tags.readMember(reader);
     }
   }
 
   private static final class SealedCodec implements TypeCodec<Object> {
-    private final Class<?>[] subtypes;
-    private final TypeCodec<Object>[] codecs;
+    private record Subtype(String name, Class<?> type, TypeCodec<Object> codec) {}
 
-    @SuppressWarnings("unchecked") // An array of a generic type.
-    SealedCodec(Class<?>[] subtypes) {
-      this.subtypes = subtypes;
-      codecs = (TypeCodec<Object>[]) new TypeCodec<?>[subtypes.length];
-      Arrays.setAll(codecs, index -> getCodec(subtypes[index]));
+    private final Subtype[] subtypes;
+    private final NameTags<Subtype> tags;
+
+    SealedCodec(Class<?> type) {
+      subtypes =
+          Arrays.stream(type.getPermittedSubclasses())
+              .map(subtype -> new Subtype(subtype.getSimpleName(), subtype, getCodec(subtype)))
+              .toArray(Subtype[]::new);
+      tags = new NameTags<>(type, List.of(subtypes), Subtype::name);
     }
 
     @Override
     public void writeValue(WireWriter writer, Object value) {
       int index = 0;
-      while (!subtypes[index].isInstance(value)) {
+      while (!subtypes[index].type().isInstance(value)) {
         index++;
       }
-      writer.writeInt(index);
-      codecs[index].writeValue(writer, value);
+      tags.writeMember(writer, subtypes[index]);
+      subtypes[index].codec().writeValue(writer, value);
     }
 
     @Override
     public Object readValue(WireReader reader) {
-      return codecs[reader.readIndex(codecs.length)].readValue(reader);
+      return tags.readMember(reader).codec().readValue(reader);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.cohash.common.codec;
 
+import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
@@ -34,6 +35,13 @@ public final class WireReader {
     long value = readLong();
     checkArgument(value == (int) value, "%s is not a 32-bit integer", value);
     return (int) value;
+  }
+
+  int readFixedInt() {
+    checkArgument(getRemainingCount() >= Integer.BYTES, "the integer at offset %s is truncated", position);
+    int start = position;
+    position += Integer.BYTES;
+    return Ints.fromBytes(bytes[start], bytes[start + 1], bytes[start + 2], bytes[start + 3]);
   }
 
   /** Reads the size of a sequence whose elements take at least one byte each. */

@@ -31,6 +31,14 @@ public final class WireWriter {
     writeLong(value);
   }
 
+  /** Writes 4 bytes, big-endian. */
+  void writeFixedInt(int value) {
+    reserveBytes(Integer.BYTES);
+    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      bytes[size++] = (byte) (value >> shift);
+    }
+  }
+
   /** Writes the length of {@code value}, then its bytes. */
   public void writeBytes(byte[] value) {
     writeInt(value.length);

@@ -196,7 +196,7 @@ final class BatchCodec {
     return new Batch(types, columns, rowCount);
   }
 
-  @SuppressWarnings("EnumOrdinal") // Processes of one cluster run the same release.
+  @SuppressWarnings("EnumOrdinal") // MessageCompatibilityTest fixes the order of TypeKind.
   private void writeType(DataType type) {
     reserveBytes(9).put((byte) type.kind().ordinal()).putInt(type.precision()).putInt(type.scale());
     if (type.elementType() != null) {

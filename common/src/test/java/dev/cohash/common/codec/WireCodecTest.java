@@ -37,10 +37,6 @@ class WireCodecTest {
       @Nullable String text,
       TimeUnit unit) {}
 
-  private record Pair(int first, int second) {}
-
-  private record SwappedPair(int second, int first) {}
-
   private static final Sample SAMPLE =
       new Sample(
           true,
@@ -63,15 +59,6 @@ class WireCodecTest {
         .usingRecursiveComparison()
         .withComparatorForType(Double::compare, Double.class)
         .isEqualTo(SAMPLE);
-  }
-
-  @Test
-  void rejectsAnotherSchema() {
-    byte[] bytes = WireCodec.encodeValue(new Pair(1, 2), Pair.class);
-
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> WireCodec.decodeValue(bytes, SwappedPair.class))
-        .withMessageContaining("same release");
   }
 
   @Test
