@@ -21,7 +21,8 @@ import java.util.function.Supplier;
  * </pre>
  *
  * The length counts the bytes after it. The payload is a {@link WireCodec} value. The client's
- * first frame is a {@code HELLO}, whose {@code requestId} is its {@link Transport#PROTOCOL_VERSION}.
+ * first frame is a {@code HELLO}, whose {@code requestId} is its {@link
+ * Transport#PROTOCOL_VERSION}.
  */
 record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
   enum Kind {

@@ -1,10 +1,10 @@
 package dev.cohash.rpc;
 
-import dev.cohash.common.codec.WireCodec;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hashing;
 import com.google.common.reflect.TypeToken;
+import dev.cohash.common.codec.WireCodec;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +34,9 @@ public final class HandlerRegistry {
       new ClassValue<>() {
         @Override
         protected Long computeValue(Class<?> type) {
-          return Hashing.farmHashFingerprint64().hashUnencodedChars(WireCodec.getTypeName(type)).asLong();
+          return Hashing.farmHashFingerprint64()
+              .hashUnencodedChars(WireCodec.getTypeName(type))
+              .asLong();
         }
       };
 

@@ -1,9 +1,9 @@
 package dev.cohash.rpc;
 
-import dev.cohash.common.codec.UnsupportedValueException;
-import com.google.common.util.concurrent.RateLimiter;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.util.concurrent.RateLimiter;
+import dev.cohash.common.codec.UnsupportedValueException;
 import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -427,7 +427,8 @@ public final class NettyTransport implements Transport {
   }
 
   /** Fails a request with {@code error}, or drops a message. The connection stays open. */
-  private static CompletableFuture<?> refuseCall(Connection connection, Frame frame, RemoteError error) {
+  private static CompletableFuture<?> refuseCall(
+      Connection connection, Frame frame, RemoteError error) {
     if (frame.kind() == Kind.REQUEST) {
       connection.writeFrame(Frame.encodeFrame(Kind.ERROR, frame.requestId(), error));
     }

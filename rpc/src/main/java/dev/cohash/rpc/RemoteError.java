@@ -1,8 +1,8 @@
 package dev.cohash.rpc;
 
-import dev.cohash.common.codec.UnsupportedValueException;
-import dev.cohash.common.codec.Ignorable;
 import com.google.common.base.Throwables;
+import dev.cohash.common.codec.Ignorable;
+import dev.cohash.common.codec.UnsupportedValueException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.concurrent.CompletionException;

@@ -47,7 +47,8 @@ class LaterPeerTest {
     for (Class<?> type : new Class<?>[] {Echo.class, LaterRecord.class}) {
       sendRecord(Kind.REQUEST, type, 1, new LaterRecord(1, 1));
 
-      assertThat(receiveValue(Kind.ERROR, RemoteError.class).sqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+      assertThat(receiveValue(Kind.ERROR, RemoteError.class).sqlState())
+          .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
       assertRequestIsServed();
     }
   }
@@ -96,13 +97,16 @@ class LaterPeerTest {
     sendFrame(Frame.encodeFrame(Kind.HELLO, protocolVersion, new Hello(PEER_ADDRESS, false)));
   }
 
-  private void sendRecord(Kind kind, Class<?> receiverType, long requestId, LaterRecord value) throws IOException {
+  private void sendRecord(Kind kind, Class<?> receiverType, long requestId, LaterRecord value)
+      throws IOException {
     byte[] payload = WireCodec.encodeValue(value, LaterRecord.class);
     sendFrame(new Frame(kind, HandlerRegistry.getTypeId(receiverType), requestId, payload));
   }
 
   private void sendFrame(Frame frame) throws IOException {
-    socket.getOutputStream().write(ByteBufUtil.getBytes(frame.toBuffer(UnpooledByteBufAllocator.DEFAULT)));
+    socket
+        .getOutputStream()
+        .write(ByteBufUtil.getBytes(frame.toBuffer(UnpooledByteBufAllocator.DEFAULT)));
   }
 
   private <T> T receiveValue(Kind expectedKind, Class<T> type) throws IOException {
@@ -113,7 +117,8 @@ class LaterPeerTest {
 
   private Frame receiveFrame() throws IOException {
     DataInputStream input = new DataInputStream(socket.getInputStream());
-    Frame frame = Frame.readFrame(Unpooled.wrappedBuffer(input.readNBytes(input.readInt()))).orElseThrow();
+    Frame frame =
+        Frame.readFrame(Unpooled.wrappedBuffer(input.readNBytes(input.readInt()))).orElseThrow();
     return frame.kind() == Kind.KEEPALIVE ? receiveFrame() : frame;
   }
 }

@@ -1,14 +1,14 @@
 package dev.cohash.common.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.util.Objects;
-import com.google.common.base.Defaults;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Defaults;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,11 @@ final class RecordCodec implements TypeCodec<Object> {
 
   RecordCodec(Class<?> type) throws NoSuchMethodException {
     components = type.getRecordComponents();
-    checkArgument(components.length <= MAX_COMPONENT_COUNT, "%s has more than %s components", type, MAX_COMPONENT_COUNT);
+    checkArgument(
+        components.length <= MAX_COMPONENT_COUNT,
+        "%s has more than %s components",
+        type,
+        MAX_COMPONENT_COUNT);
     defaultValues = new Object[components.length];
     long ignorableMask = 0;
     for (int index = 0; index < components.length; index++) {
@@ -100,7 +104,8 @@ final class RecordCodec implements TypeCodec<Object> {
       } else if (index < values.length) {
         values[index] = codecs[index].readValue(reader);
       } else {
-        throw new UnsupportedValueException(constructor.getDeclaringClass(), "component at index " + index);
+        throw new UnsupportedValueException(
+            constructor.getDeclaringClass(), "component at index " + index);
       }
     }
     try {

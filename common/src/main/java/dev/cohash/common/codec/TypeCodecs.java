@@ -67,7 +67,8 @@ final class TypeCodecs {
       return type.isAnnotationPresent(Interned.class) ? new InternedCodec(type, codec) : codec;
     }
     if (type.isEnum()) {
-      return new EnumCodec(new NameTags<Enum<?>>(type, List.of((Enum<?>[]) type.getEnumConstants()), Enum::name));
+      return new EnumCodec(
+          new NameTags<Enum<?>>(type, List.of((Enum<?>[]) type.getEnumConstants()), Enum::name));
     }
     if (type.isSealed()) {
       return new SealedCodec(type);

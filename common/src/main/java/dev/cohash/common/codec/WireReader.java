@@ -1,8 +1,8 @@
 package dev.cohash.common.codec;
 
-import com.google.common.primitives.Ints;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +38,8 @@ public final class WireReader {
   }
 
   int readFixedInt() {
-    checkArgument(getRemainingCount() >= Integer.BYTES, "the integer at offset %s is truncated", position);
+    checkArgument(
+        getRemainingCount() >= Integer.BYTES, "the integer at offset %s is truncated", position);
     int start = position;
     position += Integer.BYTES;
     return Ints.fromBytes(bytes[start], bytes[start + 1], bytes[start + 2], bytes[start + 3]);

@@ -15,7 +15,10 @@ class WireEvolutionTest {
   private record Name(String text) {}
 
   private interface Earlier {
-    enum Order { ASCENDING, DESCENDING }
+    enum Order {
+      ASCENDING,
+      DESCENDING
+    }
 
     sealed interface Node {}
 
@@ -27,7 +30,11 @@ class WireEvolutionTest {
   }
 
   private interface Later {
-    enum Order { RANDOM, DESCENDING, ASCENDING }
+    enum Order {
+      RANDOM,
+      DESCENDING,
+      ASCENDING
+    }
 
     sealed interface Node {}
 
@@ -35,7 +42,8 @@ class WireEvolutionTest {
 
     record Sort(Order order, boolean isStable, long limit, double fraction) implements Node {}
 
-    record Scan(Name table, @Ignorable @Nullable Name indexHint, @Nullable List<Name> filters) implements Node {}
+    record Scan(Name table, @Ignorable @Nullable Name indexHint, @Nullable List<Name> filters)
+        implements Node {}
 
     record Plan(List<Node> nodes, int rowCount) {}
   }

@@ -24,7 +24,8 @@ class MessageCompatibilityTest {
   @Test
   void messagesAreCompatibleWithTheLastRelease() throws IOException {
     Files.writeString(Path.of("target", FILE_NAME), CURRENT_SCHEMA.formatSchema());
-    MessageSchema released = MessageSchema.parseSchema(Resources.toString(Resources.getResource(FILE_NAME), UTF_8));
+    MessageSchema released =
+        MessageSchema.parseSchema(Resources.toString(Resources.getResource(FILE_NAME), UTF_8));
 
     assertThat(CURRENT_SCHEMA.protocolVersion()).isGreaterThanOrEqualTo(released.protocolVersion());
     assertThat(CURRENT_SCHEMA.findIncompatibleTypes(released))

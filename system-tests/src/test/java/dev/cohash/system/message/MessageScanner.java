@@ -1,7 +1,5 @@
 package dev.cohash.system.message;
 
-import dev.cohash.rpc.HandlerRegistry;
-import java.util.HashSet;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
@@ -13,6 +11,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.cohash.common.codec.EncodedBy;
 import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.rpc.HandlerRegistry;
 import dev.cohash.rpc.Message;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
@@ -23,6 +22,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** Derives the {@link MessageSchema} of this build from its classes. */
 final class MessageScanner {
   /** A batch and a frame header contain their ordinals. */
-  private static final Set<String> ORDINAL_ENUM_NAMES = Set.of(TypeKind.class.getName(), "dev.cohash.rpc.Frame$Kind");
+  private static final Set<String> ORDINAL_ENUM_NAMES =
+      Set.of(TypeKind.class.getName(), "dev.cohash.rpc.Frame$Kind");
 
   private final Map<Long, Class<?>> messagesByTypeId = new HashMap<>();
   private final Set<Class<?>> visitedTypes = new HashSet<>();
@@ -44,10 +45,13 @@ final class MessageScanner {
   /** Starts from the messages, and from each class literal beside a call of {@link WireCodec}. */
   static MessageSchema scanMessages() {
     JavaClasses classes =
-        new ClassFileImporter().withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.cohash");
+        new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.cohash");
     MessageScanner scanner = new MessageScanner();
     for (JavaClass type : classes) {
-      if (!type.isInterface() && (type.isAssignableTo(Message.class) || type.isAssignableTo(Request.class))) {
+      if (!type.isInterface()
+          && (type.isAssignableTo(Message.class) || type.isAssignableTo(Request.class))) {
         scanner.addMessage(type.reflect());
       }
     }
@@ -92,26 +96,35 @@ final class MessageScanner {
     if (codec != null) {
       addDefinition(name, Kind.REFERENCE, Stream.of(formatName(codec.value())));
     } else if (type.isRecord()) {
-      addDefinition(name, Kind.RECORD, Arrays.stream(type.getRecordComponents()).map(this::addComponent));
+      addDefinition(
+          name, Kind.RECORD, Arrays.stream(type.getRecordComponents()).map(this::addComponent));
     } else if (type.isEnum()) {
       addDefinition(
           name,
           ORDINAL_ENUM_NAMES.contains(type.getName()) ? Kind.ORDINALS : Kind.NAMES,
           Arrays.stream((Enum<?>[]) type.getEnumConstants()).map(Enum::name));
     } else if (type.isSealed()) {
-      addDefinition(name, Kind.NAMES, Arrays.stream(type.getPermittedSubclasses()).map(this::addClass).sorted());
+      addDefinition(
+          name,
+          Kind.NAMES,
+          Arrays.stream(type.getPermittedSubclasses()).map(this::addClass).sorted());
     }
     if (Request.class.isAssignableFrom(type)) {
-      Type responseType = TypeToken.of(type).resolveType(Request.class.getTypeParameters()[0]).getType();
+      Type responseType =
+          TypeToken.of(type).resolveType(Request.class.getTypeParameters()[0]).getType();
       addDefinition(name + ".response", Kind.REFERENCE, Stream.of(addType(responseType)));
     }
   }
 
   private String addComponent(RecordComponent component) {
     boolean isOptional =
-        component.getType().isPrimitive() || component.getAnnotatedType().isAnnotationPresent(Nullable.class);
+        component.getType().isPrimitive()
+            || component.getAnnotatedType().isAnnotationPresent(Nullable.class);
     return "%s:%s%s"
-        .formatted(component.getName(), addType(component.getGenericType()), isOptional ? MessageSchema.OPTIONAL_SUFFIX : "");
+        .formatted(
+            component.getName(),
+            addType(component.getGenericType()),
+            isOptional ? MessageSchema.OPTIONAL_SUFFIX : "");
   }
 
   private void addDefinition(String name, Kind kind, Stream<String> members) {

@@ -34,7 +34,11 @@ record MessageSchema(int protocolVersion, SortedMap<String, Definition> definiti
       }
       boolean isAppended = members.subList(0, releasedCount).equals(released.members);
       return switch (kind) {
-        case RECORD -> isAppended && members.stream().skip(releasedCount).allMatch(member -> member.endsWith(OPTIONAL_SUFFIX));
+        case RECORD ->
+            isAppended
+                && members.stream()
+                    .skip(releasedCount)
+                    .allMatch(member -> member.endsWith(OPTIONAL_SUFFIX));
         case NAMES -> members.containsAll(released.members);
         case ORDINALS, REFERENCE -> isAppended;
       };
@@ -47,9 +51,12 @@ record MessageSchema(int protocolVersion, SortedMap<String, Definition> definiti
     SortedMap<String, Definition> definitions = new TreeMap<>();
     for (String line : lines.subList(1, lines.size())) {
       List<String> tokens = Splitter.on(' ').omitEmptyStrings().splitToList(line);
-      definitions.put(tokens.getFirst(), new Definition(Kind.valueOf(tokens.get(1)), tokens.subList(2, tokens.size())));
+      definitions.put(
+          tokens.getFirst(),
+          new Definition(Kind.valueOf(tokens.get(1)), tokens.subList(2, tokens.size())));
     }
-    return new MessageSchema(Integer.parseInt(lines.getFirst().substring(HEADER_PREFIX.length())), definitions);
+    return new MessageSchema(
+        Integer.parseInt(lines.getFirst().substring(HEADER_PREFIX.length())), definitions);
   }
 
   String formatSchema() {
@@ -77,6 +84,8 @@ record MessageSchema(int protocolVersion, SortedMap<String, Definition> definiti
 
   private static String formatDefinition(Map.Entry<String, Definition> entry) {
     Definition definition = entry.getValue();
-    return "%s %s %s".formatted(entry.getKey(), definition.kind, String.join(" ", definition.members)).strip();
+    return "%s %s %s"
+        .formatted(entry.getKey(), definition.kind, String.join(" ", definition.members))
+        .strip();
   }
 }
