@@ -10,11 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Exchanges values between the types of an earlier build and those of a later one. */
+@SuppressWarnings("SameNameButDifferent") // Subtypes are identified by their simple names.
 class WireEvolutionTest {
   @Interned
   private record Name(String text) {}
 
-  private interface Earlier {
+  interface Earlier {
     enum Order {
       ASCENDING,
       DESCENDING
@@ -29,7 +30,7 @@ class WireEvolutionTest {
     record Plan(List<Node> nodes, int rowCount) {}
   }
 
-  private interface Later {
+  interface Later {
     enum Order {
       RANDOM,
       DESCENDING,

@@ -79,7 +79,7 @@ record MessageSchema(int protocolVersion, SortedMap<String, Definition> definiti
             names.add(name);
           }
         });
-    return names;
+    return List.copyOf(names);
   }
 
   private static String formatDefinition(Map.Entry<String, Definition> entry) {
