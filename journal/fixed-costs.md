@@ -34,8 +34,7 @@ to convert to and from it. Kryo and Fory were not tried. `WireCodec` derives pos
 themselves. It writes each variable and type once, so that decoded plans also compare by identity. A leaf decodes
 only the plan that it runs, not the merge plan.
 
-Positions cannot tolerate a changed record, as names could. Each value therefore starts with a fingerprint of its
-schema, and a peer of another release fails with a message instead of misreading. Stored data stays in CBOR.
+Each value at first started with a fingerprint of its schema, which [message-codec.md](message-codec.md) replaces. Stored data stays in CBOR.
 
 The codec still calls constructors by reflection. Generating classes could save at most its 4%.
 
