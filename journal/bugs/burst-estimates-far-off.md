@@ -16,3 +16,4 @@
   groups are unique in the join keys. A distinct count from one unit is still too high if the largest customer, or the error of a small value sample, can explain all repetitions.
   Without the allowance for that error, unique values were estimated as 576 for 10,810.
   `SmallestSampleTest.reproducesAKnownBias` has an expected failure for each: 399,349 for 39,000 unmatched rows, 133 for 397,351 matches, and 170,400 for 30,000 values.
+- **Later.** [Types](../estimate-types.md) closed those three, and replaced the weights of a group sample and the estimate from one unit: such values have only bounds.

@@ -2,12 +2,12 @@
 
 With --control, the query finds those rows by their rank.
 
-Expected: at 50% of the partitions, the mean estimate is within 20% of the true value. With the bug, it is at least
-1.4 times that, inside valid bounds.
+Expected: at 50% of the partitions, each estimate is within 20% of the true value, or else NULL in an `uncertain` row
+whose bounds contain that value. With the bug, it is at least 1.4 times the true value, inside valid bounds.
 """
 
 from harness import IS_CONTROL, report_result, start_cluster
-from interval_checks import fetch_exact, fetch_samples, open_session
+from interval_checks import fetch_exact, fetch_samples, is_close_or_only_bounded, open_session
 
 DRAW_COUNT = 10
 STATEMENTS = [
@@ -25,5 +25,6 @@ with start_cluster(2, 50) as cluster, open_session(cluster) as connection:
     for statement in STATEMENTS:
         connection.execute(statement)
     expected = fetch_exact(connection, QUERY)[0]["value"]
-    mean = sum(row["value"] for (row,) in fetch_samples(connection, QUERY, 50, DRAW_COUNT)) / DRAW_COUNT
-report_result(abs(mean / expected - 1) <= 0.2, f"the mean estimate is {mean:.0f} for a true {expected}")
+    rows = [row for (row,) in fetch_samples(connection, QUERY, 50, DRAW_COUNT)]
+wrong_values = [row["value"] for row in rows if not is_close_or_only_bounded(row, expected)]
+report_result(not wrong_values, f"the wrong estimates of a true {expected} are {wrong_values}")

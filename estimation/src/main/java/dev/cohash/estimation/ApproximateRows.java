@@ -41,6 +41,7 @@ final class ApproximateRows {
   private final BoundedPlan result;
   private final boolean mayDropRows;
   private final EstimatedRows rows;
+  private final EstimateFilter filter;
   private final Supplier<BoundedPlan> hardResult;
   private final Supplier<EstimatedRows> hardRows;
   private final Supplier<Map<List<@Nullable Object>, Integer>> hardRowIndexes;
@@ -72,6 +73,10 @@ final class ApproximateRows {
     this.result = result;
     mayDropRows = stage.mayDropRows();
     rows = new EstimatedRows(result, outputs, context);
+    filter =
+        new EstimateFilter(
+            Suppliers.memoize(
+                () -> stage.deriveType(hasHardBounds ? 0 : BoundingContext.ERROR_RATE)));
     hardResult = hasHardBounds ? () -> result : Suppliers.memoize(stage::computeHardBounds);
     hardRows =
         hasHardBounds
@@ -188,6 +193,16 @@ final class ApproximateRows {
         && !isProven(rowIndex, outputIndex, column);
   }
 
+  private boolean lacksSoundEstimate(int rowIndex, int outputIndex) {
+    EstimatedRows.Column column = rows.getUncertainColumn(outputIndex);
+    return isUnseenValue(rowIndex, outputIndex)
+        || (column != null
+            && measures.get(outputIndex)
+            && AnswerShape.hasInterval(column.type())
+            && filter.hidesValue(outputs.get(outputIndex), column, rowIndex)
+            && !isProven(rowIndex, outputIndex, column));
+  }
+
   private boolean isPresent(int rowIndex) {
     for (int index = 0; index < outputs.size(); index++) {
       EstimatedRows.Column column = rows.getUncertainColumn(index);
@@ -201,12 +216,16 @@ final class ApproximateRows {
     return rows.isCertain(rowIndex);
   }
 
-  private void appendRow(int rowIndex, RowStatus status) {
+  private void appendRow(int rowIndex, RowStatus membership) {
+    RowStatus status = membership;
     for (int index = 0; index < outputs.size(); index++) {
       Vector estimates = rows.getEstimates().columns().get(index);
       boolean hidesEstimate =
           (status == RowStatus.POSSIBLY_MISSING && measures.get(index))
-              || isUnseenValue(rowIndex, index);
+              || lacksSoundEstimate(rowIndex, index);
+      if (hidesEstimate && status == RowStatus.PRESENT) {
+        status = RowStatus.UNCERTAIN;
+      }
       columns.appendValue(index, hidesEstimate ? null : estimates, rowIndex);
       if (outputsWithInterval.get(index)) {
         EstimatedRows.Column column = rows.getUncertainColumn(index);

@@ -22,7 +22,7 @@ final class EstimatedRows {
   /**
    * One output. The bounds are NaN where the true value is certainly NULL.
    *
-   * @param isUnseen and {@code isCertain} hold 1 for true
+   * @param isUnseen and the later arrays hold 1 for true
    */
   record Column(
       DataType type,
@@ -30,9 +30,10 @@ final class EstimatedRows {
       double[] lows,
       double[] highs,
       double[] isUnseen,
-      double[] isCertain) {}
+      double[] isCertain,
+      double[] isUnvalidated) {}
 
-  private static final int PART_COUNT = 5;
+  private static final int PART_COUNT = 6;
 
   private final Batch estimates;
 
@@ -56,7 +57,8 @@ final class EstimatedRows {
                 value.low(),
                 value.high(),
                 value.unseen(),
-                value.isCertain()));
+                value.isCertain(),
+                value.unvalidated()));
       }
     }
     Batch rows =
@@ -85,7 +87,8 @@ final class EstimatedRows {
                 parts.get(1),
                 parts.get(2),
                 parts.get(3),
-                parts.get(4));
+                parts.get(4),
+                parts.get(5));
         nextIndex += PART_COUNT;
       }
       columns.add(column);

@@ -22,9 +22,9 @@ import dev.cohash.estimation.AnswerShape;
 import dev.cohash.estimation.ResultSample;
 import dev.cohash.estimation.RoundStatistics;
 import dev.cohash.estimation.VersionStatus;
+import dev.cohash.estimation.round.FamilyHashes;
 import dev.cohash.estimation.round.PlanExplainer;
 import dev.cohash.estimation.round.QueryScope;
-import dev.cohash.estimation.round.SelfJoins;
 import dev.cohash.estimation.round.StageEstimator;
 import dev.cohash.execution.stage.RoundResult;
 import dev.cohash.execution.stage.StageScheduler;
@@ -167,7 +167,7 @@ public final class QueryExecutor {
   private StageScheduler createScheduler() {
     PlanNode root =
         shape.allowsApproximation()
-            ? new SelfJoins(environment.catalog(), environment.manifest(), plan.variables())
+            ? new FamilyHashes(environment.catalog(), environment.manifest(), plan.variables())
                 .addFamilyHashes(plan.root())
             : plan.root();
     QueryScope scope =

@@ -79,7 +79,8 @@ record Frame(Kind kind, long typeId, long requestId, byte[] payload) {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "%s of %d bytes exceeds the message limit of %d bytes"
               .formatted(
-                  value.getClass().getSimpleName(), payload.length, Transport.MAX_MESSAGE_BYTES));
+                  value.getClass().getSimpleName(), payload.length, Transport.MAX_MESSAGE_BYTES),
+          MemoryPool.LIMIT_HINT);
     }
     return new Frame(kind, HandlerRegistry.getTypeId(type), requestId, payload);
   }

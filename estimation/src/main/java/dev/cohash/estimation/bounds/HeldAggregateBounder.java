@@ -112,8 +112,8 @@ record HeldAggregateBounder(
   }
 
   /**
-   * Returns, for each bounded row, its keys, whether it is reliable, and the two margins of each
-   * result or NULL.
+   * Returns, for each bounded row, its keys, whether it is reliable, and for each result its two
+   * margins or NULL, and whether its bias is small.
    */
   private List<List<@Nullable Object>> computeMargins(
       PlanNode site, HeldGroups groups, List<Expression> results) {
@@ -156,6 +156,7 @@ record HeldAggregateBounder(
                   : null;
           row.add(margins == null ? null : margins.low());
           row.add(margins == null ? null : margins.high());
+          row.add(envelope.hasSmallBias(index, rowIndex));
         }
         rows.add(row);
       }
@@ -177,7 +178,8 @@ record HeldAggregateBounder(
     for (Expression result : results) {
       Variable lowMargin = context.createVariable("low_margin", DataType.DOUBLE);
       Variable highMargin = context.createVariable("high_margin", DataType.DOUBLE);
-      marginColumns.addAll(List.of(lowMargin, highMargin));
+      Variable hasSmallBias = context.createVariable("has_small_bias", DataType.BOOLEAN);
+      marginColumns.addAll(List.of(lowMargin, highMargin, hasSmallBias));
       // An expression without margins has no estimate of its own, and is bounded through its
       // operands.
       Expression center =
@@ -197,7 +199,8 @@ record HeldAggregateBounder(
                   createGreatest(createSum(center, lowMargin), isCount ? ZERO : MINUS_INFINITY),
                   createCoalesce(createSum(center, highMargin), PLUS_INFINITY),
                   isAbsent(center),
-                  Literal.FALSE)));
+                  Literal.FALSE,
+                  negatePredicate(isTrue(hasSmallBias)))));
     }
     RowState state =
         columns.bindState(

@@ -22,7 +22,6 @@ import dev.cohash.estimation.bounds.replicate.ReplicateBounder;
 import dev.cohash.estimation.bounds.source.HeldGroups;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.bounds.value.BoundedValue;
-import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import dev.cohash.estimation.bounds.window.LimitBounder;
 import dev.cohash.estimation.bounds.window.RankComparisons;
 import dev.cohash.estimation.bounds.window.UnseenWindowRows;
@@ -164,13 +163,11 @@ public final class PlanBounder {
 
   private BoundedPlan boundJoin(PlanNode.Join join, BoundedPlan left, BoundedPlan right) {
     IncompleteBroadcastJoin broadcastJoin = new IncompleteBroadcastJoin(join, left, right, context);
-    Optional<Source> rightSource = Optional.ofNullable(sources.apply(join.right()));
-    Expression matchWeight = rightSource.map(Source::getSampleWeight).orElse(DoubleExpressions.ONE);
-    return rightSource
+    return Optional.ofNullable(sources.apply(join.right()))
         .filter(_ -> broadcastJoin.isApplicable())
         .flatMap(source -> source.describeMatches(join))
         .map(broadcastJoin::boundJoin)
-        .orElseGet(() -> new JoinBounder(join, left, right, matchWeight, context).boundJoin());
+        .orElseGet(() -> new JoinBounder(join, left, right, context).boundJoin());
   }
 
   private BoundedPlan boundWindowFilter(

@@ -3,6 +3,7 @@ package dev.cohash.estimation.round;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
@@ -18,11 +19,13 @@ import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.types.RelationType;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The relation of a {@link PlanNode.Broadcast}, on the coordinator. Not thread-safe. */
@@ -31,6 +34,7 @@ public final class BroadcastResult {
 
   private final BoundedPlan rows;
   private final Optional<BitSet> completePartitions;
+  private final Supplier<RelationType> type;
   private final BoundingContext context;
   private final Map<List<Variable>, GroupSizes> sizesByKeys = new HashMap<>();
   private final Map<Expression, List<Literal>> valuesByExpression = new HashMap<>();
@@ -41,7 +45,11 @@ public final class BroadcastResult {
    * @param context runs plans over {@code rows}
    */
   public BroadcastResult(
-      BoundedPlan rows, Optional<BitSet> completePartitions, BoundingContext context) {
+      BoundedPlan rows,
+      Optional<BitSet> completePartitions,
+      Supplier<RelationType> type,
+      BoundingContext context) {
+    this.type = Suppliers.memoize(type::get);
     this.rows = rows;
     this.completePartitions = completePartitions;
     this.context = context;
@@ -49,6 +57,10 @@ public final class BroadcastResult {
 
   BoundedPlan getRows() {
     return rows;
+  }
+
+  RelationType deriveType() {
+    return type.get();
   }
 
   Optional<BitSet> findCompletePartitions() {

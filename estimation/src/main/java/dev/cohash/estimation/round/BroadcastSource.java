@@ -10,6 +10,7 @@ import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.bounds.source.UnseenMatches;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.types.RelationType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,8 +41,31 @@ record BroadcastSource(
   }
 
   @Override
-  public Expression getSampleWeight() {
-    return result.getRows().getSampleWeight();
+  public RelationType deriveType(BoundingContext context) {
+    return result.deriveType();
+  }
+
+  /** Returns whether the weights of the rows of {@code join} make up for its unseen matches. */
+  boolean hasUnbiasedWeights(PlanNode.Join join) {
+    if (!new FamilyHashes(scope.catalog(), scope.manifest(), scope.variables())
+        .marksDependentPairs(join)) {
+      return false;
+    }
+    UnseenMatches matches = describeMatches(join).orElse(null);
+    boolean isRightUnique =
+        scope
+            .createPropertyDeriver()
+            .getProperties(join.right())
+            .isUnique(join.keys().stream().map(JoinKey::right).toList());
+    boolean weighsUnmatchedRows =
+        matches instanceof UnseenMatches.WholeKeys keys && Double.isFinite(keys.countedWeight());
+    return matches != null
+        && switch (join.type()) {
+          case INNER -> true;
+          case SEMI -> isRightUnique;
+          case ANTI -> isRightUnique && weighsUnmatchedRows;
+          case LEFT, FULL -> weighsUnmatchedRows;
+        };
   }
 
   /** Returns the most rows, at least 1, that the nodes' {@code join} counts for one left row. */

@@ -52,6 +52,6 @@ public sealed interface GatherTask permits RowGather, GroupGather {
             result,
             new PlanNode.Values(getFragment().plan().getOutputs(), sample.rows()),
             _ -> Optional.empty());
-    return context -> sampled.boundRows(context).addUnsampledRows(sample.groupDivisor());
+    return sampled.addUnsampledRows(sample.groupDivisor());
   }
 }

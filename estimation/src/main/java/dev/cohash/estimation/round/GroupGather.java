@@ -1,6 +1,8 @@
 package dev.cohash.estimation.round;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
@@ -33,12 +35,17 @@ import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.AggregateDecomposition;
 import dev.cohash.estimation.statistics.GroupErrorEstimator;
 import dev.cohash.estimation.statistics.GroupEstimator;
+import dev.cohash.estimation.statistics.GroupSupportEstimator;
 import dev.cohash.estimation.statistics.MomentDesign;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.PercentileSelector;
 import dev.cohash.estimation.statistics.PointEstimates;
 import dev.cohash.estimation.statistics.SampledValueSets;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
+import dev.cohash.estimation.types.AggregateTypes;
+import dev.cohash.estimation.types.GroupSupport;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -54,8 +61,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an Aggregate on the nodes, and estimates its result if partitions are missing. */
 public final class GroupGather implements GatherTask {
+  /** A distinct count of at least this share of the partitions needs no extrapolation. */
+  private static final double MIN_UNSCALED_SHARE = 0.95;
+
   private final PlanNode.Aggregate aggregate;
   private final QueryScope scope;
+  private final NodePlan plan;
   private final GroupFilter filter;
   private final RowSource source;
   private final Supplier<RowSource> measuredSource;
@@ -78,6 +89,7 @@ public final class GroupGather implements GatherTask {
       QueryScope scope,
       GroupFilter filter,
       boolean hasCoarseBins) {
+    this.plan = plan;
     this.filter = filter;
     this.aggregate = aggregate;
     this.scope = scope;
@@ -138,15 +150,7 @@ public final class GroupGather implements GatherTask {
       FragmentResult result,
       PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
-    return interpretRows(result, mergedRows, 1, replicatedQueries);
-  }
 
-  /** {@code valueDivisor} is the {@link SampledRows#valueDivisor} of {@code mergedRows}. */
-  private Source interpretRows(
-      FragmentResult result,
-      PlanNode mergedRows,
-      int valueDivisor,
-      Function<PlanNode, Optional<Batch>> replicatedQueries) {
     boolean isMissingPartitions =
         result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
@@ -173,7 +177,6 @@ public final class GroupGather implements GatherTask {
                 sample,
                 GroupGather.this::getOrigin,
                 isSummedAgain,
-                valueDivisor,
                 GroupComparisons.adjustContext(
                     scope.query(),
                     aggregate,
@@ -198,17 +201,49 @@ public final class GroupGather implements GatherTask {
             new UnseenRowEstimator(sample, context)
                 .describeGroups(aggregate, smoothExpressions, estimator);
         UnseenRows.Frequency frequency = unseen.frequency().limitCount(maxCount);
-        return groups.addUnseenRows(
-            new UnseenRows(
-                unseen.ranges(),
-                sumsOtherThanTotals(smoothExpressions) ? frequency.expectMaxCount() : frequency,
-                names));
+        double weight =
+            isOnlyCounted() ? measureSupport(context).estimateGroupWeight().orElse(1) : 1;
+        return groups
+            .multiplyWeight(weight)
+            .addUnseenRows(
+                new UnseenRows(
+                    unseen.ranges(),
+                    sumsOtherThanTotals(smoothExpressions) ? frequency.expectMaxCount() : frequency,
+                    names));
+      }
+
+      @Override
+      public RelationType deriveType(BoundingContext context) {
+        GroupSupportEstimator support = measureSupport(context);
+        RowType rows = support.classifyRows();
+        if (rows != RowType.COMPLETE && hasEveryGroup(support.getGroups(), context)) {
+          rows = RowType.COMPLETE;
+        } else if (isOnlyCounted() && support.estimateGroupWeight().isPresent()) {
+          rows = RowType.WEIGHTED_SAMPLE;
+        }
+        return deriveGroupType(sample.getRowType(), support.describeSupport(rows), context);
+      }
+
+      private GroupSupportEstimator measureSupport(BoundingContext context) {
+        return new GroupSupportEstimator(decomposition, mergedRows, sample, context);
+      }
+
+      // Listing the candidates takes a round, which only a later Aggregate or Window is worth.
+      private boolean hasEveryGroup(Batch seen, BoundingContext context) {
+        return seen.rowCount() >= maxGroupCount
+            || (Plans.containsMatch(scope.query(), GroupGather.this::summarizesGroups)
+                && candidates
+                    .get()
+                    .filter(all -> findUnseenNames(all, seen, context).rows().rowCount() == 0)
+                    .isPresent());
       }
 
       @Override
       public Optional<GroupErrors> describeErrors(BoundingContext context) {
         // A few listed groups, such as those of the split keys, are bounded one by one.
-        return bounder != null || Double.isFinite(maxGroupCount)
+        return bounder != null
+                || Double.isFinite(maxGroupCount)
+                || (isOnlyCounted() && measureSupport(context).estimateGroupWeight().isPresent())
             ? Optional.empty()
             : GroupErrorEstimator.describeErrors(
                     decomposition,
@@ -249,31 +284,77 @@ public final class GroupGather implements GatherTask {
     long valueDivisor = (long) filter.valueDivisor() * sample.valueDivisor();
     return valueDivisor == 1
         ? filtered
-        : context ->
-            SampledValueSets.scaleDistinctCounts(
-                filtered.boundRows(context), decomposition, valueDivisor, source);
+        : filtered.mapRows(
+            (rows, _) ->
+                SampledValueSets.scaleDistinctCounts(rows, decomposition, valueDivisor, source),
+            type -> SampledValueSets.deriveType(type, decomposition));
   }
 
   private static Source addUnsampledGroups(Source groups, int divisor) {
-    return divisor == 1 ? groups : context -> groups.boundRows(context).addUnsampledRows(divisor);
+    return divisor == 1 ? groups : groups.addUnsampledRows(divisor);
   }
 
   private Source interpretGroups(FragmentResult result, SampledRows sample) {
     PlanNode rows = new PlanNode.Values(fragment.plan().getOutputs(), sample.rows());
     if (result.heldRows() == null) {
-      Source groups = interpretRows(result, rows, sample.valueDivisor(), _ -> Optional.empty());
-      return addUnsampledGroups(groups, sample.groupDivisor());
+      return addUnsampledGroups(
+          interpretResult(result, rows, _ -> Optional.empty()), sample.groupDivisor());
     }
     if (!decomposition.hasValueSets()
         || Collections.max(fragment.rangeKeyIndexes()) < aggregate.keys().size()) {
       return GatherTask.super.interpretSample(result, sample);
     }
-    return context -> {
-      BoundedPlan groups =
-          finishGroups(
-              SampledValueSets.estimateGroups(decomposition, rows, sample.groupDivisor(), context));
-      return aggregate.keys().isEmpty() ? groups : groups.addUnseenRows(UnseenRows.UNKNOWN);
-    };
+    // These distinct counts are not extrapolated to the missing partitions.
+    RowType scannedRows =
+        result.getCompletePartitions().cardinality()
+                >= MIN_UNSCALED_SHARE * scope.catalog().partitionCount()
+            ? RowType.COMPLETE
+            : RowType.BOUNDED;
+    return Source.createTyped(
+        context -> {
+          BoundedPlan groups =
+              finishGroups(
+                  SampledValueSets.estimateGroups(
+                      decomposition, rows, sample.groupDivisor(), context));
+          return aggregate.keys().isEmpty() ? groups : groups.addUnseenRows(UnseenRows.UNKNOWN);
+        },
+        context ->
+            SampledValueSets.deriveType(
+                    deriveGroupType(scannedRows, GroupSupport.UNKNOWN, context), decomposition)
+                .replaceRows(RowType.BOUNDED));
+  }
+
+  private RelationType deriveGroupType(
+      RowType scannedRows, GroupSupport support, BoundingContext context) {
+    return new AggregateTypes(
+            aggregate,
+            plan.deriveType((PlanNode.Gather) aggregate.input(), scannedRows, scope, context),
+            support)
+        .deriveType();
+  }
+
+  /** Returns whether the query reads only the number of the groups, which is a distinct count. */
+  private boolean isOnlyCounted() {
+    List<PlanNode> readers =
+        Streams.stream(Traverser.forTree(PlanNode::getInputs).breadthFirst(scope.query()))
+            .filter(
+                node ->
+                    !(node instanceof PlanNode.Project)
+                        && node.getInputs().stream().anyMatch(this::projectsGroups))
+            .toList();
+    return bounder == null
+        && !aggregate.keys().isEmpty()
+        && readers.size() == 1
+        && readers.getFirst() instanceof PlanNode.Aggregate outer
+        && outer.keys().isEmpty()
+        && outer.calls().stream()
+            .allMatch(call -> call.arguments().isEmpty() && call.filter() == null);
+  }
+
+  private boolean projectsGroups(PlanNode node) {
+    return node instanceof PlanNode.Project project
+        ? projectsGroups(project.input())
+        : node.equals(aggregate);
   }
 
   public static boolean hasPercentile(PlanNode.Aggregate aggregate) {
@@ -294,11 +375,15 @@ public final class GroupGather implements GatherTask {
   }
 
   private Source interpretSelection(PercentileSelector.Selection selection) {
-    return context ->
-        finishGroups(
-            selection.isExact()
-                ? BoundedPlan.createCertain(decomposition.createFinalPlan(selection.mergedRows()))
-                : PercentileSelector.boundByBins(decomposition, selection.mergedRows(), context));
+    return Source.createTyped(
+        context ->
+            finishGroups(
+                selection.isExact()
+                    ? BoundedPlan.createCertain(
+                        decomposition.createFinalPlan(selection.mergedRows()))
+                    : PercentileSelector.boundByBins(
+                        decomposition, selection.mergedRows(), context)),
+        context -> deriveGroupType(RowType.COMPLETE, GroupSupport.UNKNOWN, context));
   }
 
   /**

@@ -11,6 +11,8 @@ import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +48,15 @@ public record NodePlan(
             scope.createContext(null, BoundingContext.ERROR_RATE),
             node -> node instanceof PlanNode.Broadcast ? sources.get(node) : null);
     return new NodePlan(bounder.boundPlan(site.gather().input()), inputs, ranges, sources);
+  }
+
+  /**
+   * Returns the type of {@link #rows}, the input of {@code gather}, if its scans have {@code
+   * scannedRows}.
+   */
+  RelationType deriveType(
+      PlanNode.Gather gather, RowType scannedRows, QueryScope scope, BoundingContext context) {
+    return new SourceTypes(broadcasts, scannedRows, scope, context).deriveType(gather.input());
   }
 
   public RowSource createSource(GatherExchange site, QueryScope scope) {

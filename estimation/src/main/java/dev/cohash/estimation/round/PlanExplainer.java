@@ -13,6 +13,8 @@ import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.stage.Stage;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -120,6 +122,7 @@ public final class PlanExplainer {
           new BroadcastResult(
               BoundedPlan.createCertain(Plans.createValues(broadcast.getOutputs(), List.of())),
               Optional.empty(),
+              () -> RelationType.createExact(RowType.COMPLETE),
               scope.createContext(null, BoundingContext.ERROR_RATE)));
     }
     GatherTask task =

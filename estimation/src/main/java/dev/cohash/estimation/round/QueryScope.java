@@ -79,16 +79,19 @@ public record QueryScope(
         inputs);
   }
 
+  static List<Table> listScannedTables(PlanNode plan, Catalog catalog) {
+    return catalog.tables().stream()
+        .filter(
+            table ->
+                Plans.containsMatch(
+                    plan,
+                    node -> node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
+        .toList();
+  }
+
   /** See {@link Fragment#tables}. */
   private List<Table> listTables(PlanNode plan) {
-    List<Table> scanned =
-        catalog.tables().stream()
-            .filter(
-                table ->
-                    Plans.containsMatch(
-                        plan,
-                        node -> node instanceof PlanNode.Scan scan && scan.tableId() == table.id()))
-            .toList();
+    List<Table> scanned = listScannedTables(plan, catalog);
     long hierarchyCount =
         scanned.stream()
             .filter(table -> !table.isReplicated())

@@ -14,6 +14,8 @@ import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,25 +58,29 @@ public final class RowGather implements GatherTask {
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
     int rowCount = ((PlanNode.Values) mergedRows).rows().rowCount();
     BoundedPlan seen = plan.rows().replaceNode(mergedRows).replaceOrder(List.of());
+    Source complete =
+        Source.createTyped(_ -> seen, context -> deriveRowType(RowType.COMPLETE, context));
     boolean isSampled = rowSample.share() < 1;
     if (!site.isPartitioned()
         || (!isSampled
             && result.getCompletePartitions().cardinality() == scope.catalog().partitionCount())) {
-      return _ -> seen;
+      return complete;
     }
     RowSource source = plan.createMeasuredSource(site, scope);
     List<Variable> outputs = site.gather().getOutputs();
     PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
     if (isSampled) {
-      return context ->
-          seen.addUnseenRows(
-              new UnseenRowEstimator(sample, context)
-                  .describeSampledRows(outputs, rowCount, rowSample.share()));
+      return Source.createTyped(
+          context ->
+              seen.addUnseenRows(
+                  new UnseenRowEstimator(sample, context)
+                      .describeSampledRows(outputs, rowCount, rowSample.share())),
+          context -> deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), context));
     }
     boolean foundOnlyPartition =
         rowCount > 0 && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;
     if (sample.isComplete() || foundOnlyPartition) {
-      return _ -> seen;
+      return complete;
     }
     return new Source() {
       @Override
@@ -84,9 +90,18 @@ public final class RowGather implements GatherTask {
       }
 
       @Override
+      public RelationType deriveType(BoundingContext context) {
+        return deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), context);
+      }
+
+      @Override
       public Optional<BitSet> findCompletePartitions() {
         return Optional.of(result.getCompletePartitions()).filter(_ -> seen.isCertain());
       }
     };
+  }
+
+  private RelationType deriveRowType(RowType scannedRows, BoundingContext context) {
+    return plan.deriveType(site.gather(), scannedRows, scope, context);
   }
 }

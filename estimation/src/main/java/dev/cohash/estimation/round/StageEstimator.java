@@ -7,6 +7,8 @@ import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.source.Source;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +75,14 @@ public final class StageEstimator {
   /** Returns the relation, not yet executed, with the bounds that hold for certain. */
   public BoundedPlan computeHardBounds() {
     return boundPlan(createContext(0));
+  }
+
+  /**
+   * Returns the type of the relation whose intervals have {@code errorRate}, or 0 for hard bounds.
+   */
+  public RelationType deriveType(double errorRate) {
+    return new SourceTypes(sources, RowType.BOUNDED, scope, createContext(errorRate))
+        .deriveType(plan);
   }
 
   /** See {@link Source#findCompletePartitions}. */

@@ -90,7 +90,7 @@ final class UnseenMatchAnalysis {
                 : new CountedKeys(createNot(mayBeMissing), countedShare);
         return new UnseenMatches.WholeKeys(
             weight,
-            SelfJoins.createIsSameFamily(join),
+            FamilyHashes.createIsSameFamily(join),
             mayBeMissing,
             counted.predicate(),
             1 / counted.share(),
@@ -98,7 +98,8 @@ final class UnseenMatchAnalysis {
             narrowAggregates(hashKeys));
       }
     }
-    return new UnseenMatches.Scattered(weight, SelfJoins.createIsSameFamily(join), describePairs());
+    return new UnseenMatches.Scattered(
+        weight, FamilyHashes.createIsSameFamily(join), describePairs());
   }
 
   /** Returns join keys whose left values hash to the partition of their matches. */

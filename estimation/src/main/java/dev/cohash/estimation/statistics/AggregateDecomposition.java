@@ -213,7 +213,12 @@ public final class AggregateDecomposition {
   }
 
   public long countGroups(PlanNode mergedRows, BoundingContext context) {
-    return context.countRows(readRows(mergedRows), hasValueSets() ? isGroupRow() : Literal.TRUE);
+    return context.countRows(readGroupRows(mergedRows), Literal.TRUE);
+  }
+
+  /** Returns the one of {@link #readRows} per group that has its totals. */
+  PlanNode readGroupRows(PlanNode mergedRows) {
+    return Plans.createFilter(readRows(mergedRows), hasValueSets() ? isGroupRow() : Literal.TRUE);
   }
 
   /** Returns the predicate that holds in one row of {@link #readRows} per group. */

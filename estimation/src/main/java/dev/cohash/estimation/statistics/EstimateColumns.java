@@ -3,6 +3,7 @@ package dev.cohash.estimation.statistics;
 import static dev.cohash.common.plan.Expressions.createIsNull;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
 
+import com.google.common.primitives.Longs;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
@@ -10,6 +11,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
@@ -22,6 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Collects the columns of the estimated groups, and presents them as a {@link BoundedPlan}. */
 final class EstimateColumns {
@@ -52,7 +56,8 @@ final class EstimateColumns {
       DataType type,
       Vector estimates,
       IntFunction<Range> ranges,
-      boolean isUnseen) {
+      boolean isUnseen,
+      IntPredicate isUnvalidated) {
     double[] lows = new double[groupCount];
     double[] highs = new double[groupCount];
     boolean[] areNull = new boolean[groupCount];
@@ -70,7 +75,16 @@ final class EstimateColumns {
             addColumn("low", DataType.DOUBLE, new DoubleVector(lows, areNull)),
             addColumn("high", DataType.DOUBLE, new DoubleVector(highs, areNull)),
             estimates.nulls() == null ? Literal.FALSE : createIsNull(estimate),
-            toLiteral(isUnseen)));
+            toLiteral(isUnseen),
+            addFlag(isUnvalidated)));
+  }
+
+  private Expression addFlag(IntPredicate isSet) {
+    long[] flags =
+        IntStream.range(0, groupCount).mapToLong(group -> isSet.test(group) ? 1 : 0).toArray();
+    return Longs.contains(flags, 1)
+        ? addColumn("flag", DataType.BOOLEAN, new LongVector(flags, null))
+        : Literal.FALSE;
   }
 
   BoundedPlan createPlan(List<UnseenRows> unseenRows) {

@@ -85,7 +85,6 @@ public final class GroupEstimator {
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
       boolean isSummedAgain,
-      int valueDivisor,
       BoundingContext context) {
     this.decomposition = decomposition;
     this.sample = sample;
@@ -97,8 +96,7 @@ public final class GroupEstimator {
         interval != null && context.isOneSided() && rarelyLacksAFamily()
             ? interval.createIndividualInterval()
             : null;
-    valueSets =
-        new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, valueDivisor, context);
+    valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
     supports = groups.readSums(decomposition.getSupport());
@@ -204,7 +202,8 @@ public final class GroupEstimator {
         call,
         new CallEstimate(
             estimates,
-            group -> seen.isNull(group) && !mayGainValue ? Range.EMPTY : intervals.apply(group)));
+            group -> seen.isNull(group) && !mayGainValue ? Range.EMPTY : intervals.apply(group),
+            group -> total.getSeenTotal(group) == 0));
   }
 
   /** Otherwise the group with the true extreme may owe it to a missing family. */
@@ -363,7 +362,8 @@ public final class GroupEstimator {
           }
           return seenVector.isNull(group) ? Range.EMPTY : new Range(seen[group], seen[group]);
         };
-    columns.addBoundedColumn(call.output(), type, estimates.build(), ranges, isUnseen);
+    columns.addBoundedColumn(
+        call.output(), type, estimates.build(), ranges, isUnseen, estimate.isUnvalidated());
   }
 
   private void estimateSmoothExpression(Expression expression) {
@@ -404,7 +404,12 @@ public final class GroupEstimator {
                 ? valueRange
                 : clampRange(sampled.apply(group), valueRange);
     columns.addBoundedColumn(
-        expression, DataType.DOUBLE, new DoubleVector(estimates, areNull), ranges, isUnseen);
+        expression,
+        DataType.DOUBLE,
+        new DoubleVector(estimates, areNull),
+        ranges,
+        isUnseen,
+        group -> operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0));
   }
 
   private SampledTotal scaleByRowCount(Total total) {
@@ -436,6 +441,6 @@ public final class GroupEstimator {
     boolean[] areNull = new boolean[sums.length];
     Arrays.fill(areNull, true);
     columns.addBoundedColumn(
-        expression, DataType.DOUBLE, new DoubleVector(sums, areNull), ranges, isUnseen);
+        expression, DataType.DOUBLE, new DoubleVector(sums, areNull), ranges, isUnseen, _ -> false);
   }
 }

@@ -15,6 +15,7 @@ import dev.cohash.estimation.manifest.NamedPartitions;
 import dev.cohash.estimation.manifest.PartitionRanking;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.types.RowType;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -94,6 +95,11 @@ public final class PartitionSample {
   /** Returns whether the counted units say anything about the missing ones. */
   boolean isRepresentative() {
     return namedKeyCounts == null && rowWeights.sum() > 0;
+  }
+
+  /** Returns the type of the rows of the counted units. */
+  public RowType getRowType() {
+    return isRepresentative() ? RowType.SAMPLE : RowType.BOUNDED;
   }
 
   int getUnitCount() {

@@ -3,6 +3,7 @@ package dev.cohash.estimation.statistics;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 
+import com.google.common.collect.Lists;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
@@ -21,6 +22,7 @@ import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.types.RelationType;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,11 +68,18 @@ public final class SampledValueSets {
               subset.low(),
               PLUS_INFINITY,
               Literal.FALSE,
-              Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen))));
+              Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen)),
+              subset.unvalidated()));
     }
     List<UnseenRows> unseenRows =
         groups.unseenRows().isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN);
     return new BoundedPlan(groups.node(), values, groups.state(), unseenRows, groups.order());
+  }
+
+  /** Returns the type of {@code groups} after their distinct counts are scaled. */
+  public static RelationType deriveType(RelationType groups, AggregateDecomposition decomposition) {
+    return groups.sampleValues(
+        Lists.transform(listValueCalls(decomposition), AggregateCall::output));
   }
 
   private static List<AggregateCall> listValueCalls(AggregateDecomposition decomposition) {

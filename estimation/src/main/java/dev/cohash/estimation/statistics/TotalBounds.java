@@ -4,6 +4,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
@@ -52,6 +53,10 @@ final class TotalBounds {
   static TotalBounds getBounds(AggregateCall call, PartitionSample sample) {
     RowSource source = sample.getSource();
     boolean isCount = call.function() == AggregateFunction.COUNT;
+    Expression filter = call.filter();
+    if (filter != null && source.getRange(filter, sample.getMissingSummary()).high() < 1) {
+      return sample.getBounds(call, Set.of(), (_, _) -> Range.ZERO);
+    }
     return sample.getBounds(
         call,
         source.findCovariates(isCount ? ONE : call.arguments().getFirst()),

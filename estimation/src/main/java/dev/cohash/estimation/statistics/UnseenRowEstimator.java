@@ -13,6 +13,7 @@ import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.types.RowType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,11 @@ public final class UnseenRowEstimator {
         sample.isRepresentative() && sample.representsCutOffPartitions()
             ? ScoreInterval.createInterval(context)
             : null;
+  }
+
+  /** Returns the type of gathered rows, which are not scaled under hard bounds. */
+  public RowType getRowType() {
+    return interval == null ? RowType.BOUNDED : RowType.SAMPLE;
   }
 
   /** Describes the missing rows of a Gather that returned {@code seenCount} rows. */

@@ -10,10 +10,12 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotien
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Doubles;
+import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
@@ -38,15 +40,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates the calls that read a value set: percentiles and DISTINCT across partitions. */
 final class ValueSetEstimator {
-  private static final int BISECTION_STEP_COUNT = 20;
 
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
   private final Function<AggregateCall, AggregateCall> origins;
   private final boolean isSummedAgain;
-
-  /** The merged rows have one in this many values, but the row counts of all values. */
-  private final int valueDivisor;
 
   private final BoundingContext context;
   private final @Nullable ScoreInterval interval;
@@ -62,12 +60,11 @@ final class ValueSetEstimator {
       PartitionSample sample,
       Function<AggregateCall, AggregateCall> origins,
       boolean isSummedAgain,
-      int valueDivisor,
       BoundingContext context) {
     this.isSummedAgain = isSummedAgain;
     this.decomposition = decomposition;
     this.sample = sample;
-    this.valueDivisor = valueDivisor;
+
     this.origins = origins;
     this.context = context;
     ScoreInterval requested = ScoreInterval.createInterval(context);
@@ -260,21 +257,12 @@ final class ValueSetEstimator {
     double ratio = sample.getRowWeights().ratio();
     IntToDoubleFunction maxUnseen =
         group -> Math.clamp(domainSize - seen[group], 0, bounds.getHardRange().high());
-    // The rows of one root key may share a value that no other unit has, so they count as one draw.
-    double rowsPerDraw =
-        Math.max(
-            1, sample.getSource().getMaxRowCount(sample.getIncludedSummary(), Extent.ROOT_KEY));
+    IntFunction<UnseenValues> unseen =
+        group -> new UnseenValues(singletons[group], doubletons[group], sample);
     IntToDoubleFunction estimates =
         group ->
             seen[group]
-                + Math.min(
-                    maxUnseen.applyAsDouble(group),
-                    sample.getUnitCount() == 1
-                        ? estimateUnseenValuesFromDraws(
-                            seen[group],
-                            countSampledDraws(rows.getSeenTotal(group) / rowsPerDraw),
-                            ratio)
-                        : estimateUnseenValues(singletons[group], doubletons[group], ratio));
+                + Math.min(maxUnseen.applyAsDouble(group), unseen.apply(group).estimateCount());
     IntFunction<Range> ranges =
         group -> {
           Range hard = new Range(0, maxUnseen.applyAsDouble(group));
@@ -306,57 +294,37 @@ final class ValueSetEstimator {
           double exceptional = rowCount - rows.getScaledTotal(group) + rows.getPeak(group);
           double repeatable = Math.max(0, singletons[group] - exceptional);
           double expected =
-              estimateUnseenValues(
-                  Math.max(0, repeatable - scale * Math.sqrt(repeatable)),
-                  doubletons[group] + scale * Math.sqrt(doubletons[group]) + scale * scale,
-                  ratio);
+              new UnseenValues(
+                      Math.max(0, repeatable - scale * Math.sqrt(repeatable)),
+                      doubletons[group] + scale * Math.sqrt(doubletons[group]) + scale * scale,
+                      sample)
+                  .estimateCount();
           double low = Math.clamp(expected - scale * Math.sqrt(expected), 0, hard.high());
           double estimate = estimates.applyAsDouble(group) - seen[group];
           return new Range(Math.min(low, estimate), Math.max(high, estimate + 1e-3))
               .intersectRange(hard)
               .addOffset(seen[group]);
         };
-    return new CallEstimate(estimates, ranges);
+    boolean hasFewValues = countsSplitKeys(origin, sample);
+    return new CallEstimate(
+        estimates,
+        ranges,
+        group ->
+            !hasFewValues
+                && !unseen.apply(group).hasSmallBias(seen[group], maxUnseen.applyAsDouble(group)));
   }
 
   /**
-   * Returns the lower confidence limit of how many of {@code drawCount} draws have a sampled value,
-   * so that the sampling error of unique values is not mistaken for repetitions.
+   * Returns whether {@code call} is the part of a count of root keys that counts the split ones.
    */
-  private double countSampledDraws(double drawCount) {
-    double mean = drawCount / valueDivisor;
-    return mean - BoundingContext.NORMAL_QUANTILE * Math.sqrt(mean * (1 - 1.0 / valueDivisor));
-  }
-
-  /**
-   * The method of moments for equally frequent values, for a single unit, in which every value is a
-   * singleton. Of D values with N draws in all units, D(1 - q^(N/D)) are seen if the share q is
-   * missing.
-   */
-  private static double estimateUnseenValuesFromDraws(
-      double seenCount, double drawCount, double ratio) {
-    double low = 0;
-    double high = seenCount * ratio;
-    if (drawCount <= seenCount) {
-      return high;
-    }
-    for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
-      double unseenCount = (low + high) / 2;
-      double valueCount = seenCount + unseenCount;
-      double unseenShare = Math.pow(ratio / (1 + ratio), drawCount * (1 + ratio) / valueCount);
-      if (valueCount * unseenShare > unseenCount) {
-        low = unseenCount;
-      } else {
-        high = unseenCount;
-      }
-    }
-    return low;
-  }
-
-  /** Chao and Lin's estimator for sampling without replacement. */
-  private static double estimateUnseenValues(double singletons, double doubletons, double ratio) {
-    return singletons == 0 || ratio == 0
-        ? 0
-        : singletons * singletons / (2 * doubletons + singletons / ratio);
+  static boolean countsSplitKeys(AggregateCall call, PartitionSample sample) {
+    return call.function() == AggregateFunction.COUNT
+        && call.distinct()
+        && Expressions.stripLosslessCasts(call.arguments().getFirst()) instanceof Variable value
+        && sample.getSource().getProperties().getPartitionKeys().stream()
+            .anyMatch(
+                key ->
+                    key.kind() == PartitionKey.Kind.SPLIT_KEY
+                        && key.columns().getFirst().contains(value));
   }
 }

@@ -153,7 +153,6 @@ final class SimulatedQuery {
                   new PartitionSample(source, result, design.outliers()),
                   Function.identity(),
                   isSummedAgain,
-                  1,
                   createContext())
               .estimateGroups(design.smoothExpressions());
       BoundedValue bounded = requireNonNull(groups.values().get(value));

@@ -7,7 +7,6 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -20,7 +19,6 @@ import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
-import dev.cohash.estimation.statistics.SimulatedQuery.Intervals;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -128,13 +126,6 @@ final class UnseenRowCoverageTest extends SecondLevelFixture {
   @Test
   void coversASumOfFirstRowsThatUnseenRowsReplace() {
     assertCovers(selectCheapestSales(), addCall(AggregateFunction.SUM, PRICE), 99);
-  }
-
-  @Test
-  void doesNotScaleFirstRowsThatUnseenRowsOnlyReplace() {
-    Intervals intervals = drawSamples(selectCheapestSales(), addCall(AggregateFunction.COUNT), 80);
-
-    assertThat(intervals.getMean(item -> item.estimate() / item.truth())).isBetween(0.99, 1.01);
   }
 
   /** Adds 200 products with the prices 1 to 10, and returns the cheapest sale of each. */

@@ -37,7 +37,11 @@ record BroadcastRunner(StageContext context) implements ExchangeRunner<Broadcast
             bounding.materializePlan(stage.computeEstimates()), outputs, bounding);
     return new Output(
         exchange.broadcast(),
-        new BroadcastResult(rows, stage.findCompletePartitions(), bounding),
+        new BroadcastResult(
+            rows,
+            stage.findCompletePartitions(),
+            () -> stage.deriveType(BoundingContext.ERROR_RATE),
+            bounding),
         context.scope().needsEstimates()
             ? RangeEvaluator.measureRanges(rows, outputs, bounding)
             : Map.of(),

@@ -64,10 +64,10 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     Output dropProofs() {
       return new Output(
           replacedNode,
-          context ->
-              context.requiresHardBounds()
-                  ? Certainty.dropProofs(relation.boundRows(context), replacedNode)
-                  : relation.boundRows(context),
+          relation.mapRows(
+              (rows, context) ->
+                  context.requiresHardBounds() ? Certainty.dropProofs(rows, replacedNode) : rows,
+              type -> type),
           false);
     }
   }
@@ -356,7 +356,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
               .completeOnTimeout(
                   Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
     } catch (SqlException error) {
-      if (error.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+      if (!SizeErrors.isSizeError(error)) {
         throw error;
       }
       return Optional.empty();

@@ -22,6 +22,7 @@ import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.HeldGroups;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.round.GroupGather;
+import dev.cohash.estimation.types.RelationType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,7 @@ final class HeldGroupSource implements Source {
 
   private final Function<PlanNode, Source> interpreter;
   private final Source allGroups;
+  private final HeldRows heldRows;
   private final PlanNode.Gather rows;
   private final StageExecutor executor;
   private final Supplier<Optional<HeldGroups>> heldGroups;
@@ -56,6 +58,7 @@ final class HeldGroupSource implements Source {
       VariableAllocator variables,
       long deadlineNanos) {
     allGroups = gather.interpretResult(result, rows, replicatedQueries);
+    heldRows = requireNonNull(result.heldRows());
     this.rows = rows;
     this.executor = executor;
     interpreter = subset -> gather.interpretResult(result, subset, _ -> Optional.empty());
@@ -72,7 +75,7 @@ final class HeldGroupSource implements Source {
                           MemoryPool.getProcessPool().getAvailableBytes()
                               / BYTES_PER_VALUE
                               / rows.getOutputs().size()));
-              long groupCount = estimateGroupCount(requireNonNull(result.heldRows()));
+              long groupCount = estimateGroupCount();
               return groupCount <= maxCount
                   ? Optional.empty()
                   : gather
@@ -86,6 +89,13 @@ final class HeldGroupSource implements Source {
     return allGroups.boundRows(context);
   }
 
+  /** The sample that the coordinator has stands for all groups. */
+  @Override
+  public RelationType deriveType(BoundingContext context) {
+    Batch sample = Batch.fromBytes(heldRows.mergeSample().rows());
+    return interpreter.apply(new PlanNode.Values(rows.getOutputs(), sample)).deriveType(context);
+  }
+
   @Override
   public Optional<GroupErrors> describeErrors(BoundingContext context) {
     return heldGroups.get().isPresent() ? Optional.empty() : allGroups.describeErrors(context);
@@ -97,7 +107,7 @@ final class HeldGroupSource implements Source {
   }
 
   /** A sample is empty if the groups of a single range key exceed its size. */
-  private long estimateGroupCount(HeldRows heldRows) {
+  private long estimateGroupCount() {
     GroupSample sample = heldRows.mergeSample();
     long sampledCount = Batch.fromBytes(sample.rows()).rowCount();
     return sampledCount > 0

@@ -16,6 +16,7 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expressions;
@@ -46,6 +47,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,9 +135,49 @@ final class StageSchedulerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void windowThatTheNodesDoNotFinishIsEstimatedFromItsSample(boolean exceedsLimit) {
+    Variable total = variables.createVariable("total", DataType.BIGINT);
+    StageEstimator stage =
+        runUnfinishedWindow(
+            total,
+            exceedsLimit
+                ? new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the range is too large",
+                    MemoryPool.LIMIT_HINT)
+                : null);
+
+    BoundedPlan counts = stage.computeEstimates();
+    assertThat(stage.isExact()).isFalse();
+    assertThat(
+            stage
+                .createContext(0)
+                .countRows(
+                    counts.node(),
+                    DoubleExpressions.isEqual(
+                        Expressions.createBigint(1024), counts.getValue(total).estimate())))
+        .isOne();
+    assertThat(
+            stage
+                .createContext(0)
+                .countRows(
+                    counts.node(),
+                    DoubleExpressions.isAtMost(
+                        Expressions.createDouble(1000), counts.getValue(total).high())))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void sampleOfAWindowDoesNotHideTheLimitErrorOfOneValue() {
+    SqlException error = new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the text is too long");
+    assertThatThrownBy(
+            () -> runUnfinishedWindow(variables.createVariable("total", DataType.BIGINT), error))
+        .hasMessage("the text is too long");
+  }
+
+  /** The nodes fail with {@code error}, or never respond if it is null. */
+  private StageEstimator runUnfinishedWindow(Variable total, @Nullable SqlException error) {
     PlanNode rows = new PlanNode.Gather(createScan());
     Variable position = variables.createVariable("position", DataType.BIGINT);
-    Variable total = variables.createVariable("total", DataType.BIGINT);
     PlanNode plan =
         new PlanNode.Aggregate(
             new PlanNode.Window(
@@ -159,38 +201,18 @@ final class StageSchedulerTest {
             Map.of(),
             1,
             0,
-            new UnfinishedRows(exceedsLimit));
+            new UnfinishedRows(error));
 
-    StageEstimator stage =
-        new StageScheduler(
-                new QueryScope(
-                    plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
-                (_, _) -> CompletableFuture.completedFuture(result),
-                ExecutionContext.createSerial(() -> false, 1 << 24),
-                System.nanoTime() + (exceedsLimit ? BUDGET_NANOS : 0))
-            .runRounds();
-
-    BoundedPlan counts = stage.computeEstimates();
-    assertThat(stage.isExact()).isFalse();
-    assertThat(
-            stage
-                .createContext(0)
-                .countRows(
-                    counts.node(),
-                    DoubleExpressions.isEqual(
-                        Expressions.createBigint(1024), counts.getValue(total).estimate())))
-        .isOne();
-    assertThat(
-            stage
-                .createContext(0)
-                .countRows(
-                    counts.node(),
-                    DoubleExpressions.isAtMost(
-                        Expressions.createDouble(1000), counts.getValue(total).high())))
-        .isEqualTo(1);
+    return new StageScheduler(
+            new QueryScope(
+                plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
+            (_, _) -> CompletableFuture.completedFuture(result),
+            ExecutionContext.createSerial(() -> false, 1 << 24),
+            System.nanoTime() + (error != null ? BUDGET_NANOS : 0))
+        .runRounds();
   }
 
-  private record UnfinishedRows(boolean exceedsLimit) implements HeldRows {
+  private record UnfinishedRows(@Nullable SqlException error) implements HeldRows {
     @Override
     public int getRangeCount() {
       return 1;
@@ -203,10 +225,7 @@ final class StageSchedulerTest {
 
     @Override
     public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount) {
-      return exceedsLimit
-          ? CompletableFuture.failedFuture(
-              new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the range is too large"))
-          : new CompletableFuture<>();
+      return error != null ? CompletableFuture.failedFuture(error) : new CompletableFuture<>();
     }
 
     @Override

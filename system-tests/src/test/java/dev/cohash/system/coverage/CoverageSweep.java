@@ -46,6 +46,7 @@ record CoverageSweep(
       double coverage,
       double wrongPresentRate,
       double openShare,
+      double nullShare,
       double halfWidth,
       double trueError,
       double widthRatio,
@@ -66,7 +67,10 @@ record CoverageSweep(
                 percents.forEach(
                     percent ->
                         results.add(
-                            executor.submit(() -> measureQuery(name, query, truth, percent))));
+                            executor.submit(
+                                () ->
+                                    measureQuery(
+                                        name, query, truth, percent, scenario.judgesBias()))));
               });
       return results.stream().map(Futures::getUnchecked).toList();
     }
@@ -76,13 +80,14 @@ record CoverageSweep(
       String name,
       Supplier<InProcessWarehouse.RepeatedQuery> query,
       Supplier<ResultTable> truth,
-      double percent) {
+      double percent,
+      boolean judgesBias) {
     SplittableRandom random = new SplittableRandom(Objects.hash(seed, name, percent));
     SampleTally tally = new SampleTally(new ResultTable(List.of(), List.of()));
     List<String> failures;
     int drawCount = 0;
     try {
-      tally = new SampleTally(truth.get());
+      tally = new SampleTally(truth.get(), judgesBias);
       do {
         for (int index = 0; index < screeningDrawCount; index++, drawCount++) {
           tally.addAnswer(query.get().runSample(percent, random));
@@ -103,6 +108,7 @@ record CoverageSweep(
         tally.getCoverage(),
         tally.getWrongPresentRate(),
         tally.getAnswers().getOpenShare(),
+        tally.getNullShare(),
         tally.getAnswers().getMedianHalfWidth(),
         tally.getTrueError(),
         tally.getWidthRatio(),

@@ -45,9 +45,36 @@ final class CoverageSweepTest {
     sweepScenario(Scenario.readScript(name, SEED), 200, List.of(percent));
   }
 
-  /** The first rows of many rows and of one row per group, and the pairs of a row with itself. */
+  @Test
+  void randomNestedQueriesAreUnbiasedOrOnlyBounded() throws IOException {
+    sweepScenario(Scenario.createRandomNested(SEED, 32), 100, List.of(10.0, 70.0));
+  }
+
+  @Test
+  void nestedQueriesKeepTheirSoundEstimates() throws IOException {
+    Scenario scenario = Scenario.readScript("nested_queries", SEED);
+    assertThat(sweepScenario(scenario, 200, List.of(10.0, 70.0)))
+        .filteredOn(
+            result ->
+                scenario.queries().getOrDefault(result.queryName(), "").contains("AS estimated"))
+        .isNotEmpty()
+        .allSatisfy(result -> assertThat(result.nullShare()).isLessThan(0.1));
+  }
+
+  @Test
+  void coversACountOfGroupsOfWhichManyAreAtItsThreshold() throws IOException {
+    String script =
+        """
+        CREATE TABLE visits (id integer PRIMARY KEY, page integer);
+        INSERT INTO visits SELECT i, i * i % 1009 % 101 FROM generate_series(1, 3000) AS g (i);
+        SELECT count(*) AS pages FROM (SELECT 1 FROM visits GROUP BY page HAVING count(*) > 30) AS p;
+        """;
+    sweepScenario(Scenario.parseScript("threshold", script, SEED), 32, List.of(90.0));
+  }
+
+  /** The pairs of a row with itself. */
   @ParameterizedTest
-  @CsvSource({"first_rows, 1|10|12, 100", "self_joins, [1-7], 100", "self_joins, [1-7], 8"})
+  @CsvSource({"self_joins, [134], 100", "self_joins, [134], 8"})
   void estimatesRowsThatAreNoPlainSample(String name, String queryNumbers, int partitionCount)
       throws IOException {
     Scenario scenario = Scenario.readScript(name, SEED).selectQueries(".*/(" + queryNumbers + ")");

@@ -155,7 +155,6 @@ final class HeldGroupsTest {
         "SELECT count(*) AS n FROM g",
         "SELECT sum(least(units, 10)) AS n FROM g JOIN products USING (product_id)",
         "SELECT avg(least(units, 10)) AS n FROM g",
-        "SELECT count(*) AS n FROM (SELECT sum(least(units, 10)) OVER (ORDER BY revenue) / sum(least(units, 10)) OVER ()::float8 AS share FROM g) s WHERE share < 0.8",
         "SELECT count(DISTINCT product_id * 100 + store_id) AS n FROM line_items JOIN orders USING (order_id)"
       })
   void fallbackAnswerScalesTheSampledGroups(String sql) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -23,8 +24,10 @@ import java.util.stream.Stream;
  * A data set and queries on it.
  *
  * @param queries SQL by name; a name is unique among all scenarios
+ * @param judgesBias false for data with outliers, which an estimate does not scale on purpose
  */
-record Scenario(String description, Loader loader, Map<String, String> queries) {
+record Scenario(
+    String description, Loader loader, Map<String, String> queries, boolean judgesBias) {
   /** Uniform numbers u, v and w in (0, 1), from which a script derives its rows. */
   private static final String DRAWS_VIEW =
       """
@@ -61,6 +64,7 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "many_outliers",
           "margin_percent",
           "nearly_equal_totals",
+          "nested_queries",
           "rare_losses",
           "rare_penalties",
           "resellers",
@@ -70,6 +74,13 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
           "sparse_rebates",
           "trade_contrasts",
           "united_percentiles");
+
+  private static final Set<String> SCRIPTS_WITHOUT_OUTLIERS =
+      Set.of("broadcast_joins", "first_rows", "nested_queries", "self_joins");
+
+  Scenario(String description, Loader loader, Map<String, String> queries) {
+    this(description, loader, queries, false);
+  }
 
   /** Creates the warehouse in an empty directory. */
   interface Loader {
@@ -106,7 +117,8 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
         name,
         (directory, partitionCount) ->
             new InProcessWarehouse(directory, partitionCount, statements),
-        queries);
+        queries,
+        SCRIPTS_WITHOUT_OUTLIERS.contains(name));
   }
 
   static Scenario createRetail(RetailSpec spec, int batchCount, List<PricingQuery> queries) {
@@ -154,6 +166,17 @@ record Scenario(String description, Loader loader, Map<String, String> queries) 
   static Scenario createRandomContrasts(long seed, int queryCount) {
     return createRandom(
         "contrast", seed, queryCount, (generator, _) -> generator.generateContrastSql());
+  }
+
+  static Scenario createRandomNested(long seed, int queryCount) throws IOException {
+    Map<String, String> queries = new LinkedHashMap<>();
+    for (int index = 0; index < queryCount; index++) {
+      queries.put(
+          "nested-%d/%d".formatted(seed, index),
+          new RandomNestedQuery(new SplittableRandom(seed * 1000 + index)).generateSql());
+    }
+    return new Scenario(
+        "nested queries " + seed, readScript("nested_queries", seed).loader, queries, true);
   }
 
   /** {@code generateSql} receives the generator and the index of each query. */

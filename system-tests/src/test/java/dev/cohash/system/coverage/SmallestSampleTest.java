@@ -1,14 +1,11 @@
 package dev.cohash.system.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import org.assertj.core.data.Percentage;
@@ -17,7 +14,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The answers of queries that an overloaded coordinator sheds. */
@@ -76,17 +72,20 @@ final class SmallestSampleTest {
         "SELECT week, avg(amount) AS n, sum(DISTINCT product_id) AS m FROM lines GROUP BY 1",
         "SELECT week, count(*) AS n, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) AS m FROM lines GROUP BY 1"
       })
-  void everyAggregateHasAnEstimateAndCovers(String sql) {
+  void everyAggregateHasBoundsAndEveryTotalAnEstimate(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
     SampleTally tally = new SampleTally(query.computeTruth());
     SplittableRandom random = new SplittableRandom(1);
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
       query.filterGroups(SAMPLE_BYTES, draw < DRAW_COUNT / 2);
       LabeledAnswer answer = query.runSample(draw % 2 == 0 ? 2 : 10, random);
-      assertThat(answer.table().getValue(0, "n")).isNotNull();
+      if (!sql.contains("FROM (")) {
+        assertThat(answer.table().getValue(0, "n")).isNotNull();
+      }
       assertThat(answer.table().getValue(0, "n_low")).isNotNull();
       if (sql.contains(" AS m ")) {
-        assertThat(answer.table().getValue(0, "m")).isNotNull();
+        assertThat(answer.table().getValue(0, sql.contains("percentile") ? "m" : "m_low"))
+            .isNotNull();
       }
       tally.addAnswer(answer);
     }
@@ -96,7 +95,7 @@ final class SmallestSampleTest {
   @Test
   void scalesATotalOverTheSampledGroups() {
     assertEstimateIsClose(
-        "SELECT sum(sqrt(total)) AS n FROM (SELECT sum(amount) AS total FROM lines GROUP BY product_id) p",
+        "SELECT sum(2 * total) AS n FROM (SELECT sum(amount) AS total FROM lines GROUP BY product_id) p",
         90);
   }
 
@@ -105,22 +104,12 @@ final class SmallestSampleTest {
       strings = {
         "SELECT count(*) AS n FROM lines JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id) WHERE amount > mean",
         "SELECT sum(amount) AS n FROM lines WHERE week < 9 AND product_id IN (SELECT product_id FROM lines GROUP BY 1 HAVING sum(amount) > 1000)",
-        "SELECT sum(mean) AS n FROM lines LEFT JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id)"
+        "SELECT sum(mean) AS n FROM lines LEFT JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id)",
+        "SELECT count(*) AS n FROM lines l WHERE NOT EXISTS (SELECT 1 FROM lines r WHERE r.product_id = l.product_id + 3000)",
+        "SELECT count(*) AS n FROM lines JOIN (SELECT product_id, week % 2 AS parity, avg(amount) AS mean FROM lines GROUP BY 1, 2) p USING (product_id) WHERE amount > mean"
       })
-  void scalesTheMatchesOfABroadcastGroupSample(String sql) {
-    assertEstimateIsClose(sql, 90);
-  }
-
-  @Test
-  void doesNotScaleTheMatchesOfOneSampledGroup() {
-    InProcessWarehouse.RepeatedQuery query =
-        warehouse.prepareQuery(
-            "SELECT product_id, count(*) AS n FROM lines JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id) WHERE amount > mean GROUP BY 1");
-    Map<String, String> expected = collectCounts(query.runSample(90, new SplittableRandom(1)));
-    query.sampleGroups(16 * SAMPLE_BYTES);
-    Map<String, String> actual = collectCounts(query.runSample(90, new SplittableRandom(1)));
-    assertThat(actual).isNotEmpty().hasSizeLessThan(expected.size() / 2);
-    assertThat(expected).containsAllEntriesOf(actual);
+  void onlyBoundsTheMatchesOfABroadcastGroupSample(String sql) {
+    assertHasOnlyBounds(sql, 90);
   }
 
   @Test
@@ -139,25 +128,34 @@ final class SmallestSampleTest {
       strings = {
         "line_id * line_id % 1000003 % 2000 * 1000003",
         "md5((line_id * line_id % 1000003 % 5000)::text)",
+        "line_id * line_id % 1000003 % 30000 * 1000003",
         "line_id * 1000003"
       })
-  void estimatesADistinctCountFromOnePartition(String argument) {
-    assertEstimateIsClose("SELECT count(DISTINCT " + argument + ") AS n FROM lines", 1);
+  void onlyBoundsADistinctCountFromOnePartition(String argument) {
+    assertHasOnlyBounds("SELECT count(DISTINCT " + argument + ") AS n FROM lines", 1);
   }
 
-  /** Expected failures of {@link #assertEstimateIsClose}; see the README's known issues. */
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "90 | SELECT count(*) AS n FROM lines l WHERE NOT EXISTS (SELECT 1 FROM lines r WHERE r.product_id = l.product_id + 3000)",
-        "90 | SELECT count(*) AS n FROM lines JOIN (SELECT product_id, week % 2 AS parity, avg(amount) AS mean FROM lines GROUP BY 1, 2) p USING (product_id) WHERE amount > mean",
-        "1 | SELECT count(DISTINCT line_id * line_id % 1000003 % 30000 * 1000003) AS n FROM lines"
+  @ValueSource(
+      strings = {
+        "line_id * line_id % 1000003 % 2000 * 1000003",
+        "md5((line_id * line_id % 1000003 % 3000)::text)",
+        "line_id * 1000003"
       })
-  void reproducesAKnownBias(double percent, String sql) {
-    assertThatThrownBy(() -> assertEstimateIsClose(sql, percent))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("to be close to");
+  void estimatesADistinctCountOfFrequentOrOfUniqueValues(String argument) {
+    assertEstimateIsClose("SELECT count(DISTINCT " + argument + ") AS n FROM lines", 10);
+  }
+
+  private static void assertHasOnlyBounds(String sql, double percent) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    SampleTally tally = new SampleTally(query.computeTruth());
+    query.filterGroups(SAMPLE_BYTES, true);
+    LabeledAnswer answer = query.runSample(percent, new SplittableRandom(1));
+    tally.addAnswer(answer);
+
+    assertThat(answer.table().getValue(0, "n")).isNull();
+    assertThat(answer.table().getValue(0, "_status")).isEqualTo("uncertain");
+    assertThat(tally.listFailures()).isEmpty();
   }
 
   private static void assertEstimateIsClose(String sql, double percent) {
@@ -167,17 +165,6 @@ final class SmallestSampleTest {
     LabeledAnswer answer = query.runSample(percent, new SplittableRandom(1));
     assertThat(Double.parseDouble(answer.table().getValue(0, "n")))
         .isCloseTo(expected, Percentage.withPercentage(50));
-  }
-
-  private static Map<String, String> collectCounts(LabeledAnswer answer) {
-    Map<String, String> counts = new HashMap<>();
-    for (int rowIndex = 0; rowIndex < answer.table().rows().size(); rowIndex++) {
-      String count = answer.table().getValue(rowIndex, "n");
-      if (count != null) {
-        counts.put(answer.table().getValue(rowIndex, "product_id"), count);
-      }
-    }
-    return counts;
   }
 
   @Test

@@ -45,6 +45,7 @@ final class SweepCommand implements Callable<Integer> {
         "random: random queries on random data.",
         "spreads: random variances and regressions of estimated groups, on random data.",
         "contrasts: random differences and ratios of estimated groups, on random data.",
+        "nested: random stacks of operators, on data without large customers.",
         "FILE.sql: a script, or queries on the retail data if it creates no table."
       })
   private List<String> sources = List.of();
@@ -132,7 +133,7 @@ final class SweepCommand implements Callable<Integer> {
       case "pricing" ->
           scenarios.add(Scenario.createRetail(retail, batchCount, PricingQuery.listQueries()));
       case "skewed" -> scenarios.add(Scenario.createSkewed(seed, 25_000, batchCount));
-      case "random", "spreads", "contrasts" -> {
+      case "random", "spreads", "contrasts", "nested" -> {
         for (int index = 0; index * RANDOM_QUERIES_PER_DATA_SET < randomQueryCount; index++) {
           long dataSeed = 1000 * seed + index;
           scenarios.add(
@@ -141,6 +142,7 @@ final class SweepCommand implements Callable<Integer> {
                     Scenario.createRandomSpreads(-dataSeed, RANDOM_QUERIES_PER_DATA_SET);
                 case "contrasts" ->
                     Scenario.createRandomContrasts(dataSeed, RANDOM_QUERIES_PER_DATA_SET);
+                case "nested" -> Scenario.createRandomNested(dataSeed, RANDOM_QUERIES_PER_DATA_SET);
                 default -> Scenario.createRandom(dataSeed, RANDOM_QUERIES_PER_DATA_SET);
               });
         }
@@ -191,6 +193,7 @@ final class SweepCommand implements Callable<Integer> {
               "coverage %",
               "wrong present %",
               "open %",
+              "NULL %",
               "half-width %",
               "true error %",
               "width / error",
@@ -203,6 +206,7 @@ final class SweepCommand implements Callable<Integer> {
             formatNumber(100 * result.coverage()),
             formatNumber(100 * result.wrongPresentRate()),
             formatNumber(100 * result.openShare()),
+            formatNumber(100 * result.nullShare()),
             formatNumber(100 * result.halfWidth()),
             formatNumber(100 * result.trueError()),
             formatNumber(result.widthRatio()),
@@ -244,6 +248,7 @@ final class SweepCommand implements Callable<Integer> {
             "failed",
             "lowest coverage %",
             "with open bounds",
+            "mostly NULL",
             "within ±5%",
             "median width / error");
     for (double percent : percents) {
@@ -254,6 +259,7 @@ final class SweepCommand implements Callable<Integer> {
           level.stream().filter(result -> !result.failures().isEmpty()).count(),
           formatNumber(100 * level.stream().mapToDouble(Result::coverage).min().orElse(1)),
           level.stream().filter(result -> result.openShare() > 0).count(),
+          level.stream().filter(result -> result.nullShare() > 0.5).count(),
           level.stream().filter(result -> result.halfWidth() <= 0.05).count(),
           formatNumber(
               SampleTally.findPercentile(

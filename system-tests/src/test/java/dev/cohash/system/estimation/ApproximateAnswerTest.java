@@ -207,8 +207,46 @@ final class ApproximateAnswerTest {
 
   @Test
   void seenGroupKeepsItsZero() {
-    ResultTable answer = runQuery("SELECT count(*) FILTER (WHERE product_id = 5) AS n FROM orders");
-    assertThat(answer.rows().getFirst()).startsWith("0", "0", "1", "approximate", "present");
+    ResultTable answer = runQuery("SELECT sum(product_id / 5) AS n FROM orders");
+    assertThat(answer.getValue(0, "n")).isEqualTo("0");
+    assertThat(answer.getValue(0, "_status")).isEqualTo("present");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FILTER (WHERE product_id = 5) AS n, count(*) FROM orders",
+        "SELECT sum(CASE WHEN product_id = 5 THEN amount ELSE 0 END) AS n FROM orders",
+        "SELECT sum((product_id = 5)::integer) AS n FROM orders",
+        "SELECT count(DISTINCT ordered) FILTER (WHERE product_id = 5) AS n FROM orders",
+        "SELECT sum(m) AS n FROM (SELECT count(*) FILTER (WHERE product_id = 5) AS m FROM orders GROUP BY customer_id) c",
+        "SELECT sum(m) AS n FROM (SELECT count(*) FILTER (WHERE product_id = 5) AS m FROM orders GROUP BY ordered) d"
+      })
+  void conditionThatNoCountedRowMeetsHasOnlyBounds(String sql) {
+    ResultTable answer = runQuery(sql);
+    assertThat(answer.getValue(0, "n")).isNull();
+    assertThat(answer.getValue(0, "n_high")).isNotNull();
+    assertThat(answer.getValue(0, "_status")).isEqualTo("uncertain");
+  }
+
+  @Test
+  void formulaOfAConditionThatNoCountedRowMeetsHasOnlyBounds() {
+    BitSet missing = createSet(findPartition(LOST_CUSTOMER));
+    missing.set(0, PARTITION_COUNT / 2);
+    String sql =
+        "SELECT 1000.0 * count(*) FILTER (WHERE product_id = 5) / count(*) - 1 AS lift FROM orders";
+    ResultTable answer = warehouse.runQuery(sql, Map.of(MissingReason.DOWN, missing)).table();
+    assertThat(answer.getValue(0, "lift")).isNull();
+    assertThat(answer.getValue(0, "_status")).isEqualTo("uncertain");
+  }
+
+  @Test
+  void conditionThatNoRowCanMeetKeepsItsProvenZero() {
+    ResultTable answer =
+        runQuery(
+            "SELECT sum(CASE WHEN product_id > 50 THEN 1 ELSE 0 END), count(*) FILTER (WHERE product_id > 50) FROM orders");
+    assertThat(answer.rows().getFirst())
+        .startsWith("0", "0", "0", "0", "0", "0", "approximate", "present");
   }
 
   @Test
@@ -255,7 +293,7 @@ final class ApproximateAnswerTest {
         .startsWith("10", "10", "10", "approximate");
     assertThat(
             runQuery("SELECT count(*) FROM orders WHERE customer_id IN (1, 7)").rows().getFirst())
-        .startsWith("5", "5", "11");
+        .startsWith(null, "5", "11");
   }
 
   @Test
@@ -264,7 +302,7 @@ final class ApproximateAnswerTest {
             runQuery("SELECT min(amount), max(amount), max(ordered) FROM orders").rows().getFirst())
         .startsWith(
             "10.00",
-            "40.00",
+            null,
             "2026-01-04",
             "10.00",
             "10.00",

@@ -1,11 +1,11 @@
 package dev.cohash.system.estimation;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.cohash.bench.check.AnswerCheck;
 import dev.cohash.bench.coverage.CoverageTally;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
 import java.nio.file.Path;
 import java.util.List;
@@ -104,7 +104,7 @@ final class WindowCoverageTest {
         "sum(CASE WHEN value <= 3 THEN amount END); dense_rank() OVER (w ORDER BY id); true",
         "count(*); rank() OVER (w ORDER BY (id - 1) / 1000); value = 1"
       })
-  void estimatesTotalsOfFirstRows(String total, String function, String condition) {
+  void onlyBoundsTotalsOfFirstRows(String total, String function, String condition) {
     InProcessWarehouse.RepeatedQuery query =
         warehouse.prepareQuery(
             """
@@ -113,12 +113,12 @@ final class WindowCoverageTest {
             """
                 .formatted(total, function, condition));
 
-    assertThat(getTotal(query.runSample(50, new SplittableRandom(1)).table()))
-        .isCloseTo(getTotal(query.computeTruth()), withinPercentage(15));
-  }
+    LabeledAnswer answer = query.runSample(50, new SplittableRandom(1));
 
-  private static double getTotal(ResultTable table) {
-    return Double.parseDouble(requireNonNull(table.getValue(0, "total")));
+    assertThat(answer.table().getValue(0, "total")).isNull();
+    assertThat(new AnswerCheck(answer, query.computeTruth()).getIntervals())
+        .singleElement()
+        .matches(interval -> interval.coversTruth() && !interval.isOpen());
   }
 
   private static CoverageTally measureCoverage(String function, double percent) {

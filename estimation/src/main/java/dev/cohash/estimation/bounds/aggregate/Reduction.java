@@ -92,8 +92,7 @@ public final class Reduction {
             state.certain(),
             state.expansionRatio(),
             state.deviationLimit(),
-            ONE,
-            Literal.TRUE);
+            ONE);
     return new Reduction(reducer, unweighted, unseenRows, exclusions);
   }
 
@@ -287,15 +286,9 @@ public final class Reduction {
     WeightedSum weighted = new WeightedSum(reducer, terms);
     if (state.isWeighted()) {
       terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
-      Expression scaled = weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows);
       sum =
           sum.replaceEstimate(
-              state.enablesWeights().equals(Literal.TRUE)
-                  ? scaled
-                  : selectCase(
-                      holdsForAnyRow(state.enablesWeights(), Side.ESTIMATE),
-                      scaled,
-                      sum.estimate()));
+              weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows));
     }
     if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);

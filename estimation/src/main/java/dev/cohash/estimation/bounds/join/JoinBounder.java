@@ -5,7 +5,6 @@ import static dev.cohash.common.plan.Expressions.createBigint;
 import static dev.cohash.common.plan.Expressions.createComparison;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createOr;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
@@ -67,16 +66,9 @@ public final class JoinBounder {
   private final BoundedPlan right;
   private final boolean isRightUnique;
 
-  /** Above 1 if {@code right} is a broadcast of one in this many groups. */
-  private final Expression matchWeight;
-
   public JoinBounder(
-      PlanNode.Join join,
-      BoundedPlan left,
-      BoundedPlan right,
-      Expression matchWeight,
-      BoundingContext context) {
-    this.matchWeight = matchWeight;
+      PlanNode.Join join, BoundedPlan left, BoundedPlan right, BoundingContext context) {
+
     this.join = join;
     this.context = context;
     boolean measuresRanges =
@@ -174,8 +166,8 @@ public final class JoinBounder {
             ? state.expansionRatio()
             : createGreatest(state.expansionRatio(), rightRatio);
     return new RowState(state.estimated(), state.certain(), ratio)
-        .multiplyWeight(state.weight(), state.enablesWeights())
-        .multiplyWeight(right.state().weight(), isTrue(right.state().enablesWeights()))
+        .multiplyWeight(state.weight())
+        .multiplyWeight(right.state().weight())
         .limitDeviations(limit);
   }
 
@@ -254,18 +246,9 @@ public final class JoinBounder {
         };
     RowState state =
         columns.bindState(
-            limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows)
-                // A total without an unjoined row, such as that of one join key, lacks no match.
-                .multiplyWeight(getRowWeight(isJoined), negatePredicate(isTrue(isJoined))));
+            limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows));
     return new BoundedPlan(
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
-  }
-
-  /** The matches of the sampled right groups represent those of the other groups. */
-  private Expression getRowWeight(Variable isJoined) {
-    return matchWeight.equals(ONE) || !isRightUnique || join.type() == JoinType.ANTI
-        ? ONE
-        : selectCase(isTrue(isJoined), matchWeight, ONE);
   }
 
   /** Returns each left row once, without the pairs, which may be quadratically many. */
@@ -421,7 +404,8 @@ public final class JoinBounder {
                       keepWhere(match.possible(), value.high()),
                       keepWhere(mayMatchUnseen, unseen.high())),
                   createOr(negatePredicate(match.certain()), isTrue(value.mayBeNull())),
-                  selectCase(match.possible(), isTrue(value.unseen()), mayMatchUnseen))));
+                  selectCase(match.possible(), isTrue(value.unseen()), mayMatchUnseen),
+                  isTrue(value.unvalidated()))));
     }
   }
 

@@ -11,7 +11,6 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.value.BoundedValue;
-import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -74,7 +73,7 @@ public record BoundedPlan(
     RowState newState =
         frequency.isSample()
             ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio()))
-                .multiplyWeight(state.weight(), state.enablesWeights())
+                .multiplyWeight(state.weight())
             : state;
     return new BoundedPlan(
         node,
@@ -84,24 +83,17 @@ public record BoundedPlan(
         order);
   }
 
-  /**
-   * Returns the relation of which this one has one in {@code divisor} rows. Estimates of totals are
-   * scaled up, but nothing bounds the other rows.
-   */
-  public BoundedPlan addUnsampledRows(int divisor) {
+  /** Scales the estimates of totals over these rows by {@code factor}. */
+  public BoundedPlan multiplyWeight(double factor) {
     return new BoundedPlan(
-            node, values, state.multiplyWeight(createDouble(divisor)), unseenRows, order)
-        .addUnseenRows(UnseenRows.UNKNOWN);
+        node, values, state.multiplyWeight(createDouble(factor)), unseenRows, order);
   }
 
-  /** Returns the constant weight that {@link #addUnsampledRows} gave to every row, or else 1. */
-  public Expression getSampleWeight() {
-    return Expressions.getVariables(state.weight()).isEmpty()
-            && state.enablesWeights().equals(Literal.TRUE)
-            && unseenRows.stream()
-                .anyMatch(rows -> rows.frequency().equals(UnseenRows.Frequency.UNKNOWN))
-        ? state.weight()
-        : DoubleExpressions.ONE;
+  /** Returns this relation with {@link BoundedValue#unvalidated} set in all values. */
+  public BoundedPlan markUnvalidated() {
+    Map<Expression, BoundedValue> marked = new LinkedHashMap<>(values);
+    marked.replaceAll((_, value) -> value.replaceUnvalidated(Literal.TRUE));
+    return new BoundedPlan(node, marked, state, unseenRows, order);
   }
 
   /** Returns this relation without the claim that its rows are a sample, which only sums use. */

@@ -43,7 +43,7 @@ public final class Certainty {
         new BoundedPlan(
             new PlanNode.Project(plan.node(), estimates),
             Map.of(),
-            RowState.CERTAIN.multiplyWeight(plan.getSampleWeight()),
+            RowState.CERTAIN,
             plan.unseenRows(),
             List.of()));
   }
@@ -75,6 +75,11 @@ public final class Certainty {
   private static BoundedValue openBounds(BoundedValue value) {
     BoundedValue open = BoundedValue.createUnbounded(value.estimate());
     return new BoundedValue(
-        open.estimate(), open.low(), open.high(), open.mayBeNull(), value.unseen());
+        open.estimate(),
+        open.low(),
+        open.high(),
+        open.mayBeNull(),
+        value.unseen(),
+        value.unvalidated());
   }
 }

@@ -86,8 +86,21 @@ public final class ExpressionBounder {
     if (linearized != null) {
       value = applyLinearization(bindValue(value), linearized);
     }
+    value = value.replaceUnvalidated(isUnvalidated(call));
     return bindValue(
         MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value), Literal.TRUE) : value);
+  }
+
+  /** A formula that has an estimate of its own is validated as a whole. */
+  private Expression isUnvalidated(Expression expression) {
+    BoundedValue value = values.get(expression);
+    return value != null
+        ? value.unvalidated()
+        : createOr(
+            Expressions.getOperands(expression).stream()
+                .map(this::isUnvalidated)
+                .distinct()
+                .toList());
   }
 
   /** Opens {@code result} where it is an uncertain interval, and an operand has months. */

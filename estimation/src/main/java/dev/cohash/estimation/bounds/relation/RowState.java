@@ -2,7 +2,6 @@ package dev.cohash.estimation.bounds.relation;
 
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createDouble;
-import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
@@ -23,20 +22,18 @@ import java.util.List;
  * @param deviationLimit if finite, the row differs from its estimates only if it matches an unseen
  *     row, which at most this many rows do
  * @param weight the number of true rows that the row represents in the estimate of a total, after a
- *     join with an incomplete broadcast; it has no effect on bounds
- * @param enablesWeights a total applies {@code weight} only if this holds for one of its rows
+ *     join with an incomplete broadcast or in a sample of groups; it has no effect on bounds
  */
 public record RowState(
     Expression estimated,
     Expression certain,
     Expression expansionRatio,
     Expression deviationLimit,
-    Expression weight,
-    Expression enablesWeights) {
+    Expression weight) {
   public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
 
   public RowState(Expression estimated, Expression certain, Expression expansionRatio) {
-    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE, Literal.TRUE);
+    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE);
   }
 
   public boolean isCertain() {
@@ -49,24 +46,17 @@ public record RowState(
         createAnd(certain, alsoCertain),
         expansionRatio,
         deviationLimit,
-        weight,
-        enablesWeights);
+        weight);
   }
 
   public RowState multiplyWeight(Expression factor) {
-    return multiplyWeight(factor, Literal.TRUE);
-  }
 
-  public RowState multiplyWeight(Expression factor, Expression enablesFactor) {
     return new RowState(
         estimated,
         certain,
         expansionRatio,
         deviationLimit,
-        factor.equals(ONE) ? weight : computeWeight(factor),
-        factor.equals(ONE)
-            ? enablesWeights
-            : isWeighted() ? createOr(enablesWeights, enablesFactor) : enablesFactor);
+        factor.equals(ONE) ? weight : computeWeight(factor));
   }
 
   /**
@@ -83,16 +73,15 @@ public record RowState(
   }
 
   public RowState limitDeviations(Expression limit) {
-    return new RowState(estimated, certain, expansionRatio, limit, weight, enablesWeights);
+    return new RowState(estimated, certain, expansionRatio, limit, weight);
   }
 
   List<Expression> getParts() {
-    return List.of(estimated, certain, expansionRatio, deviationLimit, weight, enablesWeights);
+    return List.of(estimated, certain, expansionRatio, deviationLimit, weight);
   }
 
   /** The inverse of {@link #getParts}. */
   static RowState fromParts(List<? extends Expression> parts) {
-    return new RowState(
-        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5));
+    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4));
   }
 }

@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -57,7 +58,8 @@ public record ReplicateBounder(
     Function<PlanNode, @Nullable Source> sources,
     BoundingContext context) {
 
-  public BoundedPlan boundAggregate(Supplier<BoundedPlan> worstCase) {
+  public BoundedPlan boundAggregate(Supplier<BoundedPlan> boundWorstCase) {
+    Supplier<BoundedPlan> worstCase = () -> boundWorstCase.get().markUnvalidated();
     if (!context.canExecute() || context.requiresHardBounds()) {
       return worstCase.get();
     }
@@ -150,20 +152,21 @@ public record ReplicateBounder(
               "estimate", result instanceof Variable ? result.type() : DataType.DOUBLE);
       Variable low = context.createVariable("low", DataType.DOUBLE);
       Variable high = context.createVariable("high", DataType.DOUBLE);
-      outputs.addAll(List.of(estimate, low, high));
+      Variable mayBeBiased = context.createVariable("may_be_biased", DataType.BOOLEAN);
+      outputs.addAll(List.of(estimate, low, high, mayBeBiased));
       vectors.add(
           ValueEncoding.decodeColumn(
               estimate.type(), ValueEncoding.encodeColumn(estimates, keys.size() + index)));
       vectors.add(new DoubleVector(ranges.stream().mapToDouble(Range::low).toArray(), null));
       vectors.add(new DoubleVector(ranges.stream().mapToDouble(Range::high).toArray(), null));
-      values.put(result, new BoundedValue(estimate, low, high, isAbsent(estimate), Literal.FALSE));
+      vectors.add(createFlags(rows, row -> !envelope.hasSmallBias(index, row)));
+      values.put(
+          result,
+          new BoundedValue(estimate, low, high, isAbsent(estimate), Literal.FALSE, mayBeBiased));
     }
     Variable isReliable = context.createVariable("is_reliable", DataType.BOOLEAN);
     outputs.add(isReliable);
-    vectors.add(
-        new LongVector(
-            Arrays.stream(rows).mapToLong(row -> envelope.isReliable(row) ? 1 : 0).toArray(),
-            null));
+    vectors.add(createFlags(rows, envelope::isReliable));
     Batch batch = new Batch(outputs.stream().map(Variable::type).toList(), vectors, rows.length);
     return new BoundedPlan(
         new PlanNode.Values(outputs, batch),
@@ -171,6 +174,11 @@ public record ReplicateBounder(
         new RowState(Literal.TRUE, isReliable, ZERO),
         List.of(),
         List.of());
+  }
+
+  private static Vector createFlags(int[] rows, IntPredicate isSet) {
+    return new LongVector(
+        Arrays.stream(rows).mapToLong(row -> isSet.test(row) ? 1 : 0).toArray(), null);
   }
 
   /**

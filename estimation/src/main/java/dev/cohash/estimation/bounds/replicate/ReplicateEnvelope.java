@@ -47,6 +47,9 @@ public final class ReplicateEnvelope {
    */
   private static final double MAX_NOISE_SHARE = Math.sqrt(2) - 1;
 
+  /** The largest relative bias, by the replicates, of a result that is shown. */
+  private static final double MAX_RELATIVE_BIAS = 0.05;
+
   private final ReplicatePlan plan;
   private final BoundingContext context;
   private final Batch estimates;
@@ -145,7 +148,7 @@ public final class ReplicateEnvelope {
     covarianceBiases = correlations.measureCovarianceBiases(seed);
     biasChanges = runner.measureChanges(GroupReplicator::removeBiases);
     thinningChanges =
-        plan.inputs().stream().anyMatch(input -> input.getErrors().areCompared())
+        comparesGroups()
             ? extrapolateThinning(replicateCount / 2, random)
             : new double[values.length][estimates.rowCount()];
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasSeveralRowsPerRootKey)) {
@@ -238,17 +241,9 @@ public final class ReplicateEnvelope {
       if (!(Math.abs(thinningChanges[probe + 2][row]) <= MAX_TURNOVER * magnitude)) {
         return false;
       }
-      // Noise inflates a spread, so it must be small beside the spread; a count has Σa² = Σa.
-      double center = plan.measuresSpread() && squares != sum ? sum / values[firstProbe][row] : 0;
-      squares -= center * sum;
-      double changedSquares = 0;
-      for (double[][] changes : replicates) {
-        double change = changes[probe + 1][row] - center * changes[firstProbe + 1][row];
-        changedSquares += change * change / replicates.size();
-      }
-      if (!(changedSquares <= MAX_TURNOVER * squares)) {
-        return false;
-      }
+    }
+    if (!(measureTurnover(row) <= MAX_TURNOVER)) {
+      return false;
     }
     // If nearly all rows vanish, every replicate has the same signed sum, which may be small by
     // chance.
@@ -258,10 +253,60 @@ public final class ReplicateEnvelope {
             <= MAX_TURNOVER * rowCount;
   }
 
+  /** Returns the largest share of an input of {@code row}, in squares, that a replicate changes. */
+  private double measureTurnover(int row) {
+    int firstProbe = plan.results().size();
+    double turnover = 0;
+    for (int probe = firstProbe; probe < values.length; probe += ReplicatePlan.PROBE_SIZE) {
+      double squares = values[probe][row];
+      double sum = values[probe + 2][row];
+      // Noise inflates a spread, so it must be small beside the spread; a count has Σa² = Σa.
+      double center = plan.measuresSpread() && squares != sum ? sum / values[firstProbe][row] : 0;
+      double changedSquares = 0;
+      for (double[][] changes : replicates) {
+        double change = changes[probe + 1][row] - center * changes[firstProbe + 1][row];
+        changedSquares += change * change / replicates.size();
+      }
+      if (changedSquares != 0) {
+        turnover = Math.max(turnover, changedSquares / Math.max(0, squares - center * sum));
+      }
+    }
+    return turnover;
+  }
+
+  /**
+   * Of the groups that are exactly at a threshold, half are estimated on its wrong side. A quarter
+   * change sides in a replicate, but equally many in each direction, so its mean shows no bias.
+   */
+  private double boundTieBias(int result, int row) {
+    // The other terms cover a single such group.
+    double turnover =
+        Math.clamp(measureTurnover(row) - 1 / values[plan.results().size()][row], 0, MAX_TURNOVER);
+    return comparesGroups() ? 2 * turnover * Math.abs(values[result][row]) : 0;
+  }
+
+  private boolean comparesGroups() {
+    return plan.inputs().stream().anyMatch(input -> input.getErrors().areCompared());
+  }
+
   public boolean hasBoundedResult(int row) {
     return isReliable(row)
         || IntStream.range(0, plan.results().size())
             .anyMatch(result -> !computeInterval(result, row).equals(Range.UNBOUNDED));
+  }
+
+  /** Returns whether further noise, and further unseen groups, hardly move a result on average. */
+  public boolean hasSmallBias(int result, int row) {
+    double bias =
+        Math.max(MAX_BIAS_FACTOR, 1 / (1 - missingShare))
+                * Math.abs(sumChanges(result, row, change -> change))
+                / replicates.size()
+            + Math.abs(biasChanges[result][row])
+            + Math.abs(roundingChanges[result][row])
+            + boundTieBias(result, row);
+
+    return !computeInterval(result, row).equals(Range.UNBOUNDED)
+        && bias * getSampleScale(result) <= MAX_RELATIVE_BIAS * Math.abs(fullValues[result][row]);
   }
 
   /** Returns the interval of one of {@link ReplicatePlan#results}, which may be unbounded. */
@@ -319,8 +364,10 @@ public final class ReplicateEnvelope {
         findUnseenChanges(result, row)
             .scaleRange(getUnseenFactor())
             .spanRange(new Range(-oneSidedChange, oneSidedChange));
+    double tieMargin = independentMargin + boundTieBias(result, row);
     Range changes =
         sampling
+            .spanRange(new Range(-tieMargin, tieMargin))
             .spanRange(sampling.addOffset((1 - MAX_BIAS_FACTOR) * bias))
             .spanRange(sampling.addOffset(scalingChanges[result][row]))
             .spanRange(sampling.addOffset(biasChanges[result][row]))

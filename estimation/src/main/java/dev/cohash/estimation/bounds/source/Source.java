@@ -1,17 +1,62 @@
 package dev.cohash.estimation.bounds.source;
 
-import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
-import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The relation of a plan node that has already run. */
 @FunctionalInterface
 public interface Source {
   BoundedPlan boundRows(BoundingContext context);
+
+  /** Returns the type of {@link #boundRows}. By default, whatever is uncertain is only bounded. */
+  default RelationType deriveType(BoundingContext context) {
+    BoundedPlan rows = boundRows(context);
+    return rows.isCertain()
+        ? RelationType.createExact(RowType.COMPLETE)
+        : RelationType.createBounded(rows.values().keySet());
+  }
+
+  static Source createTyped(Source rows, Function<BoundingContext, RelationType> types) {
+    return new Source() {
+      @Override
+      public BoundedPlan boundRows(BoundingContext context) {
+        return rows.boundRows(context);
+      }
+
+      @Override
+      public RelationType deriveType(BoundingContext context) {
+        return types.apply(context);
+      }
+    };
+  }
+
+  /** Returns a source that has only rows and a type, both derived from those of this one. */
+  default Source mapRows(
+      BiFunction<BoundedPlan, BoundingContext, BoundedPlan> rowMapper,
+      UnaryOperator<RelationType> typeMapper) {
+    return createTyped(
+        context -> rowMapper.apply(boundRows(context), context),
+        context -> typeMapper.apply(deriveType(context)));
+  }
+
+  /**
+   * Returns the relation of which this one has one in {@code divisor} rows. Estimates of totals are
+   * scaled up, but nothing bounds the other rows.
+   */
+  default Source addUnsampledRows(int divisor) {
+    return mapRows(
+        (rows, _) -> rows.multiplyWeight(divisor).addUnseenRows(UnseenRows.UNKNOWN),
+        RelationType::sampleRows);
+  }
 
   /** Returns empty unless the rows are certain, and lack only those of some sampling units. */
   default Optional<BitSet> findCompletePartitions() {
@@ -21,13 +66,6 @@ public interface Source {
   /** Returns empty unless such rows were broadcast as the right input of {@code join}. */
   default Optional<UnseenMatches> describeMatches(PlanNode.Join join) {
     return Optional.empty();
-  }
-
-  /**
-   * Returns the {@link BoundedPlan#getSampleWeight} of a broadcast, which {@link #boundRows} omits.
-   */
-  default Expression getSampleWeight() {
-    return DoubleExpressions.ONE;
   }
 
   /** Returns empty unless {@link #boundRows} would have to gather and bound too many groups. */

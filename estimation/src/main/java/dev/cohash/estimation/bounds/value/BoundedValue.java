@@ -22,9 +22,24 @@ import java.util.List;
  *     NULL if the true value is certainly NULL
  * @param mayBeNull whether the true value may be NULL although it has bounds; never NULL
  * @param unseen whether the value describes a group of which no row was seen; never NULL
+ * @param unvalidated whether the estimator of the value has failed to validate it in this row,
+ *     which matters only if the value's type needs that; never NULL
  */
 public record BoundedValue(
-    Expression estimate, Expression low, Expression high, Expression mayBeNull, Expression unseen) {
+    Expression estimate,
+    Expression low,
+    Expression high,
+    Expression mayBeNull,
+    Expression unseen,
+    Expression unvalidated) {
+  public BoundedValue(
+      Expression estimate,
+      Expression low,
+      Expression high,
+      Expression mayBeNull,
+      Expression unseen) {
+    this(estimate, low, high, mayBeNull, unseen, Literal.FALSE);
+  }
 
   public static BoundedValue createBounded(Expression estimate, Expression low, Expression high) {
     return new BoundedValue(estimate, low, high, Literal.FALSE, Literal.FALSE);
@@ -57,20 +72,25 @@ public record BoundedValue(
   }
 
   public BoundedValue replaceEstimate(Expression newEstimate) {
-    return new BoundedValue(newEstimate, low, high, mayBeNull, unseen);
+    return new BoundedValue(newEstimate, low, high, mayBeNull, unseen, unvalidated);
   }
 
   public BoundedValue replaceBounds(Expression newLow, Expression newHigh) {
-    return new BoundedValue(estimate, newLow, newHigh, mayBeNull, unseen);
+    return new BoundedValue(estimate, newLow, newHigh, mayBeNull, unseen, unvalidated);
+  }
+
+  public BoundedValue replaceUnvalidated(Expression newUnvalidated) {
+    return new BoundedValue(estimate, low, high, mayBeNull, unseen, newUnvalidated);
   }
 
   public List<Expression> getParts() {
-    return List.of(estimate, low, high, mayBeNull, unseen);
+    return List.of(estimate, low, high, mayBeNull, unseen, unvalidated);
   }
 
   /** The inverse of {@link #getParts}. */
   public static BoundedValue fromParts(List<? extends Expression> parts) {
-    return new BoundedValue(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4));
+    return new BoundedValue(
+        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5));
   }
 
   /** Returns whether the true value, unless it is NULL, is the estimate. */

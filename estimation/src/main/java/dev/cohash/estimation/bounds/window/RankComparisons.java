@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds.window;
 
-import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.analysis.ConstantComparison;
 import dev.cohash.common.plan.Expression;
@@ -12,7 +11,6 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Finds the constants with which a query compares the ranks of a Window. */
 public final class RankComparisons {
@@ -44,18 +42,6 @@ public final class RankComparisons {
       }
     }
     return maxRank;
-  }
-
-  /** Returns the highest {@code rank} that a Filter directly above {@code window} keeps, if any. */
-  static OptionalLong findRankLimit(PlanNode query, PlanNode.Window window, Variable rank) {
-    return Streams.stream(Traverser.forTree(PlanNode::getInputs).breadthFirst(query))
-        .filter(node -> node instanceof PlanNode.Filter filter && filter.input().equals(window))
-        .flatMap(
-            filter -> Expressions.splitConjuncts(((PlanNode.Filter) filter).predicate()).stream())
-        .flatMap(conjunct -> matchComparison(conjunct, rank).stream())
-        .filter(ConstantComparison::isUpperBound)
-        .mapToLong(comparison -> (long) getHighestRank(comparison))
-        .min();
   }
 
   public static List<Variable> listRanks(PlanNode.Window window) {

@@ -13,13 +13,11 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAtMost;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
-import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -116,7 +114,7 @@ public final class WindowBounder {
               : boundCall(call);
       values.put(call.output(), after.bindValue(value));
     }
-    RowState state = weighFirstRows(values).limitDeviations(createDouble(deviationLimit));
+    RowState state = input.state().limitDeviations(createDouble(deviationLimit));
     List<SortKey> order = SortBounder.bindEstimateKeys(input, window.orderBy(), before);
     List<SortKey> tieBreakers = SortBounder.bindEstimateKeys(input, window.tieBreakers(), before);
     List<Variable> estimatedPartition = new ArrayList<>();
@@ -318,48 +316,6 @@ public final class WindowBounder {
     return margin;
   }
 
-  /**
-   * If the query tells the first rows of each partition from the others, most unseen rows that
-   * would be among them only replace seen ones. Rows that tie beyond the limit are a sample.
-   */
-  private RowState weighFirstRows(Map<Expression, BoundedValue> values) {
-    FirstRows first = FirstRows.findFirstRows(context.getQuery(), window).orElse(null);
-    if (first == null
-        || !context.isCombined(window)
-        || !deviations.canMeasureRows()
-        || unseenRows.size() != 1
-        || !unseenRows.getFirst().frequency().isSample()) {
-      return input.state();
-    }
-    double ratio = unseenRows.getFirst().frequency().ratio();
-    WindowDeviations.Weights weights = deviations.estimateWeights(first.rowLimit(), ratio);
-    Expression rowLimit = createDouble((double) first.rowLimit());
-    Expression isFirst =
-        isAtMost(
-            requireNonNull(values.get(first.rank().output())).estimate(),
-            Expressions.createBigint(first.rowLimit()));
-    Expression firstCount =
-        first.rank().function() == WindowCall.Function.ROW_NUMBER
-            ? rowLimit
-            : addCall(
-                dependentCalls,
-                WindowCall.Function.SUM,
-                DataType.DOUBLE,
-                List.of(selectCase(isFirst, ONE, ZERO)),
-                WindowFrames.WHOLE_PARTITION);
-    Expression replacedShare = createQuotient(rowLimit, createGreatest(firstCount, rowLimit));
-    Expression firstWeight =
-        selectCase(
-            isAtMost(reducePartition(WindowCall.Function.SUM, ONE), rowLimit),
-            createDouble(weights.smallPartitionWeight()),
-            createDifference(ONE, createProduct(replacedShare, createDouble(ratio / (1 + ratio)))));
-    return input
-        .state()
-        .multiplyWeight(
-            after.bindExpression(
-                selectCase(isFirst, firstWeight, createDouble(weights.laterRowWeight()))));
-  }
-
   private boolean hasSparseUnseenRows(double span) {
     return input.unseenRows().stream().allMatch(rows -> rows.frequency().isSparse(span));
   }
@@ -454,7 +410,8 @@ public final class WindowBounder {
                         fallback.high(),
                         unseen.high()))),
             createOr(neighbor.mayBeNull(), negatePredicate(createOr(isTrueNeighbor, isBetween))),
-            neighbor.unseen());
+            neighbor.unseen(),
+            neighbor.unvalidated());
     return RoundingErrors.widenUnless(isTrueNeighbor, after.bindValue(result));
   }
 

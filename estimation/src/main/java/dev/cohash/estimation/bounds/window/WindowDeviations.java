@@ -41,14 +41,6 @@ record WindowDeviations(PlanNode.Window window, BoundedPlan input, BoundingConte
     }
   }
 
-  /**
-   * Values of {@link RowState#weight}.
-   *
-   * @param smallPartitionWeight for a window partition that has only first rows
-   * @param laterRowWeight makes up for what the first rows weigh less than 1
-   */
-  record Weights(double smallPartitionWeight, double laterRowWeight) {}
-
   Deviations countDeviations() {
     if (!context.isCombined(window)) {
       return new Deviations(exceedsRareEventRate(1), Double.POSITIVE_INFINITY);
@@ -88,24 +80,6 @@ record WindowDeviations(PlanNode.Window window, BoundedPlan input, BoundingConte
       shift += isSelected ? frequency.maxCount() : limitUnseenCount(span, frequency, 0);
     }
     return Math.ceil(shift);
-  }
-
-  /**
-   * Returns the weights for a query that tells the first {@code rowLimit} rows of each window
-   * partition from the later ones. Unseen rows add first rows to the partitions that have no more,
-   * and only replace them in the others, whose weight is therefore {@code 1 / (1 + ratio)}. The
-   * added rows are estimated as Chao and Lin estimate unseen values.
-   */
-  Weights estimateWeights(long rowLimit, double ratio) {
-    double[] sizes = measurePartitions(input.node());
-    double keptCount = Arrays.stream(sizes).filter(size -> size <= rowLimit).sum();
-    double nextCount = Arrays.stream(sizes).filter(size -> size == rowLimit + 1).sum();
-    double smallWeight =
-        (1 + ratio * keptCount / Math.max(1, keptCount + ratio * nextCount)) / (1 + ratio);
-    double laterCount = Arrays.stream(sizes).map(size -> Math.max(0, size - rowLimit)).sum();
-    double replacedCount = Arrays.stream(sizes).sum() - keptCount - laterCount;
-    double movedWeight = keptCount * (1 - smallWeight) + replacedCount * ratio / (1 + ratio);
-    return new Weights(smallWeight, 1 + movedWeight / Math.max(1, laterCount));
   }
 
   boolean canMeasureRows() {

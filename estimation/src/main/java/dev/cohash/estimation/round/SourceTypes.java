@@ -1,0 +1,47 @@
+package dev.cohash.estimation.round;
+
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.source.Source;
+import dev.cohash.estimation.types.RelationType;
+import dev.cohash.estimation.types.RowType;
+import dev.cohash.estimation.types.TypeChecker;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Derives the type of a plan from those of the rounds that it reads.
+ *
+ * @param scannedRows the type of a scan of a partitioned table
+ */
+record SourceTypes(
+    Map<PlanNode, ? extends Source> sources,
+    RowType scannedRows,
+    QueryScope scope,
+    BoundingContext context)
+    implements TypeChecker.Inputs {
+  RelationType deriveType(PlanNode plan) {
+    return new TypeChecker(scope.createPropertyDeriver(), this).deriveType(plan);
+  }
+
+  @Override
+  public Optional<RelationType> findType(PlanNode node) {
+    return node instanceof PlanNode.Scan scan
+            && !scope.catalog().getTable(scan.tableId()).isReplicated()
+        ? Optional.of(RelationType.createExact(scannedRows))
+        : Optional.ofNullable(sources.get(node)).map(source -> source.deriveType(context));
+  }
+
+  @Override
+  public boolean hasUnbiasedWeights(PlanNode.Join join) {
+    return sources.get(join.right()) instanceof BroadcastSource right
+        && right.hasUnbiasedWeights(join);
+  }
+
+  @Override
+  public double getMaxGroupCount(PlanNode plan, List<Variable> keys) {
+    return scope.getMaxGroupCount(plan, keys);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.cohash.estimation.types;
+
+import dev.cohash.common.analysis.ConstantComparison;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.estimation.types.ValueType.Kind;
+import dev.cohash.estimation.types.ValueType.Trait;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The typing rules of expressions over the rows of {@code input}. */
+record ExpressionTypes(RelationType input) {
+  ValueType deriveType(Expression expression) {
+    return switch (expression) {
+      case Variable variable -> input.getValueType(variable);
+      case Literal literal -> isZero(literal) ? ValueType.ZERO : ValueType.EXACT;
+      case Call call -> deriveCallType(call);
+      default -> ValueType.BOUNDED;
+    };
+  }
+
+  private ValueType deriveCallType(Call call) {
+    List<ValueType> operands = call.arguments().stream().map(this::deriveType).toList();
+    ValueType merged = ValueType.mergeTypes(operands);
+    for (int index = 0; index < operands.size(); index++) {
+      if (call.arguments().get(index).type().kind() == TypeKind.BOOLEAN
+          && operands.get(index).isExact()) {
+        merged = merged.setTrait(Trait.CONDITIONAL, true);
+      }
+    }
+    return switch (call.function()) {
+      case COALESCE, EXACT_NUMERIC, SATURATED_DOUBLE -> merged;
+      case ADD, SUBTRACT, NEGATE ->
+          merged.kind() == Kind.EXTRAPOLATED ? merged.widenTo(Kind.BOUNDED) : merged;
+      case MULTIPLY -> merged.replaceKind(multiplyKinds(operands.getFirst(), operands.getLast()));
+      case DIVIDE -> merged.replaceKind(divideKinds(operands.getFirst(), operands.getLast()));
+      case CASE -> merged.replaceKind(deriveCaseKind(call.arguments(), operands));
+      case REQUIRE_SINGLE_ROW -> operands.getLast();
+      case CAST ->
+          !call.type().kind().isNumber()
+              ? applyFunction(merged, Kind.BOUNDED)
+              : call.type().kind().isInteger()
+                      && !call.arguments().getFirst().type().kind().isInteger()
+                  ? applyFunction(merged, Kind.SMOOTH)
+                  : merged;
+      case ROUND, TRUNC, FLOOR, CEIL, SQRT, CBRT, EXP, LN, LOG10, LOG, POWER ->
+          applyFunction(merged, Kind.SMOOTH);
+      default -> applyFunction(merged, Kind.BOUNDED);
+    };
+  }
+
+  /** A function of exact operands is exact, and any other has at best {@code estimateKind}. */
+  private static ValueType applyFunction(ValueType operands, Kind estimateKind) {
+    return operands.widenTo(operands.isExact() ? Kind.EXACT : estimateKind);
+  }
+
+  private static Kind multiplyKinds(ValueType left, ValueType right) {
+    if (left.kind() == Kind.ZERO || right.kind() == Kind.ZERO) {
+      return Kind.ZERO;
+    }
+    if (left.isExact() || right.isExact()) {
+      return left.widenTo(right.kind()).kind();
+    }
+    return left.widenTo(right.kind()).widenTo(Kind.SMOOTH).kind();
+  }
+
+  private static Kind divideKinds(ValueType dividend, ValueType divisor) {
+    if (divisor.isExact()) {
+      return dividend.kind();
+    }
+    Kind minKind = divisor.hasTrait(Trait.SPARSE) ? Kind.SMOOTH : Kind.ADDITIVE;
+    return dividend.widenTo(divisor.kind()).widenTo(minKind).kind();
+  }
+
+  /** A condition on an estimate is a step, unless it only guards a formula against 0 or NULL. */
+  private Kind deriveCaseKind(List<Expression> arguments, List<ValueType> operands) {
+    List<ValueType> results = new ArrayList<>(List.of(operands.getLast()));
+    boolean hasGuard = false;
+    for (int index = 0; index + 1 < arguments.size(); index += 2) {
+      if (!operands.get(index).isExact()) {
+        if (!isGuard(arguments.get(index))) {
+          return Kind.BOUNDED;
+        }
+        hasGuard = true;
+      }
+      results.add(operands.get(index + 1));
+    }
+    ValueType result = ValueType.mergeTypes(results);
+    if (!hasGuard) {
+      return result.kind();
+    }
+    boolean isIndicator = result.isExact() && arguments.stream().noneMatch(ExpressionTypes::hasNaN);
+    return result.widenTo(isIndicator ? Kind.BOUNDED : Kind.ADDITIVE).kind();
+  }
+
+  /** Returns whether {@code condition} compares estimates only with 0 or NULL. */
+  boolean isGuard(Expression condition) {
+    return deriveType(condition).isExact()
+        || (condition instanceof Call call
+            && switch (call.function()) {
+              case AND, OR, NOT -> call.arguments().stream().allMatch(this::isGuard);
+              case IS_NULL -> !deriveType(call.arguments().getFirst()).isBounded();
+              default ->
+                  ConstantComparison.matchPredicate(call)
+                      .filter(comparison -> isZero(comparison.constant()))
+                      .filter(comparison -> !deriveType(comparison.operand()).isBounded())
+                      .isPresent();
+            });
+  }
+
+  /** A regression chooses among constants only where an input is not finite. */
+  private static boolean hasNaN(Expression expression) {
+    return Expressions.containsMatch(
+        expression, operand -> operand instanceof Literal(_, Double value) && value.isNaN());
+  }
+
+  private static boolean isZero(Literal literal) {
+    return literal.value() == null
+        || (literal.value() instanceof Number number && number.doubleValue() == 0);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.cohash.estimation.types;
+
+import dev.cohash.common.analysis.PropertyDeriver;
+import dev.cohash.common.analysis.RankLimit;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Recognizes the branch that an operator by root key has for the split keys and the NULL key, whose
+ * rows span partitions, if it has only a few rows per key. Beside the rows of all other keys, such
+ * a branch biases no aggregate, whatever its own type.
+ */
+record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
+  /** Returns whether {@code node} has a few rows for each such key, or aggregates such rows. */
+  boolean hasFewRows(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Values _ -> true;
+      case PlanNode.Aggregate aggregate ->
+          isListedKey(aggregate.input(), aggregate.keys())
+              || hasFewRows(aggregate.input())
+              || (aggregate.calls().stream().anyMatch(AggregateCall::distinct)
+                  && aggregate.calls().stream().allMatch(call -> countsKeys(aggregate, call)));
+      case PlanNode.Filter(PlanNode.Window window, Expression predicate)
+          when RankLimit.findLimit(window, Expressions.splitConjuncts(predicate)) != null ->
+          isListedKey(window.input(), window.partitionBy());
+      case PlanNode.Join join ->
+          hasFewRows(join.left())
+              && (join.type() == JoinType.SEMI
+                  || join.type() == JoinType.ANTI
+                  || properties.getProperties(join.right()).hasOneMatch(join));
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.UnionAll _ ->
+          node.getInputs().stream().allMatch(this::hasFewRows);
+      default -> false;
+    };
+  }
+
+  private boolean countsKeys(PlanNode.Aggregate aggregate, AggregateCall call) {
+    return call.distinct()
+        && call.arguments().getFirst() instanceof Variable key
+        && isListedKey(aggregate.input(), List.of(key));
+  }
+
+  private boolean isListedKey(PlanNode rows, List<Variable> keys) {
+    return Double.isFinite(inputs.getMaxGroupCount(rows, keys))
+        && properties.getProperties(rows).getPartitionKeys().stream()
+            .anyMatch(key -> !Collections.disjoint(key.columns().getFirst(), keys));
+  }
+}

@@ -1,0 +1,184 @@
+package dev.cohash.estimation.types;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.analysis.PlanProperties;
+import dev.cohash.common.analysis.PropertyDeriver;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.estimation.types.ValueType.Kind;
+import dev.cohash.estimation.types.ValueType.Trait;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Gives each relation of a plan its type, in one pass from the leaves. */
+public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
+  /** What the rounds of a query have shown. */
+  public interface Inputs {
+    /** Returns the type of a node that has already run, or of a scan of a partitioned table. */
+    Optional<RelationType> findType(PlanNode node);
+
+    /** Returns whether the weights of {@code join} make up for what its broadcast sample lacks. */
+    boolean hasUnbiasedWeights(PlanNode.Join join);
+
+    /** Returns the most groups that {@code keys} form in {@code plan}, which may be infinity. */
+    double getMaxGroupCount(PlanNode plan, List<Variable> keys);
+  }
+
+  public RelationType deriveType(PlanNode node) {
+    return inputs.findType(node).orElseGet(() -> deriveOperatorType(node));
+  }
+
+  private RelationType deriveOperatorType(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan _, PlanNode.Values _ -> RelationType.createExact(RowType.COMPLETE);
+      case PlanNode.Sort sort -> deriveType(sort.input());
+      case PlanNode.Filter filter -> deriveFilterType(filter);
+      case PlanNode.Project project ->
+          assignOutputs(
+              project.getOutputs(),
+              List.of(deriveType(project.input())),
+              List.of(project.assignments().stream().map(Assignment::expression).toList()));
+      case PlanNode.Expand expand ->
+          assignOutputs(
+              expand.outputs(),
+              Collections.nCopies(expand.projections().size(), deriveType(expand.input())),
+              expand.projections());
+      case PlanNode.UnionAll union -> uniteBranches(union, union.inputs());
+      case PlanNode.Join join ->
+          new JoinTypes(join, deriveType(join.left()), deriveType(join.right()), properties, inputs)
+              .deriveType();
+      case PlanNode.Aggregate aggregate -> {
+        AggregateTypes rules =
+            new AggregateTypes(aggregate, deriveAggregatedType(aggregate), GroupSupport.UNKNOWN);
+        yield isLocal(node) ? rules.deriveLocalType() : rules.deriveType();
+      }
+      case PlanNode.Window window ->
+          new WindowTypes(window, deriveType(window.input()), isLocal(window)).deriveType();
+      case PlanNode.Limit limit -> limitRows(limit);
+      case PlanNode.Gather _,
+          PlanNode.Broadcast _,
+          PlanNode.Input _,
+          PlanNode.ForEachPartition _,
+          PlanNode.ForEachBucket _ ->
+          throw new IllegalArgumentException("no input provides the type of " + node);
+    };
+  }
+
+  /** A partition also ranks its part of a window that spans partitions, to send fewer rows. */
+  private boolean isLocal(PlanNode node) {
+    PlanProperties rows = properties.getProperties(node);
+    return rows.isPartitioned()
+        && !(node instanceof PlanNode.Window window
+            && rows.getLocality(window.partitionBy()) instanceof Locality.Spanning);
+  }
+
+  /** Grouping sets are outer-joined to their list, only so that a total of no rows exists too. */
+  private RelationType deriveFilterType(PlanNode.Filter filter) {
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+    if (filter.input() instanceof PlanNode.Join join
+        && join.left() instanceof PlanNode.Values sets
+        && join.keys().size() == 1
+        && conjuncts.remove(
+            Expressions.createOr(
+                sets.outputs().getLast(),
+                Expressions.createIsNotNull(join.keys().getFirst().right())))) {
+      return filterRows(deriveType(join.right()), Expressions.createAnd(conjuncts));
+    }
+    return filterRows(deriveType(filter.input()), filter.predicate());
+  }
+
+  private static RelationType filterRows(RelationType input, Expression predicate) {
+    if (input.deriveType(predicate).isExact()) {
+      return input;
+    }
+    // Replicates can validate an aggregate of the groups that pass a guard, such as that of a
+    // logarithm.
+    RelationType selected =
+        input.rows().isUnscaled() && new ExpressionTypes(input).isGuard(predicate)
+            ? new RelationType(
+                RowType.SEEN_GROUPS,
+                Map.copyOf(
+                    Maps.transformValues(
+                        input.values(),
+                        value -> value.isExact() ? value : value.widenTo(Kind.ADDITIVE))))
+            : input.replaceRows(RowType.BOUNDED);
+    // The true groups that are small lack the fewest rows, so their scaled totals are too high.
+    return Expressions.splitConjuncts(predicate).stream()
+            .anyMatch(conjunct -> maySelectSmallGroups(input, conjunct))
+        ? selected.addValues(
+            Maps.transformValues(
+                input.values(), value -> value.hasTrait(Trait.SPARSE) ? ValueType.BOUNDED : value))
+        : selected;
+  }
+
+  private static boolean maySelectSmallGroups(RelationType input, Expression conjunct) {
+    Expression limited =
+        conjunct instanceof Call call
+            ? switch (call.function()) {
+              case LESS, LESS_OR_EQUAL -> call.arguments().getFirst();
+              case GREATER, GREATER_OR_EQUAL -> call.arguments().getLast();
+              default -> conjunct;
+            }
+            : conjunct;
+    return input.deriveType(limited).hasTrait(Trait.SPARSE);
+  }
+
+  private RelationType limitRows(PlanNode.Limit limit) {
+    RelationType input = deriveType(limit.input());
+    boolean hasExactOrder =
+        !(limit.input() instanceof PlanNode.Sort sort)
+            || input.areExact(Plans.getSortVariables(sort.keys()));
+    return input.rows() == RowType.COMPLETE && hasExactOrder
+        ? input
+        : input.replaceRows(RowType.BOUNDED);
+  }
+
+  private RelationType deriveAggregatedType(PlanNode.Aggregate aggregate) {
+    if (aggregate.input() instanceof PlanNode.UnionAll union) {
+      SpanningKeys keys = new SpanningKeys(properties, inputs);
+      List<PlanNode> branches =
+          union.inputs().stream().filter(branch -> !keys.hasFewRows(branch)).toList();
+      return uniteBranches(union, branches.isEmpty() ? union.inputs() : branches);
+    }
+    return deriveType(aggregate.input());
+  }
+
+  private RelationType uniteBranches(PlanNode.UnionAll union, List<PlanNode> branches) {
+    return assignOutputs(
+        union.outputs(),
+        branches.stream().map(this::deriveType).toList(),
+        branches.stream().map(PlanNode::getOutputs).toList());
+  }
+
+  /** Each of {@code rows} defines {@code outputs} over the corresponding one of the branches. */
+  private static RelationType assignOutputs(
+      List<Variable> outputs,
+      List<RelationType> branches,
+      List<? extends List<? extends Expression>> rows) {
+    Map<Expression, ValueType> values = new HashMap<>();
+    for (int branch = 0; branch < branches.size(); branch++) {
+      for (int index = 0; index < outputs.size(); index++) {
+        values.merge(
+            outputs.get(index),
+            branches.get(branch).deriveType(rows.get(branch).get(index)),
+            (first, second) -> ValueType.mergeTypes(List.of(first, second)));
+      }
+    }
+    return new RelationType(
+        branches.stream()
+            .map(RelationType::rows)
+            .reduce(RowType::uniteWith)
+            .orElse(RowType.COMPLETE),
+        values);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.cohash.estimation.types;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.Set;
+
+/** How the value that is computed for a row relates to the true value of that row. */
+public record ValueType(Kind kind, Set<Trait> traits) {
+  static final ValueType ZERO = new ValueType(Kind.ZERO, Set.of());
+  static final ValueType EXACT = new ValueType(Kind.EXACT, Set.of());
+  static final ValueType BOUNDED = new ValueType(Kind.BOUNDED, Set.of());
+
+  /** In the order of decreasing knowledge. */
+  public enum Kind {
+    /** 0 or NULL in every row, which makes it both exact and a total. */
+    ZERO,
+    EXACT,
+    /** A scaled total. Its sum over the seen groups is unbiased, however many are unseen. */
+    TOTAL,
+    /** An estimate whose bias is so small that sums and differences of it are estimates too. */
+    ADDITIVE,
+    /** A smooth formula of estimates. Its second-order bias does not cancel in a sum. */
+    SMOOTH,
+    /** An extrapolated distinct count, whose bias may dominate a difference. */
+    EXTRAPOLATED,
+    /** No sound estimator is known, and only the bounds hold. */
+    BOUNDED;
+
+    /** Returns the kind of a value that has this kind in some rows and {@code other} in others. */
+    Kind mergeKind(Kind other) {
+      Kind merged = Comparators.max(this, other);
+      return merged == TOTAL && (this == EXACT || other == EXACT) ? ADDITIVE : merged;
+    }
+  }
+
+  /** An expression has the traits of all its operands. */
+  public enum Trait {
+    /** Some groups were seen in so few units that their estimates are mostly noise. */
+    SPARSE,
+    /** A condition selects the rows that contribute, so a 0 may mean that none was seen. */
+    CONDITIONAL,
+    /** The value is unknown in the placeholder of an unseen match, which thus has no group. */
+    BROADCAST,
+    /** The estimate is sound only in the rows in which its estimator has validated it. */
+    VALIDATED_BY_ROW
+  }
+
+  static ValueType mergeTypes(Collection<ValueType> types) {
+    return types.stream()
+        .reduce(
+            ZERO,
+            (first, second) ->
+                new ValueType(
+                    first.kind.mergeKind(second.kind),
+                    Set.copyOf(Sets.union(first.traits, second.traits))));
+  }
+
+  public boolean isBounded() {
+    return kind == Kind.BOUNDED;
+  }
+
+  public boolean hasTrait(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  boolean isExact() {
+    return isAtMost(Kind.EXACT);
+  }
+
+  boolean isAtMost(Kind limit) {
+    return kind.compareTo(limit) <= 0;
+  }
+
+  ValueType replaceKind(Kind newKind) {
+    return new ValueType(newKind, traits);
+  }
+
+  /** Returns this type with no more knowledge than {@code minKind}. */
+  ValueType widenTo(Kind minKind) {
+    return replaceKind(Comparators.max(kind, minKind));
+  }
+
+  ValueType setTrait(Trait trait, boolean isSet) {
+    Set<Trait> changed = Set.of(trait);
+    return new ValueType(
+        kind, Set.copyOf(isSet ? Sets.union(traits, changed) : Sets.difference(traits, changed)));
+  }
+}

@@ -1,0 +1,51 @@
+# Types decide which values are estimates
+
+## The problem
+
+A survey of 35 nested queries on even data found 28 whose mean estimate was off by over 10% at some sample size, up to 124 times, mostly in `present` rows. Their bounds held.
+Each had a nonlinear operator over rows of different families, for which no unbiased estimator exists in general. Three earlier fixes had each added weights for one shape: the first rows of a
+window partition, the matches of a broadcast group sample, and a distinct count from one unit. Each left the neighboring shapes wrong.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More estimators. For a key seen in k units, 1 − (−r)ᵏ estimates without bias whether it exists, which would serve distinct counts, `IN` and `NOT EXISTS`. | Not built. Its variance explodes below half of the data, and it is a fourth special case. |
+| A type from the plan alone | It cannot tell the mean of 20 store totals, which is sound, from that of 3,000 item totals, half of them unseen. Both would be NULL. |
+| A flag in each row, set by every bounder | It would touch all of `bounds`, and an operator that forgets the flag shows a biased value. |
+| One pass over the plan after its rounds, with facts of the sample at the leaves | Chosen. It runs only if a value's interval is wider than ±5%. |
+
+The facts are the expected number of unseen groups, the fewest units of a group, and the bias of rounding scaled integers. Three estimators also validate single rows, through `BoundedValue.unvalidated`:
+distinct counts, conditional totals and replicates. The type says whether that flag matters.
+
+The three sets of weights are deleted. The weights of a join with a broadcast sample stay, because the probability of a pair is known. They were wrong for pairs of one customer in different orders or tables,
+so `FamilyHashes` now hashes the root key, through a join with the parent where needed. Exact answers to such a join pay for that too, unless they run in `exact` mode. Two roots count as related if their
+distribution columns have the same names; hashing in every broadcast join would enlarge that of competitor prices for nothing.
+
+## What went wrong on the way
+
+- `WHERE price > 0` below a logarithm made every elasticity NULL at 99.9%. A comparison with 0 is now a guard, which replicates validate.
+- `ROLLUP` and `CUBE` are planned as an outer join with an `IS NULL` test, which looked like a search for unsold items.
+- The first test that judged bias found a count of a broadcast join, grouped by a column of the broadcast, that was not scaled for the broadcast at all: 319 for 6,335 at 5%. It is now bounded.
+- On data with outliers, that test fails 10 of the 29 earlier scripts, most for plain totals and means, since a lone outlier is [deliberately not scaled](outlier-rows.md). It therefore judges only data without them.
+- A type does not repair an interval. A count of groups above a threshold covered 70% because replicates start from estimates that have already smeared the groups at the threshold.
+  A new term for that raised it to 99.5% or more in 200 draws.
+
+## Measurements
+
+`sweep-coverage pricing --lines 4000000 --batches 4 --partitions 1000 --heavy-keys 2 --percents 10,50,99.9 --draws 20 --seed 153`, of 59 queries:
+
+| Included | Within ±5%, before | After | Mostly NULL |
+|---|---:|---:|---:|
+| 99.9% | 57 | 57 | 0 |
+| 50% | 26 | 26 | 5 |
+| 10% | 5 | 5 | 8 |
+
+A sum over `CUBE` groups had once missed in 4 of 20 draws at 50%. Forty such sums, of five aggregates over dense and sparse groups, covered in all of 100 draws each. The original query was not recorded.
+
+## What remains biased
+
+- A listed group that was seen in one or two units is too high, since it is listed only when it is lucky. So is a conditional total that is hidden whenever it is 0. Hiding by support only moves that selection to the threshold.
+- An outer percentile or a deviation of a group with few rows is too low: a 90th percentile was 699 for 1,298 at 5% of 20,000 lines.
+- Rare groups of which the sample has no trace are taken not to exist, so a `lag` can skip them.
+- The few rows of split and NULL keys are ignored in a type, even in a group that has no other rows.
