@@ -1,5 +1,6 @@
 package dev.cohash.metadata;
 
+import dev.cohash.metadata.repair.MembershipCommands;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -82,6 +83,7 @@ public final class MetadataService implements AutoCloseable {
   private final WriteConfirmer writeConfirmer;
   private final VersionLeaseSender leaseSender;
   private final QuorumMonitor quorumMonitor;
+  private final MembershipCommands membershipCommands;
   private volatile boolean isClosed;
 
   private MetadataService(MetadataConfig config, Transport transport) {
@@ -98,6 +100,7 @@ public final class MetadataService implements AutoCloseable {
     writeConfirmer = new WriteConfirmer(store, publisher);
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
     quorumMonitor = new QuorumMonitor(eventLoop, consensus::readLatestState);
+    membershipCommands = new MembershipCommands(consensus, this::confirmState, this::pollInventory);
     openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     transport.registerBlockingHandler(
@@ -256,7 +259,7 @@ public final class MetadataService implements AutoCloseable {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "no quorum of coordinators has confirmed this coordinator's metadata",
-          "Nothing was stored. Retry, or connect to another coordinator.");
+          "Nothing was stored. Retry, or connect to another coordinator. If half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md.");
     }
   }
 
@@ -387,13 +390,18 @@ public final class MetadataService implements AutoCloseable {
 
   /**
    * Starts moving a node's replicas to other nodes. The node may be stopped once {@link
-   * #checkHealth} no longer lists it.
+   * #checkHealth} no longer lists it. Returns the notices for the operator.
    */
-  public void decommissionNode(int nodeId) {
+  public List<String> decommissionNode(int nodeId) {
     // The log need not be trusted, since the nodes that could confirm it may be the destroyed ones.
     checkQuorum();
-    Futures.awaitResult(
-        consensus.submitCommand(new Command.DecommissionNode(nodeId), WRITE_TIMEOUT));
+    return membershipCommands.decommissionNode(nodeId);
+  }
+
+  /** See {@link MembershipCommands#acceptMetadata}. */
+  public List<String> acceptMetadata() {
+    checkQuorum();
+    return membershipCommands.acceptMetadata();
   }
 
   /** Returns the last known losses, by partition index, without that of the replicated tables. */

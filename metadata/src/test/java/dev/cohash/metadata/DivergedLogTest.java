@@ -39,10 +39,8 @@ class DivergedLogTest {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem(boolean isCopyDetected)
-      throws IOException {
+  @Test
+  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem() throws IOException {
     cluster = new InProcessCluster(directory, 1, 4, 4);
     cluster.loadBatch(0, "old");
     cluster.awaitFullReplication(0);
@@ -65,18 +63,16 @@ class DivergedLogTest {
     currentIds.forEach(cluster::stopNode);
     cluster.stopCoordinator(0);
     cluster.restoreCoordinator(0);
-    if (!isCopyDetected) {
-      deleteVerificationFile(0);
-    }
     cluster.startCoordinator(0);
     staleIds.forEach(cluster::startNode);
 
     assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
 
-    // The operator gives up absent nodes, and the log reaches the same counters again.
-    // An undetected copy needs only a majority, so the node that returns is still a member.
-    List<Integer> decommissionedIds = isCopyDetected ? currentIds : List.of(currentIds.getFirst());
-    decommissionedIds.forEach(cluster.getCoordinator(0)::decommissionNode);
+    // The operator gives up one absent node, and the log reaches the same load version again.
+    assertThat(cluster.getCoordinator(0).decommissionNode(currentIds.getFirst()))
+        .singleElement()
+        .asString()
+        .contains("the metadata is not confirmed");
     cluster.awaitReady();
     cluster.loadBatch(0, "diverged");
     int returnedId = currentIds.getLast();
@@ -86,6 +82,13 @@ class DivergedLogTest {
     waitUntil(() -> !cluster.getCoordinator(0).readState(TIMEOUT).linearizable());
     assertRollback(0);
     assertThat(cluster.getDisk(returnedId).getContentIds()).isEqualTo(contentIds);
+
+    assertSqlState(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
+    cluster.stopNode(returnedId);
+    startWipedNode(returnedId);
+    cluster.getCoordinator(0).acceptMetadata();
+    cluster.loadBatch(0, "accepted");
   }
 
   @Test
@@ -132,7 +135,7 @@ class DivergedLogTest {
   }
 
   @Test
-  void restartWithHalfOfTheDisksWipedEndsOnceEveryNodeHasReported() {
+  void restartWithHalfOfTheDisksWipedEndsOnceTheMetadataIsAccepted() {
     cluster = new InProcessCluster(directory, 1, 4, 4);
     cluster.loadBatch(0, "old");
     cluster.awaitFullReplication(0);
@@ -143,6 +146,9 @@ class DivergedLogTest {
     cluster.startCoordinator(0);
 
     wipedIds.forEach(this::startWipedNode);
+    assertThat(cluster.getCoordinator(0).readState(OBSERVATION_TIMEOUT).linearizable()).isFalse();
+
+    cluster.getCoordinator(0).acceptMetadata();
 
     cluster.awaitFullReplication(0);
     cluster.assertReplicas(0, "old");
@@ -204,19 +210,25 @@ class DivergedLogTest {
   }
 
   @Test
-  void restartWithAllNodesWipedWaitsForEveryCoordinator() {
+  void restartWithAllNodesWipedWaitsForTheOperator() {
     cluster = new InProcessCluster(directory, 3, 2, 2);
-    cluster.awaitReady();
+    cluster.loadBatch(0, "lost");
     IntStream.range(0, 2).forEach(cluster::stopNode);
     IntStream.range(0, 3).forEach(cluster::stopCoordinator);
     IntStream.range(0, 2).forEach(cluster::startCoordinator);
 
     IntStream.range(0, 2).forEach(this::startWipedNode);
 
-    // Only coordinator 2 could show that the others were restored from snapshots of their disks.
     assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(7)).linearizable()).isFalse();
     cluster.startCoordinator(2);
+    assertThat(cluster.getCoordinator(0).readState(OBSERVATION_TIMEOUT).linearizable()).isFalse();
+
+    assertThat(cluster.getCoordinator(1).acceptMetadata())
+        .containsExactly(
+            "accepted load version 1 as the latest, with 2 running nodes, 2 of them empty; absent nodes: []");
     cluster.awaitReady();
+    assertThat(cluster.getCoordinator(2).acceptMetadata())
+        .containsExactly("the nodes have confirmed the metadata; nothing changed");
   }
 
   @Test
@@ -363,13 +375,6 @@ class DivergedLogTest {
     cluster.loadBatch(1, "own");
     cluster.assertReplicas(0, "own");
     assertThat(cluster.getCoordinator(0).getLastKnownState().catalog().tables()).hasSize(1);
-  }
-
-  /** Without this file, as in format 2, a copy with new modification times is not detected. */
-  private void deleteVerificationFile(int coordinatorIndex) throws IOException {
-    try (Stream<Path> groups = Files.list(cluster.getDirectory(coordinatorIndex).resolve("raft"))) {
-      Files.delete(groups.findFirst().orElseThrow().resolve("verified"));
-    }
   }
 
   /** Returns one node of each pair. */

@@ -75,15 +75,7 @@ final class QuorumReader {
    * @param requiresVerification whether only verified coordinators count toward the majority
    */
   CompletableFuture<Void> awaitCurrentState(Duration timeout, boolean requiresVerification) {
-    return startRead(new Read(timeout, requiresVerification, addresses.size() / 2 + 1));
-  }
-
-  /** Completes once the local state includes the log of every coordinator. */
-  CompletableFuture<Void> awaitAllLogs(Duration timeout) {
-    return startRead(new Read(timeout, false, addresses.size()));
-  }
-
-  private CompletableFuture<Void> startRead(Read read) {
+    Read read = new Read(timeout, requiresVerification);
     pendingReads.add(read);
     for (int index = 0; index < addresses.size(); index++) {
       read.requestStatus(index);
@@ -121,12 +113,10 @@ final class QuorumReader {
     private final CompletableFuture<Void> future = new CompletableFuture<>();
     private final SetMultimap<Integer, Position> positionsByCoordinator = HashMultimap.create();
     private final boolean requiresVerification;
-    private final int requiredCount;
     private final Duration timeout;
     private final EventLoop.Timer timer;
 
-    Read(Duration timeout, boolean requiresVerification, int requiredCount) {
-      this.requiredCount = requiredCount;
+    Read(Duration timeout, boolean requiresVerification) {
       this.timeout = timeout;
       this.requiresVerification = requiresVerification;
       timer = transport.getEventLoop().scheduleTask(timeout, this::failRead);
@@ -160,7 +150,7 @@ final class QuorumReader {
     void completeIfCurrent() {
       long coveredCount =
           Multimaps.filterValues(positionsByCoordinator, this::isApplied).keySet().size();
-      if (coveredCount >= requiredCount && pendingReads.remove(this)) {
+      if (coveredCount > addresses.size() / 2 && pendingReads.remove(this)) {
         timer.cancelTimer();
         future.complete(null);
       }
@@ -180,7 +170,7 @@ final class QuorumReader {
               "no majority of the %d coordinators confirmed the metadata within %d ms"
                   .formatted(addresses.size(), timeout.toMillis()),
               requiresVerification
-                  ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes with their disks, and on new or copied directories a report from every node; see \"Coordinators\" in docs/operations.md."
+                  ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes with their disks. If those disks are lost, run ACCEPT METADATA; see \"Coordinators\" in docs/operations.md."
                   : null));
     }
   }

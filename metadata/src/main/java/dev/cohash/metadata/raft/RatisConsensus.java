@@ -38,7 +38,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final EventLoop eventLoop;
   private final MetadataStore store;
   private final QuorumReader reader;
-  private final CopyDetector copyDetector;
   private final RatisLog log;
   private volatile BooleanSupplier isVerified = () -> false;
   private volatile boolean isClosed;
@@ -54,10 +53,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         new RatisStateMachine(
             directory, store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
     try {
-      copyDetector = new CopyDetector(RatisLog.getGroupDirectory(config));
       directory.recoverFiles();
       log = new RatisLog(config, transport, stateMachine, new HistoryGuard(store));
-      copyDetector.recordDetection();
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof SqlException refusal
           && refusal.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
@@ -113,23 +110,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return readState(timeout, true);
   }
 
-  @Override
-  public CompletableFuture<Boolean> checkLogContinuity(Duration timeout) {
-    return Futures.composeOn(eventLoop, () -> reader.awaitAllLogs(timeout))
-        .handle(
-            (_, failure) -> failure == null && (copyDetector.isOriginal() || !hasCreatedTable()));
-  }
-
-  @Override
-  public boolean isDirectoryReplaced() {
-    return copyDetector.isNewOrCopied() && hasCreatedTable();
-  }
-
-  /** A first start may be interrupted before the verification, and has no table to misreport. */
-  private boolean hasCreatedTable() {
-    return store.getState().lastTableId() > 0;
-  }
-
   /** Fails with 55000 if the last reply of another coordinator said that it has lost metadata. */
   public void checkNoRemoteRollback() {
     Optional<SqlException> error = reader.findRollbackError();
@@ -166,12 +146,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   private QuorumReader.Position readPosition() {
-    QuorumReader.Position position =
-        log.readPosition(isVerified.getAsBoolean(), store.getState().rollback());
-    if (position.isVerified() && position.rollback() == null) {
-      copyDetector.recordVerification();
-    }
-    return position;
+    return log.readPosition(isVerified.getAsBoolean(), store.getState().rollback());
   }
 
   private void probeCoordinators(int attemptCount) {

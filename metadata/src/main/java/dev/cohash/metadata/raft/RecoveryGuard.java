@@ -22,7 +22,7 @@ final class RecoveryGuard {
 
   static final String CAUGHT_UP_MARKER = "caught-up";
 
-  /** Overrides the caught-up marker, whose change time {@link CopyDetector} needs unchanged. */
+  /** Overrides the caught-up marker after the repair of a truncated term file. */
   static final String LOST_VOTE_MARKER = "lost-vote";
 
   private final Path caughtUpMarker;

@@ -1,11 +1,10 @@
 package dev.cohash.metadata.repair;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
@@ -25,10 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * The last step before a batch is acknowledged: two nodes in separate failure domains confirm,
- * after the commit, that they have each of its deltas. A holder that has failed since it staged one
- * is replaced first. Half of all nodes must also have seen its version. See
- * journal/bugs/k11-acknowledged-with-one-copy.md.
+ * The last step before a batch is acknowledged: two nodes confirm, after the commit, that they have
+ * each of its deltas. A holder that has failed since it staged one is replaced first. Half of all
+ * nodes must also have seen its version. See journal/bugs/k11-acknowledged-with-one-copy.md.
  *
  * @param partitionFilter selects, by index, the partitions whose deltas are confirmed
  */
@@ -53,7 +51,7 @@ record CopyConfirmer(
         .thenCompose(
             partitionIndexes -> {
               if (partitionIndexes.isEmpty()
-                  && synchronizer.isSeenByHalfOfNodes(consensus.getLocalState(), loadVersion)) {
+                  && synchronizer.isWitnessed(loadVersion)) {
                 return CompletableFuture.completedFuture(null);
               }
               if (eventLoop.getTimeNanos() - startNanos > CONFIRMATION_TIMEOUT.toNanos()) {
@@ -65,8 +63,10 @@ record CopyConfirmer(
                             partitionIndexes.isEmpty()
                                 ? "fewer than half of the nodes have confirmed that version"
                                 : partitionIndexes.size()
-                                    + " of its partitions are not confirmed to be on two nodes in separate failure domains"),
-                    "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
+                                    + " of its partitions are not confirmed to be on two nodes"),
+                    partitionIndexes.isEmpty()
+ ? "Start the nodes that are down, or run ACCEPT METADATA if they will not return. Then send the batch again with the same cohash.batch_id."
+ : "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
               }
               return replaceHolders(loadVersion, partitionIndexes)
                   .handle((_, _) -> null)
@@ -99,8 +99,7 @@ record CopyConfirmer(
       return CompletableFuture.completedFuture(deficientIndexes);
     }
     int requiredCount = state.placement().getRequiredCopyCount();
-    FailureDomains domains = state.membership().computeFailureDomains();
-    ListMultimap<Integer, Integer> confirmedIds = ArrayListMultimap.create();
+    Multiset<Integer> copyCounts = HashMultiset.create();
     Set<Integer> awaitedIds = new HashSet<>(requests.keySet());
     CompletableFuture<Set<Integer>> result = new CompletableFuture<>();
     requests.forEach(
@@ -111,8 +110,8 @@ record CopyConfirmer(
                     (found, failure) -> {
                       for (int index :
                           failure == null ? found.partitionIndexes() : List.<Integer>of()) {
-                        confirmedIds.put(index, nodeId);
-                        if (domains.hasEnoughCopies(confirmedIds.get(index), requiredCount)) {
+                        copyCounts.add(index);
+                        if (copyCounts.count(index) >= requiredCount) {
                           deficientIndexes.remove(index);
                         }
                       }

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.metadata.state.Witnesses;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +43,7 @@ public final class NodeSynchronizer {
   private static final Duration STARTUP_POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
 
+  private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
   private static final Duration HEALTH_POLL_TIMEOUT = Duration.ofSeconds(1);
 
   /** A poll yields the event loop, which also dispatches queries, after this many requests. */
@@ -54,7 +56,7 @@ public final class NodeSynchronizer {
   private final RollbackDetector rollbackDetector;
   private final CoalescedTask<MetadataState> latestState;
   private final CoalescedTask<ReplicaInventory> inventory;
-  private final Map<Integer, Long> seenLoadVersions = new HashMap<>();
+  private final Map<Integer, Long> storedLoadVersions = new HashMap<>();
   private @Nullable AssignmentIndex assignmentIndex;
 
   public NodeSynchronizer(Consensus consensus, Transport transport) {
@@ -66,6 +68,7 @@ public final class NodeSynchronizer {
     rollbackDetector = new RollbackDetector(consensus, latestState);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
+    transport.getEventLoop().scheduleRepeatedly(WARNING_INTERVAL, rollbackDetector::logMissingWitnesses);
   }
 
   /** Returns whether the nodes have confirmed that the log lacks nothing on which they acted. */
@@ -87,17 +90,13 @@ public final class NodeSynchronizer {
     return transport.sendRequest(node.getAddress(), request, timeout);
   }
 
-  /**
-   * Returns whether half of the nodes have reported {@code loadVersion} to this coordinator. Any
-   * majority then has one that would reveal a log without it; see {@link RollbackDetector}.
-   */
-  boolean isSeenByHalfOfNodes(MetadataState state, long loadVersion) {
-    Set<Integer> nodeIds = state.getServingNodeIds();
-    return 2
-            * nodeIds.stream()
-                .filter(id -> seenLoadVersions.getOrDefault(id, 0L) >= loadVersion)
-                .count()
-        >= nodeIds.size();
+  /** Returns whether a write quorum of the witnesses is known to have stored {@code loadVersion}. */
+  boolean isWitnessed(long loadVersion) {
+    MetadataState state = consensus.getLocalState();
+    return state.rollback() == null
+        && state
+            .resolveWitnesses()
+            .hasWriteQuorum(nodeId -> storedLoadVersions.getOrDefault(nodeId, 0L) >= loadVersion);
   }
 
   /** Brings every node to {@code state}, and returns the reports that arrive. */
@@ -110,8 +109,7 @@ public final class NodeSynchronizer {
    * Tells every node of the latest commit. Completes once each changed partition has a replica that
    * applied it, or has none that did so within {@code timeout}. The result tells whether one of the
    * latter has a replica that serves the visible version and is still applying. It also waits,
-   * within {@code timeout}, until half of the nodes have seen the commit, for {@link
-   * RollbackDetector}.
+   * within {@code timeout}, until a write quorum of the {@link Witnesses} has stored the commit.
    */
   CompletableFuture<Boolean> announceCommit(
       MetadataState state, Collection<Integer> changedPartitionIndexes, Duration timeout) {
@@ -130,8 +128,8 @@ public final class NodeSynchronizer {
     Set<Integer> servedIndexes = new HashSet<>();
     Set<Integer> currentIndexes = new HashSet<>();
     CompletableFuture<Boolean> announced = new CompletableFuture<>();
-    Set<Integer> servingIds = Set.copyOf(state.getServingNodeIds());
-    Set<Integer> awaitedIds = new HashSet<>(servingIds);
+    Witnesses witnesses = state.resolveWitnesses();
+    Set<Integer> awaitedIds = new HashSet<>(witnesses.nodeIds());
     Set<Integer> informedIds = new HashSet<>();
     for (var sync : syncNodes(state.membership().nodes().values(), state, timeout).entrySet()) {
       sync.getValue()
@@ -152,11 +150,11 @@ public final class NodeSynchronizer {
                 }
                 if (awaitedIds.remove(sync.getKey())
                     && failure == null
-                    && report.version().loadVersion() >= state.getLoadVersion()) {
+                    && report.storedVersion().loadVersion() >= state.getLoadVersion()) {
                   informedIds.add(sync.getKey());
                 }
                 if (awaitedReplicaCounts.isEmpty()
-                    && (awaitedIds.isEmpty() || 2 * informedIds.size() >= servingIds.size())) {
+                    && (awaitedIds.isEmpty() || informedIds.size() >= witnesses.computeWriteQuorumSize())) {
                   announced.complete(!currentIndexes.containsAll(servedIndexes));
                 }
               });
@@ -192,11 +190,12 @@ public final class NodeSynchronizer {
         .thenCompose(
             report ->
                 rollbackDetector
-                    .checkVersion(node.id(), report.version())
+                    .checkVersion(node.id(), report.processId(), report.version())
                     .thenApply(
-                        _ -> {
-                          seenLoadVersions.merge(
-                              node.id(), report.version().loadVersion(), Math::max);
+latest -> {
+if (latest.includesVersion(report.storedVersion())) {
+storedLoadVersions.merge(node.id(), report.storedVersion().loadVersion(), Math::max);
+}
                           return report;
                         }));
   }
@@ -217,20 +216,20 @@ public final class NodeSynchronizer {
             });
   }
 
-  /** Polls no node before the partitions are placed, because none could confirm the log. */
   private void pollUntilTrusted() {
     MetadataState state = consensus.getLocalState();
-    rollbackDetector.countConfirmations(state);
-    if (isLogTrusted() || state.rollback() != null) {
+    rollbackDetector.countConfirmations();
+    if (isLogTrusted()) {
       return;
     }
     if (rollbackDetector.needsLatestState()) {
       latestState.requestRun();
     }
+    boolean canConfirm = state.placement().isAssigned() && state.rollback() == null;
     List<NodeInfo> nodes =
         state.membership().nodes().values().stream()
             .filter(
-                node -> state.placement().isAssigned() && !rollbackDetector.hasConfirmed(node.id()))
+                node -> canConfirm && !rollbackDetector.hasConfirmed(node.id()))
             .toList();
     Duration interval =
         Comparators.max(STARTUP_POLL_INTERVAL, computeMinPollInterval(nodes.size()));
@@ -245,7 +244,7 @@ public final class NodeSynchronizer {
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {
     return rollbackDetector
-        .checkVersion(request.node().id(), request.version())
+        .checkVersion(request.node().id(), request.processId(), request.version())
         .thenCompose(state -> updateState(request, state))
         .thenCompose(state -> rollbackDetector.verifyAssignedState(request.version(), state))
         .thenApply(state -> createAssignment(request, state));

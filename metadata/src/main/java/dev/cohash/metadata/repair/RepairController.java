@@ -59,6 +59,7 @@ public final class RepairController {
   private final NodeRemovalPlanner removalPlanner;
   private final Duration gracePeriod;
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
+  private final WitnessPlanner witnessPlanner = new WitnessPlanner();
   private final OutageTracker outages = new OutageTracker();
   private CompletableFuture<?> publication = CompletableFuture.completedFuture(null);
   private long polledRevision = -1;
@@ -114,14 +115,21 @@ public final class RepairController {
   }
 
   /**
-   * Changes the cells only with a majority of verified coordinators. The others count confirmations
-   * over the nodes of the cells, and an empty node that is added to one could never give any.
+   * Changes the cells and the witnesses only with a majority of verified coordinators, since a
+   * restored one may have made a lagging one the leader. Unrecorded witnesses would follow the
+   * cells, so they are recorded first.
    */
   private CompletableFuture<CommandResult> submitCommand(Command command, Placement placement) {
-    if (command instanceof Command.ChangePlacement change
-        && !change.cells().equals(placement.cells())) {
+    if (command instanceof Command.ChangeWitnesses
+        || (command instanceof Command.ChangePlacement change
+            && !change.cells().equals(placement.cells()))) {
       return consensus
           .readVerifiedState(CONSENSUS_TIMEOUT)
+          .thenCompose(
+              state ->
+                  state.witnesses() == null && command instanceof Command.ChangePlacement
+                      ? consensus.submitCommand(new Command.RecordWitnesses(), CONSENSUS_TIMEOUT)
+                      : CompletableFuture.completedFuture(CommandResult.APPLIED))
           .thenCompose(_ -> consensus.submitCommand(command, CONSENSUS_TIMEOUT));
     }
     return consensus.submitCommand(command, CONSENSUS_TIMEOUT);
@@ -158,6 +166,7 @@ public final class RepairController {
             == state.catalog().partitionCount()) {
       commands.add(new Command.EndRestore());
     }
+    witnessPlanner.planChange(inventory, condition.lostNodeIds()).ifPresent(commands::add);
     commands.addAll(removalPlanner.planRemovals(inventory));
     return commands;
   }

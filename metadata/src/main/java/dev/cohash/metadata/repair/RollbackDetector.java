@@ -1,5 +1,8 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.metadata.state.Witnesses;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that a majority of the coordinators were restored from backups, which Raft cannot: a node
  * has then acted on a version that the log lacks. A coordinator trusts its log only after comparing
- * it with enough nodes to include one that saw the last acknowledged batch. Confined to the event
+ * it with a read quorum of its {@link Witnesses}. Confined to the event
  * loop, except {@link #isLogTrusted} and {@link #confirmLog}.
  */
 final class RollbackDetector {
@@ -28,15 +31,11 @@ final class RollbackDetector {
 
   private final Set<Integer> confirmingNodeIds = new HashSet<>();
 
-  /** The nodes that have reported a version without a placement, as an empty disk has. */
-  private final Set<Integer> emptyNodeIds = new HashSet<>();
+  /** By node id, the processes that have reported a version without a placement. */
+  private final Map<Integer, Long> emptyProcessIds = new HashMap<>();
 
   /** Whether a quorum has shown this process the log before the partitions were placed. */
   private boolean isFirstStart;
-
-  private CompletableFuture<Void> continuityCheck = CompletableFuture.completedFuture(null);
-  private boolean hasReportedEmptyNodes;
-  private boolean hasLoggedReplacedDirectory;
 
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
@@ -73,7 +72,7 @@ final class RollbackDetector {
    */
   CompletableFuture<MetadataState> verifyAssignedState(
       MetadataVersion version, MetadataState state) {
-    if (version.placementVersion() > 0 || !state.placement().isAssigned()) {
+    if (version.hasPlacement() || !state.placement().isAssigned()) {
       return CompletableFuture.completedFuture(state);
     }
     state.checkNoRollback();
@@ -90,17 +89,17 @@ final class RollbackDetector {
   }
 
   /** Returns a state that includes a node's version, or fails with 55000 if none exists. */
-  CompletableFuture<MetadataState> checkVersion(int nodeId, MetadataVersion version) {
+  CompletableFuture<MetadataState> checkVersion(int nodeId, long processId, MetadataVersion version) {
     MetadataState localState = consensus.getLocalState();
     CompletableFuture<MetadataState> state =
         localState.includesVersion(version)
             ? CompletableFuture.completedFuture(localState)
             : latestState.requestRun();
-    return state.thenCompose(latest -> compareVersion(nodeId, version, latest));
+    return state.thenCompose(latest -> compareVersion(nodeId, processId, version, latest));
   }
 
   private CompletableFuture<MetadataState> compareVersion(
-      int nodeId, MetadataVersion version, MetadataState state) {
+      int nodeId, long processId, MetadataVersion version, MetadataState state) {
     if (state.getClusterId() == 0) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster is being created");
     }
@@ -111,14 +110,23 @@ final class RollbackDetector {
               .formatted(nodeId, version.clusterId(), state.getClusterId()),
           "Check the node's coordinator addresses and data directory.");
     }
-    if (state.includesVersion(version) || state.rollback() != null) {
-      (version.placementVersion() > 0 ? confirmingNodeIds : emptyNodeIds).add(nodeId);
-      countConfirmations(state);
+    if (state.rollback() != null) {
+      // The log now has the evidence, until an operator accepts it.
+      contradictingVersion = MetadataVersion.NONE;
+      return CompletableFuture.completedFuture(state);
+    }
+    if (state.includesVersion(version)) {
+      if (version.hasPlacement()) {
+        confirmingNodeIds.add(nodeId);
+      } else {
+        emptyProcessIds.put(nodeId, processId);
+      }
+      countConfirmations();
       return CompletableFuture.completedFuture(state);
     }
     contradictingVersion = version;
     confirmingNodeIds.remove(nodeId);
-    emptyNodeIds.remove(nodeId);
+    emptyProcessIds.remove(nodeId);
     LoggerFactory.getLogger(RollbackDetector.class)
         .error("Node {} has seen {}, but the log ends at {}", nodeId, version, state.getVersion());
     return consensus
@@ -126,54 +134,43 @@ final class RollbackDetector {
         .thenCompose(_ -> latestState.requestRun());
   }
 
-  /**
-   * Half of the nodes learn of a batch before it is acknowledged, and at least two always do. A
-   * node that was added to an untrusted log is in no cell, and so does not count. An empty node
-   * counts only at the cluster's first start. Otherwise it may have been the witness of a batch,
-   * and the coordinators' own disks decide, once no node is left that could contradict them.
-   *
-   * <p>A replaced directory may also lack changes of the membership. Half of the later nodes may
-   * then include only one of this log's, so every node must report.
-   */
-  void countConfirmations(MetadataState state) {
+  /** Confirms the log if enough nodes have reported versions that the local state includes. */
+  void countConfirmations() {
+    MetadataState state = consensus.getLocalState();
     if (isConfirmed || !state.placement().isAssigned()) {
       return;
     }
-    Set<Integer> nodeIds = state.getServingNodeIds();
-    Set<Integer> reportingIds = Sets.union(confirmingNodeIds, emptyNodeIds);
-    int confirmedCount =
-        Sets.intersection(isFirstStart ? reportingIds : confirmingNodeIds, nodeIds).size();
-    boolean mayLackNodes = !isFirstStart && consensus.isDirectoryReplaced();
-    if (mayLackNodes && !reportingIds.containsAll(nodeIds)) {
-      logReplacedDirectory();
-    } else if (nodeIds.isEmpty()
-        || confirmedCount > nodeIds.size() / 2
-        || (!mayLackNodes && confirmedCount >= Math.max(1, nodeIds.size() - 1))) {
+    Witnesses witnesses = state.resolveWitnesses();
+    // A first start may be interrupted before the nodes store a version, but not after a table.
+    boolean isNewCluster = state.witnesses() == null && state.lastTableId() == 0;
+    if (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))
+        || (isNewCluster
+            && Sets.union(confirmingNodeIds, emptyProcessIds.keySet())
+                .containsAll(witnesses.nodeIds()))) {
       isConfirmed = true;
-    } else if (reportingIds.containsAll(nodeIds) && continuityCheck.isDone()) {
-      continuityCheck =
-          consensus.checkLogContinuity(CONSENSUS_TIMEOUT).thenAccept(this::recordContinuity);
     }
   }
 
-  private void logReplacedDirectory() {
-    if (!hasLoggedReplacedDirectory) {
-      hasLoggedReplacedDirectory = true;
-      LoggerFactory.getLogger(RollbackDetector.class)
-          .info(
-              "This directory is new or a copy, so its log needs a majority of confirmed coordinators or a report from every node. See \"After a majority was restored from backups\" in docs/operations.md");
-    }
-  }
-
-  private void recordContinuity(boolean isContinuous) {
-    if (isContinuous) {
-      isConfirmed = true;
-    } else if (!hasReportedEmptyNodes) {
-      hasReportedEmptyNodes = true;
+  /** Logs the witnesses for which the confirmation is waiting. */
+  void logMissingWitnesses() {
+    Witnesses witnesses = consensus.getLocalState().resolveWitnesses();
+    Set<Integer> missingIds =
+        Sets.filter(witnesses.listAllNodeIds(), nodeId -> !countsAsWitness(nodeId, witnesses));
+    if (!isConfirmed && !missingIds.isEmpty()) {
       LoggerFactory.getLogger(RollbackDetector.class)
           .warn(
-              "Nodes {} have empty disks, and the log may lack batches that only they saw: this directory is new or a copy, or another coordinator is down or has diverged. See \"After a majority was restored from backups\" in docs/operations.md",
-              Sets.difference(emptyNodeIds, confirmingNodeIds));
+              "No answer is exact until more than half of the {} nodes confirm the metadata from their disks. Nodes {} have not reported, and nodes {} have empty disks. If their disks are lost, run ACCEPT METADATA; see docs/operations.md",
+              witnesses.nodeIds().size(),
+              Sets.difference(missingIds, emptyProcessIds.keySet()),
+              Sets.intersection(missingIds, emptyProcessIds.keySet()));
     }
+  }
+
+  /** An empty disk may have been the one that stored a later version. */
+  private boolean countsAsWitness(int nodeId, Witnesses witnesses) {
+    Long emptyProcessId = emptyProcessIds.get(nodeId);
+    return confirmingNodeIds.contains(nodeId)
+        || (emptyProcessId != null
+            && (isFirstStart || witnesses.acceptedProcessIds().contains(emptyProcessId)));
   }
 }

@@ -31,6 +31,28 @@ public sealed interface Command {
 
   record RemoveNode(int nodeId) implements Command {}
 
+  /** A change of the {@link Witnesses}. Each first has the effect of {@link RecordWitnesses}. */
+  sealed interface ChangeWitnesses extends Command {}
+
+  /** Stores the serving nodes as the witnesses, unless the state has any. */
+  record RecordWitnesses() implements ChangeWitnesses {}
+
+  /** Has no effect unless the witnesses' catalog version is {@code expectedVersion}. */
+  record ProposeWitnesses(long expectedVersion, List<Integer> nodeIds) implements ChangeWitnesses {}
+
+  /** Completes the proposal with {@code expectedVersion}, which a write quorum has stored. */
+  record ActivateWitnesses(long expectedVersion) implements ChangeWitnesses {}
+
+  /** Removes a witness without a quorum, because an operator has given up its disk. */
+  record DropWitness(int nodeId) implements ChangeWitnesses {}
+
+  /**
+   * Replaces the witnesses without a quorum, and clears a recorded rollback, because an operator has accepted the log. Has no
+   * effect unless their catalog version is {@code expectedVersion}.
+   */
+  record ReplaceWitnesses(long expectedVersion, List<Integer> nodeIds, List<Long> acceptedProcessIds)
+      implements ChangeWitnesses {}
+
   record ChangeCatalog(long requestId, CatalogChange change) implements Command {}
 
   /** Commits a transaction that has neither rows nor a batch id. */

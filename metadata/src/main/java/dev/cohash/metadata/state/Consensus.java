@@ -23,15 +23,6 @@ public interface Consensus {
    */
   CompletableFuture<MetadataState> readVerifiedState(Duration timeout);
 
-  /**
-   * Completes with whether the coordinators' own disks show no sign of a restore: this one's
-   * directory is not a copy, and the local state includes the log of every coordinator.
-   */
-  CompletableFuture<Boolean> checkLogContinuity(Duration timeout);
-
-  /** Returns whether this process started on a new or copied directory of an existing cluster. */
-  boolean isDirectoryReplaced();
-
   /** Returns the state that this coordinator has applied. */
   MetadataState getLocalState();
 

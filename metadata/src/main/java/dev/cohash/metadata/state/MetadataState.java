@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision increases with every change
  * @param settings its cluster id is 0 until the cluster is created
  * @param lastTableId the highest table id ever assigned
+ * @param witnesses null until {@link Command.RecordWitnesses}, which formats 1 to 3 lack
  * @param transactions null in a snapshot of format 1 or 2
  * @param losses by partition index, the latest; null in a snapshot from before they existed
  * @param visibleVersion the load version that queries read while later ones are withheld, or null
@@ -41,6 +42,7 @@ public record MetadataState(
     FamilyRefresh familyRefresh,
     Placement placement,
     Membership membership,
+    @Nullable Witnesses witnesses,
     Staging staging,
     TransactionState transactions,
     Map<Integer, PartitionLoss> losses,
@@ -97,6 +99,13 @@ public record MetadataState(
     return Sets.difference(Set.copyOf(placement.getNodeIds()), membership.decommissionedNodeIds());
   }
 
+  /** Returns the recorded witnesses, or else the serving nodes. */
+  public Witnesses resolveWitnesses() {
+    return witnesses == null
+        ? new Witnesses(0, getServingNodeIds(), Set.of(), Set.of())
+        : witnesses;
+  }
+
   /** Fails with 57P03 until the partitions are placed. */
   public void checkPlaced() {
     if (!placement.isAssigned()) {
@@ -128,11 +137,12 @@ public record MetadataState(
     }
   }
 
-  /** Returns whether a node is decommissioned, and no cell or pending delta names it any more. */
+  /** Returns whether a node is decommissioned, and is in no cell, no holder and no witness. */
   public boolean canRemoveNode(int nodeId) {
     return membership.nodes().containsKey(nodeId)
         && membership.decommissionedNodeIds().contains(nodeId)
         && placement.findCellIndex(nodeId) < 0
+        && (witnesses == null || !witnesses.listAllNodeIds().contains(nodeId))
         && !staging.isHolder(nodeId);
   }
 
@@ -181,6 +191,7 @@ public record MetadataState(
         familyRefresh,
         placement,
         membership,
+        witnesses,
         staging,
         transactions,
         losses,

@@ -54,6 +54,7 @@ public final class MetadataStore {
           FamilyRefresh.NONE,
           Placement.UNASSIGNED,
           Membership.EMPTY,
+          null,
           Staging.EMPTY,
           TransactionState.EMPTY,
           Map.of(),
@@ -252,6 +253,7 @@ public final class MetadataStore {
           editor.registerNode(register.node(), register.processId());
       case Command.DecommissionNode(int nodeId) -> editor.decommissionNode(nodeId);
       case Command.RemoveNode(int nodeId) -> editor.removeNode(nodeId);
+      case Command.ChangeWitnesses change -> editor.changeWitnesses(change);
       case Command.ChangePlacement change -> editor.changePlacement(change);
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
       case Command.AddHolders addition -> editor.addHolders(addition.holders());

@@ -58,6 +58,7 @@ final class StateEditor {
   private FamilyRefresh familyRefresh;
   private Placement placement;
   private Membership membership;
+  private @Nullable Witnesses witnesses;
   private Staging staging;
   private TransactionState transactions;
   private Map<Integer, PartitionLoss> losses;
@@ -75,6 +76,7 @@ final class StateEditor {
     familyRefresh = state.familyRefresh();
     placement = state.placement();
     membership = state.membership();
+    witnesses = state.witnesses();
     staging = state.staging();
     transactions = state.transactions();
     losses = state.losses();
@@ -101,6 +103,7 @@ final class StateEditor {
         familyRefresh,
         placement,
         membership,
+        witnesses,
         staging,
         transactions,
         losses,
@@ -183,6 +186,14 @@ final class StateEditor {
               membership.decommissionedNodeIds(),
               Maps.filterKeys(membership.incarnations(), nodes::containsKey));
     }
+  }
+
+  void changeWitnesses(Command.ChangeWitnesses change) {
+    witnesses = original.resolveWitnesses().applyChange(change, catalogVersion + 1);
+    if (change instanceof Command.ReplaceWitnesses && witnesses.catalogVersion() > catalogVersion) {
+      rollback = null;
+    }
+    catalogVersion = Math.max(catalogVersion, witnesses.catalogVersion());
   }
 
   void changePlacement(Command.ChangePlacement command) {

@@ -1,5 +1,7 @@
 package dev.cohash.metadata.simulation;
 
+import dev.cohash.metadata.state.StateLimits;
+import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -35,12 +37,13 @@ final class SimulatedConsensus implements Consensus {
 
   /** The log, and the state after each of its entries. */
   static final class Log {
-    final MetadataStore store = new MetadataStore();
+    record Entry(Command command, LogHistory.CommandId id) {}
+
+    MetadataStore store = new MetadataStore();
+    Consumer<MetadataState> stateListener;
     private final List<MetadataState> states = new ArrayList<>(List.of(store.getState()));
-
-    private final Consumer<MetadataState> stateListener;
-
-    boolean isDirectoryReplaced;
+    private final List<Entry> entries = new ArrayList<>();
+    private long epochId = 1;
     boolean hasVerifiedMajority = true;
 
     Log(SimulatedTransport transport, Consumer<MetadataState> stateListener) {
@@ -50,8 +53,28 @@ final class SimulatedConsensus implements Consensus {
     }
 
     CommandResult appendCommand(Command command) {
-      CommandResult result =
-          store.applyCommand(Cbor.decodeValue(Cbor.encodeValue(command), Command.class));
+      return applyEntry(
+          new Entry(
+              Cbor.decodeValue(Cbor.encodeValue(command), Command.class),
+              new LogHistory.CommandId(epochId, entries.size())));
+    }
+
+    List<Entry> copyEntries() {
+      return List.copyOf(entries);
+    }
+
+    /** Replaces the log, and begins an epoch. No coordinator may be running. */
+    void restoreEntries(List<Entry> backup) {
+      store = new MetadataStore();
+      states.subList(1, states.size()).clear();
+      entries.clear();
+      epochId++;
+      backup.forEach(this::applyEntry);
+    }
+
+    private CommandResult applyEntry(Entry entry) {
+      CommandResult result = store.applyCommand(entry.command(), entry.id(), StateLimits.LOCAL);
+      entries.add(entry);
       states.add(store.getState());
       stateListener.accept(store.getState());
       return result;
@@ -99,16 +122,6 @@ final class SimulatedConsensus implements Consensus {
         ? readLatestState(timeout)
         : CompletableFuture.failedFuture(
             new SqlException(SqlState.CANNOT_CONNECT_NOW, "no verified majority"));
-  }
-
-  @Override
-  public boolean isDirectoryReplaced() {
-    return log.isDirectoryReplaced;
-  }
-
-  @Override
-  public CompletableFuture<Boolean> checkLogContinuity(Duration timeout) {
-    return CompletableFuture.completedFuture(!log.isDirectoryReplaced);
   }
 
   @Override

@@ -44,6 +44,7 @@ final class Reconciler {
   private static final int MAX_FETCHED_DELTA_COUNT = 32;
 
   private final ReplicationContext context;
+  private final long processId;
   private final EventLoop eventLoop;
   private final PartitionCopier copier;
   private final BackupSource backupSource;
@@ -53,7 +54,9 @@ final class Reconciler {
   private final ReplicaRetirement retirement;
   private final Set<Integer> failedIndexes = new HashSet<>();
   private NodeAssignment assignment;
-  private MetadataVersion storedVersion;
+
+  /** Set by the disk thread, so that it does not wait for the rest of a slow pass. */
+  private volatile MetadataVersion storedVersion;
 
   /** The store shows a change before it is on stable storage; reports must not. */
   private Map<Integer, Long> durableContentIds = Map.of();
@@ -69,11 +72,13 @@ final class Reconciler {
    */
   Reconciler(
       ReplicationContext context,
+      long processId,
       BackupSource backupSource,
       Runnable refreshRequester,
       LongConsumer versionListener) {
     this.versionListener = versionListener;
     this.context = context;
+    this.processId = processId;
     this.backupSource = backupSource;
     this.refreshRequester = refreshRequester;
     eventLoop = context.getEventLoop();
@@ -116,7 +121,9 @@ final class Reconciler {
   NodeReport createReport() {
     List<ReplicaProgress> replicas = compareReplicas();
     return new NodeReport(
+        processId,
         assignment.version(),
+        storedVersion,
         replicas.stream().mapToInt(ReplicaProgress::getPartitionIndex).toArray(),
         replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray(),
         retirement.findUnassignedReplicas(assignment),
@@ -229,6 +236,7 @@ final class Reconciler {
                 // After a restart, this keeps a lagging coordinator from undoing the pass.
                 if (!isVersionStored) {
                   context.storage().writeVersion(version);
+                  storedVersion = version;
                 }
                 applier.dropUnassignedData(retiredIndexes);
                 if (applier.applyStagedDeltas(
@@ -245,7 +253,6 @@ final class Reconciler {
         .handle(
             (_, failure) -> {
               if (failure == null) {
-                storedVersion = version;
                 durableContentIds = new HashMap<>(context.storage().getContentIds());
                 durableContentIds.keySet().removeAll(copyingIndexes);
                 startCatchUp(passAssignment, copyingIndexes);

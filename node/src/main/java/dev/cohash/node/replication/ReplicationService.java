@@ -90,7 +90,7 @@ public final class ReplicationService implements AutoCloseable {
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
     BackupSource backupSource = new BackupSource();
     reconciler =
-        new Reconciler(context, backupSource, this::refreshAndApply, this::recordServableVersion);
+        new Reconciler(context, processId, backupSource, this::refreshAndApply, this::recordServableVersion);
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);

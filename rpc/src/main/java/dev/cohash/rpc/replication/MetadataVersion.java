@@ -24,6 +24,11 @@ public record MetadataVersion(
     this(clusterId, placementVersion, catalogVersion, loadVersion, null);
   }
 
+  /** Returns false for an empty disk, and until the cluster's partitions are placed. */
+  public boolean hasPlacement() {
+    return placementVersion > 0;
+  }
+
   /**
    * Returns whether no counter is below that of {@code other}. This orders only the versions of one
    * log; {@code MetadataState.includesVersion} tells whether a version belongs to a log.

@@ -8,7 +8,9 @@ import java.util.Set;
 /**
  * The state of a node's replicas on stable storage.
  *
+ * @param processId as in {@link AssignmentRequest}
  * @param version the newest on which the node has acted
+ * @param storedVersion the newest that the node would report after a restart
  * @param partitionIndexes the assigned replicas, in ascending order
  * @param loadVersions for each, a load version up to which it has every batch, or {@link #UNKNOWN}
  * @param unassignedContentIds of the stored replicas that are not assigned, by partition index
@@ -16,7 +18,9 @@ import java.util.Set;
  * @param hasWriteFailure whether its disk was recently full or failing
  */
 public record NodeReport(
+    long processId,
     MetadataVersion version,
+    MetadataVersion storedVersion,
     int[] partitionIndexes,
     long[] loadVersions,
     Map<Integer, Long> unassignedContentIds,

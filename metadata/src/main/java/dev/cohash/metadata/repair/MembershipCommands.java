@@ -1,0 +1,128 @@
+package dev.cohash.metadata.repair;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.Witnesses;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.replication.NodeReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The operator's commands that may give up {@link Witnesses} without a quorum of them. Methods
+ * block, need a Raft majority but no confirmed log, and return their notices. Thread-safe.
+ *
+ * @param confirmation tests, within a timeout, that the local state has every acknowledged batch
+ * @param inventorySupplier polls every node
+ */
+public record MembershipCommands(
+    Consensus consensus,
+    Predicate<Duration> confirmation,
+    Supplier<ReplicaInventory> inventorySupplier) {
+  private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Long enough for an election, and for running nodes to confirm a restarted coordinator. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Decommissions a node. An unconfirmed log also stops waiting for that node's disk. */
+  public List<String> decommissionNode(int nodeId) {
+    submitCommand(new Command.RecordWitnesses());
+    MetadataState state = submitCommand(new Command.DecommissionNode(nodeId));
+    if (!state.resolveWitnesses().listAllNodeIds().contains(nodeId)
+        || confirmation.test(CONFIRMATION_TIMEOUT)) {
+      return List.of();
+    }
+    state = submitCommand(new Command.DropWitness(nodeId));
+    return logNotice(
+        state.resolveWitnesses().listAllNodeIds().contains(nodeId)
+            ? "no node but node %d can confirm the metadata; to continue without it, run ACCEPT METADATA"
+                .formatted(nodeId)
+            : "the metadata is not confirmed, and no longer waits for node %d; a batch after load version %d that only decommissioned nodes know of is lost"
+                .formatted(nodeId, state.getLoadVersion()));
+  }
+
+  /**
+   * Declares that the log is current, and makes the running nodes its witnesses. Has no effect if
+   * batches can be acknowledged without that. Fails with 55000 if a running node has a version that
+   * the log lacks, or if none runs.
+   */
+  public List<String> acceptMetadata() {
+    boolean isConfirmed = confirmation.test(CONFIRMATION_TIMEOUT);
+    ReplicaInventory inventory = inventorySupplier.get();
+    checkNoLaterVersion(inventory);
+    Witnesses witnesses = inventory.state().resolveWitnesses();
+    Set<Integer> nodeIds = inventory.findWritableNodeIds();
+    if (isConfirmed && witnesses.hasWriteQuorum(nodeIds::contains)) {
+      return List.of("the nodes have confirmed the metadata; nothing changed");
+    }
+    if (nodeIds.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "no running node can store the accepted metadata version",
+          "Start the nodes, those whose disks are lost with empty directories.");
+    }
+    List<Long> emptyProcessIds =
+        inventory.reports().values().stream()
+            .filter(report -> !report.version().hasPlacement())
+            .map(NodeReport::processId)
+            .toList();
+    MetadataState state =
+        submitCommand(
+            new Command.ReplaceWitnesses(
+                witnesses.catalogVersion(), List.copyOf(nodeIds), emptyProcessIds));
+    if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
+        || !confirmation.test(CONSENSUS_TIMEOUT)) {
+      consensus.getLocalState().checkNoRollback();
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a node or a coordinator stopped, or the membership changed, during ACCEPT METADATA",
+          "Repeat the statement.");
+    }
+    return logNotice(
+        "accepted load version %d as the latest, with %d running nodes, %d of them empty; absent nodes: %s"
+            .formatted(
+                state.getLoadVersion(),
+                nodeIds.size(),
+                emptyProcessIds.size(),
+                Sets.difference(witnesses.listAllNodeIds(), nodeIds)));
+  }
+
+  private void checkNoLaterVersion(ReplicaInventory inventory) {
+    MetadataState state = consensus.getLocalState();
+    Set<Integer> nodeIds =
+        Maps.filterValues(inventory.reports(), report -> !state.includesVersion(report.version()))
+            .keySet();
+    if (!nodeIds.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the metadata ends at load version %d, and nodes %s have a version that it lacks"
+              .formatted(state.getLoadVersion(), nodeIds),
+          "Restore the newest coordinator disk; see docs/operations.md.");
+    }
+  }
+
+  /** Returns a state that includes {@code command}. */
+  private MetadataState submitCommand(Command command) {
+    MetadataState state =
+        Futures.awaitResult(
+            consensus
+                .submitCommand(command, CONSENSUS_TIMEOUT)
+                .thenCompose(_ -> consensus.readLatestState(CONSENSUS_TIMEOUT)));
+    state.checkNoRollback();
+    return state;
+  }
+
+  private static List<String> logNotice(String notice) {
+    LoggerFactory.getLogger(MembershipCommands.class).warn("Operator's command: {}", notice);
+    return List.of(notice);
+  }
+}

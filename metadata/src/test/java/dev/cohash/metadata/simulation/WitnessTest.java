@@ -1,0 +1,124 @@
+package dev.cohash.metadata.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.metadata.state.Command;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which nodes confirm the log of restarted coordinators, and which acknowledge a batch. */
+class WitnessTest {
+  private static final Duration OBSERVATION_DURATION = Duration.ofSeconds(20);
+
+  private SimulatedCluster cluster;
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, false", "3, 1, true", "4, 1, true", "4, 2, false", "5, 2, true"})
+  void restartNeedsMoreThanHalfOfTheDisks(int nodeCount, int lostCount, boolean expected) {
+    startCluster(nodeCount);
+    IntStream.range(0, lostCount).forEach(cluster::stopNode);
+    restartCoordinators();
+    assertLogTrusted(expected);
+
+    IntStream.range(0, lostCount).forEach(this::startWipedNode);
+    restartCoordinators();
+    assertLogTrusted(expected);
+  }
+
+  @Test
+  void nodesThatWereRefilledConfirmTheLog() {
+    startCluster(2);
+    IntStream.range(0, 2).forEach(this::startWipedNode);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+
+    restartCoordinators();
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void oneOfTwoNodesConfirmsOnlyAfterTheOtherIsDropped() {
+    startCluster(2);
+    startWipedNode(1);
+    restartCoordinators();
+    cluster.startNode(2);
+    assertLogTrusted(false);
+
+    cluster.log.appendCommand(new Command.DropWitness(1));
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void acceptanceDoesNotCoverALaterEmptyDisk() {
+    startCluster(2);
+    IntStream.range(0, 2).forEach(this::startWipedNode);
+    restartCoordinators();
+    assertLogTrusted(false);
+    List<Long> processIds =
+        IntStream.range(0, 2)
+            .mapToObj(id -> cluster.getState().membership().getIncarnation(id).processId())
+            .toList();
+    cluster.log.appendCommand(new Command.ReplaceWitnesses(0, List.of(0, 1), processIds));
+    assertLogTrusted(true);
+
+    IntStream.range(0, 2).forEach(this::startWipedNode);
+    restartCoordinators();
+    assertLogTrusted(false);
+  }
+
+  @Test
+  void leaderPlacesNoNodeWithoutAVerifiedMajority() {
+    startCluster(2);
+    cluster.log.hasVerifiedMajority = false;
+    cluster.startNode(2);
+    assertLogTrusted(true);
+    assertThat(cluster.getState().getServingNodeIds()).containsExactlyInAnyOrder(0, 1);
+
+    cluster.log.hasVerifiedMajority = true;
+    cluster.runUntil(
+        () -> cluster.getState().getServingNodeIds().contains(2), OBSERVATION_DURATION);
+  }
+
+  @Test
+  void addedNodesCountOnceHalfOfThePreviousOnesHaveStoredTheChange() {
+    startCluster(2);
+    cluster.stopNode(0);
+    cluster.disks.get(1).failWritesAfter(0, () -> {});
+    IntStream.range(2, 4).forEach(cluster::startNode);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    IntStream.range(0, 2).forEach(cluster::decommissionNode);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    assertThat(cluster.getState().witnesses().nodeIds()).containsExactly(0, 1);
+
+    cluster.disks.get(1).allowWrites();
+    cluster.runUntil(cluster::isConverged, Duration.ofMinutes(2));
+    assertThat(cluster.getState().witnesses().nodeIds()).containsExactly(2, 3);
+    cluster.stopNode(1);
+    restartCoordinators();
+    assertLogTrusted(true);
+  }
+
+  private void startCluster(int nodeCount) {
+    cluster =
+        new SimulatedCluster(
+            1, new SimulatedCluster.Settings(nodeCount, 4, 2, Duration.ofMinutes(10), 1));
+  }
+
+  private void restartCoordinators() {
+    IntStream.range(0, SimulatedCluster.COORDINATOR_COUNT).forEach(cluster::startCoordinator);
+  }
+
+  private void startWipedNode(int nodeId) {
+    cluster.disks.remove(nodeId);
+    cluster.startNode(nodeId);
+  }
+
+  private void assertLogTrusted(boolean expected) {
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    assertThat(cluster.coordinators.get(0).submitter().publisher().synchronizer().isLogTrusted())
+        .isEqualTo(expected);
+  }
+}
