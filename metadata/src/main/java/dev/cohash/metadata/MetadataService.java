@@ -230,6 +230,7 @@ public final class MetadataService implements AutoCloseable {
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */
   public List<String> changeCatalog(CatalogChange change) {
     CommandResult result = submitCommand(new Command.ChangeCatalog(random.nextLong(), change));
+    announceChange();
     return ((CommandResult.Applied) result).notices();
   }
 
@@ -249,6 +250,7 @@ public final class MetadataService implements AutoCloseable {
   /** Commits a transaction that has neither rows nor a batch id. */
   public void commitSchemaChanges(TransactionChanges changes) {
     submitCommand(new Command.CommitSchemaChanges(random.nextLong(), changes));
+    announceChange();
   }
 
   /** Fails with 55000 or 57P03 unless {@code read} may be the basis of a write. */
@@ -400,7 +402,7 @@ public final class MetadataService implements AutoCloseable {
 
   /** See {@link MembershipCommands#acceptMetadata}. */
   public List<String> acceptMetadata() {
-    checkQuorum();
+    Futures.awaitResult(consensus.readLatestState(WRITE_TIMEOUT)).checkPlaced();
     return membershipCommands.acceptMetadata();
   }
 
@@ -519,6 +521,11 @@ public final class MetadataService implements AutoCloseable {
             });
   }
 
+  /** Lets the witnesses store a change without rows, but does not fail if too few of them run. */
+  private void announceChange() {
+    Futures.awaitResult(publisher.announceLatestVersion().exceptionally(_ -> null));
+  }
+
   private ReplicaInventory pollInventory() {
     return Futures.awaitResult(Futures.composeOn(eventLoop, synchronizer::requestInventory));
   }
@@ -526,7 +533,8 @@ public final class MetadataService implements AutoCloseable {
   /** Returns whether the local state now includes everything that was acknowledged. */
   private boolean confirmState(Duration timeout) {
     return Futures.awaitResult(readVerifiedState(timeout).handle((_, failure) -> failure == null))
-        && synchronizer.isLogTrusted();
+        && synchronizer.isLogTrusted()
+        && !store.getState().isFirstStart();
   }
 
   /** Fails before anything is written, with 57P03 or 55000, if no write could succeed. */
@@ -539,6 +547,10 @@ public final class MetadataService implements AutoCloseable {
       store.getState().checkNoRollback();
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW, "a data node has seen metadata that this coordinator lacks");
+    }
+    if (store.getState().isFirstStart()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "the cluster is starting: too few nodes have stored its version");
     }
   }
 

@@ -219,8 +219,14 @@ final class StatementExecutor {
           new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
       case Statement.DecommissionNode(int nodeId) -> {
         checkWritable(AccessLevel.ADMIN, "DECOMMISSION NODE", execution);
-        metadata.decommissionNode(nodeId);
+        sendNotices(metadata.decommissionNode(nodeId), List.of());
         yield new Command("DECOMMISSION NODE");
+      }
+      case Statement.AcceptMetadata _ -> {
+        checkWritable(AccessLevel.ADMIN, "ACCEPT METADATA", execution);
+        transaction.checkNoBlock("ACCEPT METADATA");
+        sendNotices(metadata.acceptMetadata(), List.of());
+        yield new Command("ACCEPT METADATA");
       }
       case Statement.DiscardPartitions(List<Integer> partitionIndexes) -> {
         checkWritable(AccessLevel.ADMIN, "DISCARD LOST PARTITIONS", execution);

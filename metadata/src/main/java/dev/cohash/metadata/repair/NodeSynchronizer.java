@@ -150,7 +150,7 @@ public final class NodeSynchronizer {
                 }
                 if (awaitedIds.remove(sync.getKey())
                     && failure == null
-                    && report.storedVersion().loadVersion() >= state.getLoadVersion()) {
+                    && report.storedVersion().includesVersion(state.getVersion())) {
                   informedIds.add(sync.getKey());
                 }
                 if (awaitedReplicaCounts.isEmpty()

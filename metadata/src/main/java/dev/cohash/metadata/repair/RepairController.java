@@ -116,8 +116,7 @@ public final class RepairController {
 
   /**
    * Changes the cells and the witnesses only with a majority of verified coordinators, since a
-   * restored one may have made a lagging one the leader. Unrecorded witnesses would follow the
-   * cells, so they are recorded first.
+   * restored one may have made a lagging one the leader.
    */
   private CompletableFuture<CommandResult> submitCommand(Command command, Placement placement) {
     if (command instanceof Command.ChangeWitnesses
@@ -125,11 +124,6 @@ public final class RepairController {
             && !change.cells().equals(placement.cells()))) {
       return consensus
           .readVerifiedState(CONSENSUS_TIMEOUT)
-          .thenCompose(
-              state ->
-                  state.witnesses() == null && command instanceof Command.ChangePlacement
-                      ? consensus.submitCommand(new Command.RecordWitnesses(), CONSENSUS_TIMEOUT)
-                      : CompletableFuture.completedFuture(CommandResult.APPLIED))
           .thenCompose(_ -> consensus.submitCommand(command, CONSENSUS_TIMEOUT));
     }
     return consensus.submitCommand(command, CONSENSUS_TIMEOUT);
@@ -138,6 +132,7 @@ public final class RepairController {
   private boolean isPollDue(MetadataState state) {
     boolean isActive =
         state.revision() != polledRevision
+            || state.witnesses() == null
             || removalPlanner.hasPendingRemoval()
             || state.placement().partitions().stream().anyMatch(PartitionPlacement::isMoving);
     Duration interval =
@@ -149,6 +144,10 @@ public final class RepairController {
 
   private List<Command> planCommands(ReplicaInventory inventory) {
     MetadataState state = inventory.state();
+    if (state.witnesses() == null) {
+      // Until they are recorded, a change of the cells would change them without a quorum.
+      return witnessPlanner.planChange(inventory, Set.of()).stream().toList();
+    }
     refresher.startRoundIfDue(inventory);
     lastReports.putAll(inventory.reports());
     lastReports.keySet().retainAll(state.membership().nodes().keySet());

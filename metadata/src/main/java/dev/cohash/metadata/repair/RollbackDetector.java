@@ -34,7 +34,7 @@ final class RollbackDetector {
   /** By node id, the processes that have reported a version without a placement. */
   private final Map<Integer, Long> emptyProcessIds = new HashMap<>();
 
-  /** Whether a quorum has shown this process the log before the partitions were placed. */
+  /** Whether a quorum has shown this process the log of an incomplete first start. */
   private boolean isFirstStart;
 
   private volatile boolean isConfirmed;
@@ -57,12 +57,12 @@ final class RollbackDetector {
 
   /** Records a state that a quorum has confirmed as the latest. */
   void recordLatestState(MetadataState state) {
-    isFirstStart |= !state.placement().isAssigned();
+    isFirstStart |= state.isFirstStart();
   }
 
   /** Returns whether {@link #recordLatestState} could still find that the cluster is new. */
   boolean needsLatestState() {
-    return !isFirstStart && !consensus.getLocalState().placement().isAssigned();
+    return !isFirstStart && consensus.getLocalState().isFirstStart();
   }
 
   /**
@@ -141,12 +141,7 @@ final class RollbackDetector {
       return;
     }
     Witnesses witnesses = state.resolveWitnesses();
-    // A first start may be interrupted before the nodes store a version, but not after a table.
-    boolean isNewCluster = state.witnesses() == null && state.lastTableId() == 0;
-    if (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))
-        || (isNewCluster
-            && Sets.union(confirmingNodeIds, emptyProcessIds.keySet())
-                .containsAll(witnesses.nodeIds()))) {
+    if (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))) {
       isConfirmed = true;
     }
   }

@@ -76,6 +76,14 @@ public record VersionPublisher(
         .confirmCopies(loadVersion);
   }
 
+  /** Completes when the witnesses have stored the latest version, or one poll of them has ended. */
+  public CompletableFuture<Void> announceLatestVersion() {
+    return consensus
+        .readLatestState(POLL_TIMEOUT)
+        .thenCompose(state -> synchronizer.announceCommit(state, List.of(), POLL_TIMEOUT))
+        .thenAccept(_ -> {});
+  }
+
   private CompletableFuture<Void> publishWhenApplied(MetadataState state, long startNanos) {
     return synchronizer
         .announceCommit(state, List.of(REPLICATED_PARTITION_INDEX), POLL_TIMEOUT)

@@ -22,7 +22,7 @@ final class WitnessPlanner {
     Witnesses witnesses = state.resolveWitnesses();
     Set<Integer> initializedIds = findNodes(inventory, MetadataVersion::hasPlacement);
     if (state.witnesses() == null) {
-      return witnesses.hasReadQuorum(initializedIds::contains)
+      return !state.isFirstStart() || witnesses.hasReadQuorum(initializedIds::contains)
           ? Optional.of(new Command.RecordWitnesses())
           : Optional.empty();
     }

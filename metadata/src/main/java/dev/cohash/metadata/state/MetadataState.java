@@ -106,6 +106,14 @@ public record MetadataState(
         : witnesses;
   }
 
+  /**
+   * Returns whether the first start is incomplete. It ends when a read quorum of the nodes has
+   * stored a version, so that the cluster can confirm its log after a restart.
+   */
+  public boolean isFirstStart() {
+    return !placement.isAssigned() || (witnesses == null && lastTableId == 0);
+  }
+
   /** Fails with 57P03 until the partitions are placed. */
   public void checkPlaced() {
     if (!placement.isAssigned()) {

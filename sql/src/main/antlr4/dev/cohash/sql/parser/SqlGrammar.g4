@@ -55,6 +55,7 @@ statement
     | DECOMMISSION NODE NUMBER                                                     # decommission
     | DISCARD ALL                                                                  # discard
     | DISCARD LOST PARTITIONS NUMBER (',' NUMBER)*                                 # discardPartitions
+    | ACCEPT METADATA                                                              # acceptMetadata
     | ACCEPT PARTITIONS NUMBER (',' NUMBER)*                                       # acceptPartitions
     | BACKUP TO string                                                             # backup
     | RESTORE FROM string                                                          # restore
@@ -266,7 +267,7 @@ unreservedKeyword
     | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING
     | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
-    | ZONE | ACCEPT | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
+    | ZONE | ACCEPT | METADATA | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     | ADMIN | OPTION | REVOKE | SCHEMA

@@ -177,6 +177,7 @@ final class CommandBuilder {
       case SqlGrammar.RestoreContext restore ->
           new Statement.Restore(Tokens.readString(restore.string()));
       case SqlGrammar.PurgeContext _ -> new Statement.Purge();
+      case SqlGrammar.AcceptMetadataContext _ -> new Statement.AcceptMetadata();
       case SqlGrammar.AcceptPartitionsContext accept ->
           new Statement.AcceptPartitions(readDistinctIntegers(accept.NUMBER()));
       case SqlGrammar.DiscardContext _ -> new Statement.Discard();

@@ -149,6 +149,8 @@ public sealed interface Statement {
 
   record DiscardPartitions(List<Integer> partitionIndexes) implements Statement {}
 
+  record AcceptMetadata() implements Statement {}
+
   record AcceptPartitions(List<Integer> partitionIndexes) implements Statement {}
 
   record Backup(String directory) implements Statement {}

@@ -61,6 +61,7 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
           Category.TRANSACTION_END;
       case Command.Utility(Statement.ChangeRoles _),
           Command.Utility(Statement.DecommissionNode _),
+          Command.Utility(Statement.AcceptMetadata _),
           Command.Utility(Statement.DiscardPartitions _),
           Command.Utility(Statement.Backup _),
           Command.Utility(Statement.Restore _),
