@@ -53,3 +53,14 @@ With [types](estimate-types.md), such a value is NULL beside its bounds. These t
 | `CoverageSweepTest.estimatesRowsThatAreNoPlainSample`, `UnseenRowCoverageTest`, `WindowCoverageTest`, `HeldGroupsTest` | No estimate is required of first rows, of outer, anti and triple self-joins, or of a threshold on a running share of sampled groups. | Every query of `first_rows`, `self_joins` and `broadcast_joins` is now judged for bias, at 10% instead of 25%. |
 | `ApproximateAnswerTest` | A wide maximum, an unscaled count of named keys and an unmet `FILTER` are NULL, with the same bounds. | As strict |
 | `StageSchedulerTest` | The mock's size error has the hint of a real one. | As strict; a case for the limit of one value is new. |
+
+## Tests of the automatic recovery that [witnesses](witnesses.md) replaced
+
+The author of the change wrote this section.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `copied_log_omits_added_nodes.py` | The insertion may end with an `08007` that names `ACCEPT METADATA` | It required an acknowledgement that no rule can make safe. Acknowledged rows must still be in every exact answer, and the control must be acknowledged. |
+| `DivergedLogTest`: the two restarts with half or all of the disks wiped | They assert that the log is not confirmed, and then recover with `acceptMetadata` | The recovery that they required is the bug of `rolled_back_disk_is_exact_after_wipe.py`. The final assertions remain. |
+| `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Only the case of the undetected copy remains | Every copy is now undetected. |
+| `ReplacedDirectoryTest`, `CopyDetectorTest` | Replaced by `WitnessTest` and `RestoredLogSimulationTest` | One node of two no longer confirms any log. Three of four now confirm a copy, which the simulation shows to be safe. |

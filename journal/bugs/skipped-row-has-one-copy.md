@@ -5,5 +5,5 @@
 - **Cause.** [The confirmation](k11-acknowledged-with-one-copy.md) covers a batch's own deltas, and the retry has none.
 - **Fix.** Before its commit, a batch confirms the pending deltas of each batch whose keys overlap those that it skipped (`WriteConfirmer`); after 60 s it fails with 40001.
 - **Cost.** One confirmation for each such batch and coordinator.
-- **Not covered.** A statement that [omits a row](omitted-row-has-one-copy.md) because a query saw it, as with `WHERE NOT EXISTS`.
+- **Fixed later.** A statement that [omits a row](omitted-row-has-one-copy.md) because a query saw it, as with `WHERE NOT EXISTS`.
 - **Tests.** `skipped_row_has_one_copy.py`, `LoadBatchTest`.

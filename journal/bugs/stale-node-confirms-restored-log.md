@@ -10,3 +10,5 @@
 - **Cost.** After a majority of the coordinators is restored or emptied, each node must be started, with an empty directory if need be, or decommissioned. With two nodes, an empty one must be decommissioned.
 - **[What remains](restored-log-omits-added-nodes.md).** The earlier rule still applies to what `CopyDetector` cannot recognize: a file system snapshot, and a copy of a format 1 or 2 directory without its modification times. It also applies to a log without any table.
   If no node of the log retains any later version and the added ones stay down, the running disks equal those of a cluster that was only moved.
+
+The detection of copies was later deleted, in favor of [recorded witnesses](../witnesses.md).

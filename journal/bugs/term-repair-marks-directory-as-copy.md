@@ -6,3 +6,5 @@
 - **Fix.** The repair leaves `caught-up` unchanged and creates `lost-vote`, which has the same effect on voting. `RecoveryGuard` deletes it once the log has caught up.
 - **Rejected.** Deleting `verified` with the marker: a copy of that directory could then go undetected.
 - **Tests.** `CopyDetectorTest.directoryStaysOriginalDuringAndAfterTheRepairOfItsTermFile`, and `term_repair_marks_directory_as_copy.py`.
+
+The detection of copies was later deleted, in favor of [recorded witnesses](../witnesses.md).

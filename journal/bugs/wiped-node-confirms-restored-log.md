@@ -20,3 +20,5 @@ Empty nodes still count in two cases, since the cluster could otherwise never st
 
 - **Tests.** Four cases of `DivergedLogTest`, two of which failed before, and the script `wiped_node_confirms_restored_log.py`.
 - **Cost.** After a majority of the coordinators restarts, empty nodes count as down until all nodes have reported or are decommissioned.
+
+The detection of copies was later deleted, in favor of [recorded witnesses](../witnesses.md).

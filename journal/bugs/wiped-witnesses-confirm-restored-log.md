@@ -33,3 +33,5 @@ A snapshot of a file system restores the change times too, and so does, in effec
 2. The cluster loses power at the time of that snapshot, and the same nodes are wiped.
 
 After a snapshot, every disk is the same in both, so no program can tell them apart. The second must recover by itself, so the first does too. Only the rejected first alternative avoids that.
+
+The detection of copies was later deleted, in favor of [recorded witnesses](../witnesses.md).

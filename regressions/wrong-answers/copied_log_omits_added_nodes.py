@@ -1,9 +1,9 @@
 """P1, P4, FAIL-8: a restored log is never exact, also if only added nodes saw the later batches.
 
-Both nodes fail, two are added, and 200 rows are acknowledged. The coordinator then starts from a copy of its directory
+Both nodes fail, two are added, and 200 rows are inserted. The coordinator then starts from a copy of its directory
 that precedes the failure, with only the two original nodes.
 
-Expected: no exact answer omits the acknowledged rows.
+Expected: no exact answer omits acknowledged rows. The insertion may end with 08007, since no original node knows of it.
 With the bug, every node of the log confirms it, since none of them has seen a later version.
 --control keeps the original nodes running during the load.
 """
@@ -49,7 +49,13 @@ with start_cluster(2, 8, 1) as cluster:
             for node in original_nodes:
                 cluster.kill_process(node)
         cluster.run_command("add-nodes", 2)
-        connection.execute("INSERT INTO sales SELECT id FROM generate_series(1, 200) id")
+        try:
+            connection.execute("INSERT INTO sales SELECT id FROM generate_series(1, 200) id")
+            allowed_counts = {200}
+        except psycopg.errors.TransactionResolutionUnknown as error:
+            if IS_CONTROL or "ACCEPT METADATA" not in error.diag.message_hint:
+                raise
+            allowed_counts = {0, 200}
     cluster.kill_process(coordinator, wipe=True)
     for node in cluster.list_processes("node")[0 if IS_CONTROL else 2 :]:
         cluster.kill_process(node)
@@ -59,4 +65,4 @@ with start_cluster(2, 8, 1) as cluster:
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while (answer := fetch_answer(cluster))[0] != "exact" and time.monotonic() < deadline:
         time.sleep(0.5)
-    report_result(answer[0] != "exact" or answer[1] == 200, f"200 rows were acknowledged; the answer is {answer}")
+    report_result(answer[0] != "exact" or answer[1] in allowed_counts, f"{allowed_counts=}; the answer is {answer}")

@@ -12,7 +12,7 @@ import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.request.RemovalMeasurement;
 import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.routing.BatchRouter;
-import dev.cohash.load.routing.SkippedRowCheck;
+import dev.cohash.load.routing.ReadRowCheck;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.load.staging.DeltaBuilder;
@@ -90,7 +90,7 @@ final class BatchCommitter {
   /** Starts over while replicas refuse, since they may have a later version or take new deltas. */
   LoadResult commitBatch() {
     if (!request.isResend()) {
-      new SkippedRowCheck(context, contents).confirmCopies();
+      new ReadRowCheck(context).confirmSkippedKeys(contents);
     }
     Stopwatch sinceRefusal = Stopwatch.createUnstarted();
     while (true) {

@@ -438,11 +438,7 @@ public final class LoadBatch implements AutoCloseable {
    */
   private void awaitCheckedVersion() {
     CompletableFuture<Void> visibility = context.metadata().awaitLastKnownVersion();
-    BlockingQueue<Boolean> completions = new LinkedBlockingQueue<>();
-    var _ = visibility.whenComplete((_, _) -> completions.add(true));
-    while (!visibility.isDone()) {
-      var _ = context.awaitCompletions(completions);
-    }
+    context.awaitCompletion(visibility);
     if (visibility.isCompletedExceptionally()) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,

@@ -1,5 +1,7 @@
 package dev.cohash.load;
 
+import dev.cohash.load.routing.ReadRowCheck;
+import java.util.Set;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
@@ -88,6 +90,11 @@ public final class LoadService implements AutoCloseable {
       List<Integer> partitionIndexes, BooleanSupplier isCancelled) {
     return new PartitionDiscarder(createContext(this::submitTask, isCancelled), partitionIndexes)
         .discardPartitions();
+  }
+
+  /** See {@link ReadRowCheck#confirmTables}. */
+  public void confirmReadTables(Set<Integer> tableIds, long loadVersion, BooleanSupplier isCancelled) {
+    new ReadRowCheck(createContext(this::submitTask, isCancelled)).confirmTables(tableIds, loadVersion);
   }
 
   /** Declares discarded partitions complete, and returns the notices. */

@@ -1,5 +1,7 @@
 package dev.cohash.metadata;
 
+import dev.cohash.metadata.repair.ReadConfirmer;
+import dev.cohash.rpc.replication.FindDeltas;
 import dev.cohash.metadata.repair.MembershipCommands;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
@@ -33,7 +35,6 @@ import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
 import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.repair.VersionPublisher;
-import dev.cohash.metadata.repair.WriteConfirmer;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.MetadataState;
@@ -80,7 +81,6 @@ public final class MetadataService implements AutoCloseable {
   private final NodeSynchronizer synchronizer;
   private final OpenBatches openBatches;
   private final VersionPublisher publisher;
-  private final WriteConfirmer writeConfirmer;
   private final VersionLeaseSender leaseSender;
   private final QuorumMonitor quorumMonitor;
   private final MembershipCommands membershipCommands;
@@ -97,7 +97,6 @@ public final class MetadataService implements AutoCloseable {
         () -> synchronizer.isLogTrusted() || store.getState().rollback() != null);
     confirmLogWithCoordinators();
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
-    writeConfirmer = new WriteConfirmer(store, publisher);
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
     quorumMonitor = new QuorumMonitor(eventLoop, consensus::readLatestState);
     membershipCommands = new MembershipCommands(consensus, this::confirmState, this::pollInventory);
@@ -176,9 +175,8 @@ public final class MetadataService implements AutoCloseable {
     Futures.awaitResult(publisher.publishVersion(loadVersion));
   }
 
-  /** See {@link WriteConfirmer#confirmWrites}. */
-  public void confirmWrites(TableWrite write, Set<Integer> partitionIndexes) {
-    writeConfirmer.confirmWrites(write, partitionIndexes);
+  public ReadConfirmer getReadConfirmer() {
+    return new ReadConfirmer(store, publisher);
   }
 
   /** Completes once queries see the last known load version. Fails if no quorum confirms that. */
@@ -453,7 +451,9 @@ public final class MetadataService implements AutoCloseable {
             new TreeMap<>(Maps.transformValues(survivors, DescribeReplica.Description::entry)),
             new TreeMap<>(
                 Maps.transformValues(survivors, DescribeReplica.Description::loadVersion)));
-    return ((CommandResult.CommitDecided) submitCommand(command)).result();
+    CommitResult result = ((CommandResult.CommitDecided) submitCommand(command)).result();
+    announceChange();
+    return result;
   }
 
   /** See {@link Command.RecordKeyRepair}. The last known losses include it afterwards. */
@@ -521,7 +521,7 @@ public final class MetadataService implements AutoCloseable {
             });
   }
 
-  /** Lets the witnesses store a change without rows, but does not fail if too few of them run. */
+  /** Lets the witnesses store a change that is no batch, but does not fail if too few of them run. */
   private void announceChange() {
     Futures.awaitResult(publisher.announceLatestVersion().exceptionally(_ -> null));
   }

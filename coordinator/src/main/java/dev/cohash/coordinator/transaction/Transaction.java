@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.transaction;
 
+import java.util.HashSet;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -82,6 +83,11 @@ public final class Transaction {
 
   /** Whether the last write statement has read a table. */
   private boolean hasWriteReadTables;
+
+  /** The tables that the transaction's queries have read, and the latest version of those reads. */
+  private final Set<Integer> readTableIds = new HashSet<>();
+
+  private long lastReadVersion;
 
   /** See {@link SchemaChanges#createCommit}. */
   private boolean hasObservedState;
@@ -264,6 +270,8 @@ public final class Transaction {
     hasObservedState |= query.readsUserTable();
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
     schemaChanges.recordRead(tableIds, catalog, latestVersion);
+    readTableIds.addAll(tableIds);
+    lastReadVersion = Math.max(lastReadVersion, latestVersion);
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : tableIds) {
@@ -506,6 +514,10 @@ public final class Transaction {
           "the batch is valid, and was discarded because cohash.check_only is on");
       return;
     }
+    boolean storesNothing = !hasBatch && changes.catalogChanges().isEmpty();
+    if (!request.isResend() && (storesNothing || !readTableIds.isEmpty())) {
+      loader.confirmReadTables(readTableIds, lastReadVersion, isCancelled);
+    }
     if (hasBatch || Cbor.encodeValue(changes).length > MAX_SCHEMA_ENTRY_BYTES) {
       commitBatch(request);
     } else if (!changes.catalogChanges().isEmpty()) {
@@ -553,6 +565,8 @@ public final class Transaction {
     startTime = null;
     requiredLevel = null;
     hasObservedState = false;
+    readTableIds.clear();
+    lastReadVersion = 0;
     isAccessModeFixed = false;
     discardRows();
   }

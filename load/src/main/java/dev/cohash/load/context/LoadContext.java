@@ -1,5 +1,6 @@
 package dev.cohash.load.context;
 
+import java.util.concurrent.LinkedBlockingQueue;
 import com.google.common.collect.Queues;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
@@ -92,5 +93,14 @@ public record LoadContext(
   public static SqlException createRetryableError(String problem) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE, problem, "Nothing was loaded. Send the batch again.");
+  }
+
+  /** Returns once {@code future} is done, or fails if the statement is cancelled. */
+  public void awaitCompletion(CompletableFuture<?> future) {
+    BlockingQueue<Boolean> completions = new LinkedBlockingQueue<>();
+    var _ = future.whenComplete((_, _) -> completions.add(true));
+    while (!future.isDone()) {
+      var _ = awaitCompletions(completions);
+    }
   }
 }

@@ -32,7 +32,7 @@ public record CommitSubmitter(
   private static final long STORED_ROWS_PER_ADDED_ROW = 100;
 
   public Consensus consensus() {
-    return publisher.consensus();
+    return publisher.getConsensus();
   }
 
   /** {@code entryTimeout} applies to each of the commit's log entries. */
@@ -78,7 +78,7 @@ public record CommitSubmitter(
                     // The batch is visible whether or not this succeeds; nodes that miss it are
                     // polled.
                     : publisher
-                        .synchronizer()
+                        .getSynchronizer()
                         .announceCommit(state, partitionIndexes, APPLY_TIMEOUT)
                         .handle((_, _) -> null))
         .thenCompose(_ -> publisher.confirmCopies(loadVersion));

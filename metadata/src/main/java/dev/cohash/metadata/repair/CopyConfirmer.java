@@ -1,5 +1,17 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.metadata.placement.FailureDomains;
+import dev.cohash.rpc.replication.FindDeltas.Delta;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cohash.common.error.SqlException;
@@ -24,145 +36,213 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /**
- * The last step before a batch is acknowledged: two nodes confirm, after the commit, that they have
- * each of its deltas. A holder that has failed since it staged one is replaced first. Half of all
- * nodes must also have seen its version. See journal/bugs/k11-acknowledged-with-one-copy.md.
- *
- * @param partitionFilter selects, by index, the partitions whose deltas are confirmed
+ * The last step before a write is acknowledged: two nodes in separate failure domains confirm, after the commit, that they have
+ * each delta on which it relies. Those include the deltas of earlier batches, which may have ended
+ * with 08007. A holder that has failed since it staged one is replaced first. See
+ * journal/bugs/omitted-row-has-one-copy.md. Thread-safe; its state is confined to the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The next attempt repeats whatever failed.
-record CopyConfirmer(
-    Consensus consensus,
-    NodeSynchronizer synchronizer,
-    EventLoop eventLoop,
-    IntPredicate partitionFilter) {
+final class CopyConfirmer {
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-  /** The local state must include {@code loadVersion}. Fails with 08007 after the timeout. */
-  CompletableFuture<Void> confirmCopies(long loadVersion) {
-    return Futures.composeOn(
-        eventLoop, () -> attemptConfirmation(loadVersion, eventLoop.getTimeNanos()));
+  /** Of one attempt. It keeps the messages and the log entry far below their size limits. */
+  private static final int MAX_DELTA_COUNT = 10_000;
+
+  /**
+   * What a write relies on: the deltas up to {@code loadVersion}.
+   *
+   * @param isRequired selects those that it has written or read. Any other is ignored while no node
+   *     that has it is reachable, so that an unavailable partition does not block unrelated writes.
+   */
+  record Scope(Kind kind, long loadVersion, Predicate<Delta> isRequired) {}
+
+  enum Kind {
+    /** Only the catalog was read, so the witnesses need not have the version. */
+    CATALOG,
+    /** Tables were read. A delta that this process has confirmed before is not checked again. */
+    TABLES,
+    /** Specific rows were written or found. A partition's last delta is checked again. */
+    ROWS
   }
 
-  private CompletableFuture<Void> attemptConfirmation(long loadVersion, long startNanos) {
-    return findDeficientPartitions(consensus.getLocalState(), loadVersion)
-        .thenCompose(
-            partitionIndexes -> {
-              if (partitionIndexes.isEmpty()
-                  && synchronizer.isWitnessed(loadVersion)) {
-                return CompletableFuture.completedFuture(null);
-              }
-              if (eventLoop.getTimeNanos() - startNanos > CONFIRMATION_TIMEOUT.toNanos()) {
-                throw new SqlException(
-                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                    "the batch committed as load version %d, but %s"
-                        .formatted(
-                            loadVersion,
-                            partitionIndexes.isEmpty()
-                                ? "fewer than half of the nodes have confirmed that version"
-                                : partitionIndexes.size()
-                                    + " of its partitions are not confirmed to be on two nodes"),
-                    partitionIndexes.isEmpty()
- ? "Start the nodes that are down, or run ACCEPT METADATA if they will not return. Then send the batch again with the same cohash.batch_id."
- : "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
-              }
-              return replaceHolders(loadVersion, partitionIndexes)
-                  .handle((_, _) -> null)
-                  .thenCompose(_ -> Futures.createDelay(eventLoop, RETRY_INTERVAL))
-                  .thenCompose(_ -> attemptConfirmation(loadVersion, startNanos));
-            });
+  private final Consensus consensus;
+  private final NodeSynchronizer synchronizer;
+  private final EventLoop eventLoop;
+
+  /** By partition index, a load version up to which this process has confirmed every delta. */
+  private final Map<Integer, Long> confirmedVersions = new HashMap<>();
+
+  CopyConfirmer(Consensus consensus, NodeSynchronizer synchronizer, EventLoop eventLoop) {
+    this.consensus = consensus;
+    this.synchronizer = synchronizer;
+    this.eventLoop = eventLoop;
   }
 
-  /** Completes as soon as no partition lacks a copy. A released delta is on two replicas. */
-  private CompletableFuture<Set<Integer>> findDeficientPartitions(
-      MetadataState state, long loadVersion) {
-    Set<Integer> deficientIndexes = new TreeSet<>();
-    Map<Integer, FindDeltas> requests = new TreeMap<>();
-    findDeltas(state, loadVersion)
-        .forEach(
-            (index, delta) -> {
-              deficientIndexes.add(index);
-              for (int nodeId : listCandidates(state, index, delta)) {
-                requests
-                    .computeIfAbsent(
-                        nodeId,
-                        _ ->
-                            new FindDeltas(
-                                nodeId, delta.stagingId(), loadVersion, new ArrayList<>()))
-                    .partitionIndexes()
-                    .add(index);
-              }
-            });
-    if (requests.isEmpty()) {
-      return CompletableFuture.completedFuture(deficientIndexes);
+  /** The local state must include the version of {@code scope}. Fails with 08007 after the timeout. */
+  CompletableFuture<Void> confirmCopies(Scope scope) {
+    return Futures.composeOn(eventLoop, () -> new Confirmation(scope).runAttempt());
+  }
+
+  private final class Confirmation {
+    private final Scope scope;
+    private final long startNanos = eventLoop.getTimeNanos();
+    private final Set<Delta> confirmedDeltas = new HashSet<>();
+    private final Set<Delta> ignoredDeltas = new HashSet<>();
+
+    private boolean isRetry;
+
+    Confirmation(Scope scope) {
+      this.scope = scope;
+      if (scope.kind() == Kind.ROWS) {
+        consensus.getLocalState().staging().pendingDeltas().forEach((index, deltas) -> forgetIfRequired(index, deltas.getLast()));
+      }
     }
-    int requiredCount = state.placement().getRequiredCopyCount();
-    Multiset<Integer> copyCounts = HashMultiset.create();
-    Set<Integer> awaitedIds = new HashSet<>(requests.keySet());
-    CompletableFuture<Set<Integer>> result = new CompletableFuture<>();
-    requests.forEach(
-        (nodeId, request) ->
-            synchronizer
-                .sendRequest(state.membership().getNode(nodeId), request, REQUEST_TIMEOUT)
-                .whenComplete(
-                    (found, failure) -> {
-                      for (int index :
-                          failure == null ? found.partitionIndexes() : List.<Integer>of()) {
-                        copyCounts.add(index);
-                        if (copyCounts.count(index) >= requiredCount) {
-                          deficientIndexes.remove(index);
-                        }
-                      }
-                      awaitedIds.remove(nodeId);
-                      if (deficientIndexes.isEmpty() || awaitedIds.isEmpty()) {
-                        result.complete(Set.copyOf(deficientIndexes));
-                      }
-                    }));
-    return result;
-  }
 
-  /** The poll also announces the version, and has the holders added earlier fetch their deltas. */
-  private CompletableFuture<?> replaceHolders(long loadVersion, Set<Integer> partitionIndexes) {
-    return synchronizer
-        .requestInventory()
-        .thenCompose(
-            inventory -> {
-              HolderPlanner planner = new HolderPlanner(inventory, inventory.findWritableNodeIds());
-              Map<Integer, PendingDelta> deltas = findDeltas(inventory.state(), loadVersion);
-              deltas.keySet().retainAll(partitionIndexes);
-              List<Command.AddHolders.Holder> holders = new ArrayList<>();
-              deltas.forEach((index, delta) -> holders.addAll(planner.planHolders(index, delta)));
-              if (holders.isEmpty()) {
-                return CompletableFuture.completedFuture(null);
+    private void forgetIfRequired(int partitionIndex, PendingDelta pending) {
+      if (scope.isRequired().test(new Delta(partitionIndex, pending.stagingId(), pending.loadVersion()))) {
+        confirmedVersions.computeIfPresent(partitionIndex, (_, version) -> Math.min(version, pending.loadVersion() - 1));
+      }
+    }
+
+    CompletableFuture<Void> runAttempt() {
+      MetadataState state = consensus.getLocalState();
+      Map<Delta, PendingDelta> deltas = listRemainingDeltas(state);
+      return findDeficientDeltas(state, deltas)
+          .thenCompose(
+              deficientDeltas -> {
+                if (deficientDeltas.isEmpty() && !deltas.isEmpty()) {
+                  return runAttempt();
+                }
+                if (deficientDeltas.isEmpty()
+                    && (scope.kind() == Kind.CATALOG || synchronizer.isWitnessed(scope.loadVersion()))) {
+                  return CompletableFuture.completedFuture(null);
+                }
+                if (eventLoop.getTimeNanos() - startNanos > CONFIRMATION_TIMEOUT.toNanos()) {
+ throw createTimeoutError(deficientDeltas);
+                }
+                isRetry = true;
+                return replaceHolders(deficientDeltas)
+                    .handle((_, _) -> null)
+                    .thenCompose(_ -> Futures.createDelay(eventLoop, RETRY_INTERVAL))
+                    .thenCompose(_ -> runAttempt());
+              });
+    }
+
+    /** Also advances {@link #confirmedVersions}. A released delta is on two replicas. */
+    private Map<Delta, PendingDelta> listRemainingDeltas(MetadataState state) {
+      Map<Delta, PendingDelta> deltas = new LinkedHashMap<>();
+      for (int index : state.staging().pendingDeltas().keySet()) {
+        long confirmedVersion = confirmedVersions.getOrDefault(index, 0L);
+        List<PendingDelta> candidates =
+            state.staging().getPendingDeltas(index).reversed().stream()
+                .takeWhile(pending -> pending.loadVersion() > confirmedVersion)
+                .filter(pending -> pending.loadVersion() <= scope.loadVersion())
+                .toList();
+        boolean isPrefixConfirmed = true;
+        for (PendingDelta pending : candidates.reversed()) {
+          Delta delta = new Delta(index, pending.stagingId(), pending.loadVersion());
+          isPrefixConfirmed &= confirmedDeltas.contains(delta);
+          if (isPrefixConfirmed) {
+            confirmedVersions.put(index, pending.loadVersion());
+          } else if (!confirmedDeltas.contains(delta)
+              && !ignoredDeltas.contains(delta)
+              && deltas.size() < MAX_DELTA_COUNT) {
+            deltas.put(delta, pending);
+          }
+        }
+      }
+      return deltas;
+    }
+
+    /** Completes as soon as no delta lacks a copy. */
+    private CompletableFuture<Set<Delta>> findDeficientDeltas(
+        MetadataState state, Map<Delta, PendingDelta> deltas) {
+      ListMultimap<Integer, Delta> deltasByNode = MultimapBuilder.treeKeys().arrayListValues().build();
+      deltas.forEach(
+          (delta, pending) ->
+              listCandidates(state, delta.partitionIndex(), pending, isRetry)
+                  .forEach(nodeId -> deltasByNode.put(nodeId, delta)));
+      Set<Delta> deficientDeltas = new HashSet<>(deltas.keySet());
+      int requiredCount = state.placement().getRequiredCopyCount();
+      FailureDomains domains = state.membership().computeFailureDomains();
+      SetMultimap<Delta, Integer> copyIds = HashMultimap.create();
+      CompletableFuture<Void> completion = new CompletableFuture<>();
+      BiConsumer<Integer, Delta> copyListener =
+          (nodeId, delta) -> {
+            copyIds.put(delta, nodeId);
+            if (domains.hasEnoughCopies(copyIds.get(delta), requiredCount)) {
+              confirmedDeltas.add(delta);
+              if (deficientDeltas.remove(delta) && deficientDeltas.isEmpty()) {
+                completion.complete(null);
               }
-              return consensus
-                  .submitCommand(new Command.AddHolders(holders), REQUEST_TIMEOUT)
-                  .thenCompose(_ -> consensus.readLatestState(REQUEST_TIMEOUT))
-                  .thenAccept(_ -> synchronizer.requestInventory());
-            });
+            }
+          };
+      Futures.collectSuccesses(
+              deltasByNode.keySet(),
+              nodeId ->
+                  synchronizer
+                      .sendRequest(
+                          state.membership().getNode(nodeId),
+                          new FindDeltas(nodeId, List.copyOf(deltasByNode.get(nodeId))),
+                          REQUEST_TIMEOUT)
+                      .thenApply(
+                          found -> {
+                            found.deltas().forEach(delta -> copyListener.accept(nodeId, delta));
+                            return found;
+                          }))
+          .thenRun(() -> completion.complete(null));
+      return completion.thenApply(
+          _ -> {
+            deficientDeltas.stream()
+                .filter(delta -> !copyIds.containsKey(delta) && !scope.isRequired().test(delta))
+                .forEach(ignoredDeltas::add);
+            return Sets.difference(deficientDeltas, ignoredDeltas).immutableCopy();
+          });
+    }
+
+    /** The poll also announces the version, and has the holders added earlier fetch their deltas. */
+    private CompletableFuture<?> replaceHolders(Set<Delta> deficientDeltas) {
+      return synchronizer
+          .requestInventory()
+          .thenCompose(
+              inventory -> {
+                HolderPlanner planner = new HolderPlanner(inventory, inventory.findWritableNodeIds());
+                List<Command.AddHolders.Holder> holders = new ArrayList<>();
+                Maps.filterKeys(listRemainingDeltas(inventory.state()), deficientDeltas::contains)
+                    .forEach((delta, pending) -> holders.addAll(planner.planHolders(delta.partitionIndex(), pending)));
+                if (holders.isEmpty()) {
+                  return CompletableFuture.completedFuture(null);
+                }
+                return consensus
+                    .submitCommand(new Command.AddHolders(holders), REQUEST_TIMEOUT)
+                    .thenCompose(_ -> consensus.readLatestState(REQUEST_TIMEOUT))
+                    .thenAccept(_ -> synchronizer.requestInventory());
+              });
+    }
+
+    private SqlException createTimeoutError(Set<Delta> deficientDeltas) {
+      if (deficientDeltas.isEmpty()) {
+        return new SqlException(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            "load version %d has committed, but fewer than half of the nodes have confirmed that version"
+                .formatted(scope.loadVersion()),
+            "Start the nodes that are down, or run ACCEPT METADATA if they will not return. Then send the batch again with the same cohash.batch_id.");
+      }
+      return new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "load version %d has committed, but %d of its partitions are not confirmed to be on two nodes in separate failure domains"
+              .formatted(scope.loadVersion(), deficientDeltas.stream().map(Delta::partitionIndex).distinct().count()),
+          "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
+    }
   }
 
-  private Map<Integer, PendingDelta> findDeltas(MetadataState state, long loadVersion) {
-    Map<Integer, PendingDelta> deltasByPartition = new TreeMap<>();
-    state
-        .staging()
-        .pendingDeltas()
-        .forEach(
-            (index, deltas) ->
-                deltas.reversed().stream()
-                    .takeWhile(delta -> delta.loadVersion() >= loadVersion)
-                    .filter(
-                        delta -> delta.loadVersion() == loadVersion && partitionFilter.test(index))
-                    .forEach(delta -> deltasByPartition.put(index, delta)));
-    return deltasByPartition;
-  }
-
+  /** Every node is a replica of the replicated tables, so a first attempt asks only the holders. */
   private static Set<Integer> listCandidates(
-      MetadataState state, int partitionIndex, PendingDelta delta) {
+      MetadataState state, int partitionIndex, PendingDelta delta, boolean isRetry) {
     Set<Integer> nodeIds = new TreeSet<>(delta.holderNodeIds());
-    if (partitionIndex != PartitionEntry.REPLICATED_PARTITION_INDEX) {
+    if (isRetry || partitionIndex != PartitionEntry.REPLICATED_PARTITION_INDEX) {
       nodeIds.addAll(state.placement().getReplicaNodeIds(partitionIndex));
     }
     nodeIds.retainAll(state.membership().nodes().keySet());

@@ -1,5 +1,8 @@
 package dev.cohash.metadata.repair;
 
+import org.jspecify.annotations.Nullable;
+import dev.cohash.rpc.replication.FindDeltas;
+import java.util.function.Predicate;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import dev.cohash.common.error.SqlException;
@@ -20,8 +23,7 @@ import java.util.function.IntPredicate;
  * acknowledges the batch, and so does the leader, in case the loader fails. See
  * journal/withheld-versions.md.
  */
-public record VersionPublisher(
-    Consensus consensus, NodeSynchronizer synchronizer, EventLoop eventLoop) {
+public final class VersionPublisher {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -29,18 +31,36 @@ public record VersionPublisher(
   /** A third of the time for which a node keeps a superseded version. */
   private static final Duration APPLY_TIMEOUT = Duration.ofMinutes(5);
 
+  private final Consensus consensus;
+  private final NodeSynchronizer synchronizer;
+  private final EventLoop eventLoop;
+  private final CopyConfirmer copyConfirmer;
+
+  public VersionPublisher(Consensus consensus, NodeSynchronizer synchronizer, EventLoop eventLoop) {
+    this.consensus = consensus;
+    this.synchronizer = synchronizer;
+    this.eventLoop = eventLoop;
+    copyConfirmer = new CopyConfirmer(consensus, synchronizer, eventLoop);
+  }
+
+  public Consensus getConsensus() {
+    return consensus;
+  }
+
+  CopyConfirmer getCopyConfirmer() {
+ return copyConfirmer;
+ }
+
+  public NodeSynchronizer getSynchronizer() {
+    return synchronizer;
+  }
+
   /**
    * Completes when {@code loadVersion}, which has committed, may be acknowledged; else fails with
    * 08007.
    */
   public CompletableFuture<Void> publishVersion(long loadVersion) {
-    return publishVersion(loadVersion, _ -> true);
-  }
-
-  /** Confirms only the deltas of the partitions whose indexes satisfy {@code partitionFilter}. */
-  CompletableFuture<Void> publishVersion(long loadVersion, IntPredicate partitionFilter) {
-    return awaitVisibility(loadVersion)
-        .thenCompose(_ -> confirmCopies(loadVersion, partitionFilter));
+    return awaitVisibility(loadVersion).thenCompose(_ -> confirmCopies(loadVersion));
   }
 
   /** Completes when {@code loadVersion}, which has committed, is visible; else fails with 08007. */
@@ -68,12 +88,7 @@ public record VersionPublisher(
    * state includes; else fails with 08007.
    */
   CompletableFuture<Void> confirmCopies(long loadVersion) {
-    return confirmCopies(loadVersion, _ -> true);
-  }
-
-  private CompletableFuture<Void> confirmCopies(long loadVersion, IntPredicate partitionFilter) {
-    return new CopyConfirmer(consensus, synchronizer, eventLoop, partitionFilter)
-        .confirmCopies(loadVersion);
+    return copyConfirmer.confirmCopies(new CopyConfirmer.Scope(CopyConfirmer.Kind.ROWS, loadVersion, delta -> delta.loadVersion() == loadVersion));
   }
 
   /** Completes when the witnesses have stored the latest version, or one poll of them has ended. */

@@ -105,7 +105,7 @@ class CommitFaultSimulationTest {
 
   private boolean isFullyReplicated() {
     CompletableFuture<ReplicaInventory> inventory =
-        cluster.coordinators.get(0).submitter().publisher().synchronizer().requestInventory();
+        cluster.coordinators.get(0).submitter().publisher().getSynchronizer().requestInventory();
     cluster.simulation.runUntil(inventory::isDone, TIMEOUT);
     return inventory.join().computeHealth(true).healthyPartitionCount()
             == cluster.settings.partitionCount()

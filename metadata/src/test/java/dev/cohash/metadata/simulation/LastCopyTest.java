@@ -204,7 +204,7 @@ class LastCopyTest {
         coordinator
             .submitter()
             .publisher()
-            .synchronizer()
+            .getSynchronizer()
             .requestInventory()
             .thenCompose(
                 inventory ->

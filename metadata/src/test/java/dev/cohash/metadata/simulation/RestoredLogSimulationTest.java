@@ -194,6 +194,6 @@ class RestoredLogSimulationTest {
   }
 
   private static boolean isLogTrusted(Coordinator coordinator) {
-    return coordinator.submitter().publisher().synchronizer().isLogTrusted();
+    return coordinator.submitter().publisher().getSynchronizer().isLogTrusted();
   }
 }

@@ -118,7 +118,7 @@ class WitnessTest {
 
   private void assertLogTrusted(boolean expected) {
     cluster.simulation.runFor(OBSERVATION_DURATION);
-    assertThat(cluster.coordinators.get(0).submitter().publisher().synchronizer().isLogTrusted())
+    assertThat(cluster.coordinators.get(0).submitter().publisher().getSynchronizer().isLogTrusted())
         .isEqualTo(expected);
   }
 }

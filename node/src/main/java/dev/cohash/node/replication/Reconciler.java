@@ -162,8 +162,7 @@ final class Reconciler {
   FindDeltas.Found findDeltas(FindDeltas request) {
     NodeReport report = createReport();
     return new FindDeltas.Found(
-        request.partitionIndexes().stream()
-            .filter(index -> hasDelta(report, index, request.stagingId(), request.loadVersion()))
+request.deltas().stream().filter(delta -> hasDelta(report, delta.partitionIndex(), delta.stagingId(), delta.loadVersion()))
             .toList());
   }
 

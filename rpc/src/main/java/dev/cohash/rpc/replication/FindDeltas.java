@@ -4,12 +4,12 @@ import dev.cohash.rpc.Request;
 import java.util.List;
 
 /**
- * Asks for which partitions a node has a committed batch on stable storage, staged or applied.
+ * Asks which committed deltas a node has on stable storage, staged or applied.
  *
  * @param nodeId the intended recipient; another node may have taken its port
  */
-public record FindDeltas(
-    int nodeId, long stagingId, long loadVersion, List<Integer> partitionIndexes)
-    implements Request<FindDeltas.Found> {
-  public record Found(List<Integer> partitionIndexes) {}
+public record FindDeltas(int nodeId, List<Delta> deltas) implements Request<FindDeltas.Found> {
+  public record Delta(int partitionIndex, long stagingId, long loadVersion) {}
+
+  public record Found(List<Delta> deltas) {}
 }

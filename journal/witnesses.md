@@ -1,0 +1,72 @@
+# Witnesses: confirming a log without detecting a restore
+
+## Problem
+
+If a majority of the coordinators returns to older disks, Raft sees an ordinary restart. The nodes were the evidence: half of them saw each batch, and a starting coordinator asked more than half.
+That left three gaps, which `CopyDetector` covered by the change times of files:
+
+1. The two halves were counted over different memberships, so they need not intersect.
+2. Empty disks counted once every node had reported.
+3. One node of two sufficed.
+
+A snapshot restores change times, and `cp -r` of an earlier format left none to compare. Four scripts showed an exact count of 0 after 200 acknowledged rows.
+A fourth gap turned up while reading the code: nodes reported a version before they had stored it.
+
+## Rule
+
+The log has a set W of witnesses, and at most one proposed set P. A *write quorum* is at least half of W. A *read quorum* is more than half of W, and of P if there is one.
+
+1. A batch is acknowledged once a write quorum has its version on disk.
+2. Proposing P is a new version. P replaces W once a write quorum of W has that version on disk.
+3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes. It may also adopt the trust of a majority of running coordinators.
+4. An empty node gets its first version only from the latest state of a majority that trusts its log. A node never moves to a version that does not include its own.
+
+The leader proposes the serving nodes that have stored a version, without those that are decommissioned or lost.
+
+## Safety argument
+
+Assume that a node's disk may be lost, but is not rolled back, and that no operator overrides the rule. Claim: a trusted log L has every batch b that was acknowledged before the coordinator started.
+
+By rule 4, a node that has stored a version v afterwards reports a version that includes v, or an empty one, or one from a trusted log that was the latest after its disk was lost.
+By induction over the starts of coordinators, that log includes v if an acknowledged batch depends on v. So if a write quorum of a set has stored such a v and L lacks it, no majority of that set confirms L: the two intersect.
+
+Let T be the log that acknowledged b, and suppose that L lacks b. Let F be the last state that L and T share, with sets W and P.
+
+- **L = F, an earlier copy of T.** If T activates no set between F and the acknowledgement, a write quorum of W has stored b. If the first set that it activates was proposed after F, a write quorum of W has stored that proposal.
+  Otherwise that set is P, and a write quorum of P has stored b or the next proposal. In each case L lacks a version that a write quorum of W or P has stored, and it needs a majority of both.
+- **L continues after F.** Witnesses change only under a trusted majority. If L has not changed them, the first case applies. If it has only proposed a set, it still needs a majority of W, and of P until that is activated.
+  If it has activated a set that it proposed after F, a write quorum of the previous set has stored a version that T lacks. Then whichever of L and T ran later could not have been trusted.
+
+Rule 3 needs P because the activation is not stored on any node: a copy from just before it must already ask the new nodes.
+
+## Where the disks prove nothing
+
+These two histories leave the same disks: a restore after which the nodes that saw the last batch are empty, and a power loss that destroyed those nodes. The earlier rule recovered by itself from both.
+Now both wait for `ACCEPT METADATA`, which makes the running nodes the witnesses. It records the process ids of the empty ones, and only those processes count. A flag in the log
+would have been simpler, but a snapshot that contains the flag would accept any later empty disk.
+
+`DECOMMISSION NODE` on an unconfirmed log drops that one witness, with a notice. That was the documented recovery, and `two_wiped_hosts_never_recover.py` follows it.
+On a confirmed log it goes through rule 2, since the decommissioned nodes may be the ones that later start with a restored coordinator.
+
+At the first start every disk is empty. Empty nodes count only for a process to which a quorum has shown a log without witnesses and without any table. Such a cluster serves no client, and the leader records the witnesses
+once a majority has stored a version. A log of formats 1 to 3 has no witnesses either; its serving nodes are recorded before the first other change.
+
+## Alternatives
+
+| Option | Why not |
+|---|---|
+| Better detection: inodes, boot ids, a marker of a clean shutdown | A snapshot of the machine restores each of them. |
+| One node of two confirms, and both must store a change | A cluster of two could then not replace a failed node without the operator, which is more common than a restart with one node. |
+| A tie-breaking node in a set of even size | The loss of that half would stop loads, although every partition has a replica. |
+| The witnesses are the nodes of the cells | Repair would have to wait for the quorum before it could use a new node. |
+| Schema changes fail without a write quorum | `DROP ROLE` and `DROP TABLE` are needed in outages. They wait for one poll instead. |
+
+## Wrong first versions
+
+- Only a decommission removed a witness. In 3 of 200 seeds of `CommitFaultSimulationTest`, nodes were destroyed and replaced one by one, until the dead ones were the majority. Lost nodes now leave too.
+- The first start ended when the coordinator trusted its log. A table could then be created, and the coordinator restarted, before any node had stored a version; two tests hung on that.
+
+## What remains
+
+A node that is rolled back together with the coordinators is a false witness. If all disks return to one moment, no rule can notice.
+A change of the membership that an earlier release made was not witnessed, so a copy from before it is protected only as far as the old nodes heard of it.
