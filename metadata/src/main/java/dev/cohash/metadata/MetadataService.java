@@ -70,6 +70,7 @@ public final class MetadataService implements AutoCloseable {
   /** Long enough for several elections. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final Duration FIRST_START_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration HEALTH_READ_TIMEOUT = Duration.ofSeconds(1);
 
   private final RandomGenerator random = new SecureRandom();
@@ -533,8 +534,7 @@ public final class MetadataService implements AutoCloseable {
   /** Returns whether the local state now includes everything that was acknowledged. */
   private boolean confirmState(Duration timeout) {
     return Futures.awaitResult(readVerifiedState(timeout).handle((_, failure) -> failure == null))
-        && synchronizer.isLogTrusted()
-        && !store.getState().isFirstStart();
+        && synchronizer.isLogTrusted();
   }
 
   /** Fails before anything is written, with 57P03 or 55000, if no write could succeed. */
@@ -548,10 +548,6 @@ public final class MetadataService implements AutoCloseable {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW, "a data node has seen metadata that this coordinator lacks");
     }
-    if (store.getState().isFirstStart()) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW, "the cluster is starting: too few nodes have stored its version");
-    }
   }
 
   private void checkQuorum() {
@@ -560,14 +556,28 @@ public final class MetadataService implements AutoCloseable {
     state.checkNoRollback();
   }
 
+  /** Also waits for the end of the cluster's first start. */
   private CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
+    long deadlineNanos = eventLoop.getTimeNanos() + timeout.toNanos();
     return consensus
         .readVerifiedState(timeout)
-        .thenApply(
+        .thenCompose(
             state -> {
               synchronizer.confirmLog();
-              return state;
+              return awaitFirstStart(state, deadlineNanos);
             });
+  }
+
+  private CompletableFuture<MetadataState> awaitFirstStart(MetadataState state, long deadlineNanos) {
+    if (!state.isFirstStart() || state.rollback() != null) {
+      return CompletableFuture.completedFuture(state);
+    }
+    if (eventLoop.getTimeNanos() - deadlineNanos >= 0) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "the cluster is starting: too few nodes have stored its version");
+    }
+    return Futures.createDelay(eventLoop, FIRST_START_POLL_INTERVAL)
+        .thenCompose(_ -> awaitFirstStart(store.getState(), deadlineNanos));
   }
 
   /** Lets this coordinator take over the others' verification, while too few nodes are up. */
