@@ -10,7 +10,7 @@ That left three gaps, which `CopyDetector` covered by the change times of files:
 3. One node of two sufficed.
 
 A snapshot restores change times, and `cp -r` of an earlier format left none to compare. Four scripts showed an exact count of 0 after 200 acknowledged rows.
-A fourth gap turned up while reading the code: nodes reported a version before they had stored it.
+Two more gaps turned up in the code. Nodes reported a version before they had stored it, and a copy from between the commit of a [withheld batch](withheld-versions.md) and its publication hid that batch.
 
 ## Rule
 
@@ -18,7 +18,7 @@ The log has a set W of witnesses, and at most one proposed set P. A *write quoru
 
 1. A batch is acknowledged once a write quorum has its version on disk.
 2. Proposing P is a new version. P replaces W once a write quorum of W has that version on disk.
-3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes. It may also adopt the trust of a majority of running coordinators.
+3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes, and that log's last batch is visible. It may also adopt the trust of a majority of running coordinators.
 4. An empty node gets its first version only from the latest state of a majority that trusts its log. A node never moves to a version that does not include its own.
 
 The leader proposes the serving nodes that have stored a version, without those that are decommissioned or lost.

@@ -37,6 +37,9 @@ final class RollbackDetector {
   /** Whether a quorum has shown this process the log of an incomplete first start. */
   private boolean isFirstStart;
 
+  /** That of the first state that a read quorum confirmed. */
+  private long witnessedLoadVersion = Long.MAX_VALUE;
+
   private volatile boolean isConfirmed;
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
@@ -142,7 +145,11 @@ final class RollbackDetector {
     }
     Witnesses witnesses = state.resolveWitnesses();
     if (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))) {
-      isConfirmed = true;
+      // The nodes do not store that a version is visible, so a withheld one may be acknowledged.
+      witnessedLoadVersion = Math.min(witnessedLoadVersion, state.getLoadVersion());
+      if (state.getVisibleVersion() >= witnessedLoadVersion) {
+        isConfirmed = true;
+      }
     }
   }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Nodes fail, lose their disks, join and leave, while batches commit. The log is then replaced by
  * an earlier copy, which may itself be of a restored log. No coordinator may ever trust a log that
- * lacks an acknowledged batch. {@code -Dsimulation.seeds=10000} runs more seeds.
+ * lacks or withholds an acknowledged batch. {@code -Dsimulation.seeds=10000} runs more seeds.
  */
 class RestoredLogSimulationTest {
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(3);
@@ -102,6 +102,7 @@ class RestoredLogSimulationTest {
             seed,
             new SimulatedCluster.Settings(2 + (int) (seed % 4), 2, 2, Duration.ofSeconds(20), 1));
     random = cluster.random;
+    cluster.withholdingMask = random.nextInt(8);
     cluster.log.stateListener = _ -> {}; // HistoryChecker needs rows, and a log that only grows.
   }
 
@@ -190,7 +191,7 @@ class RestoredLogSimulationTest {
   }
 
   private List<String> listMissingBatchIds() {
-    return acknowledgedIds.stream().filter(id -> cluster.log.store.findBatch(id).isEmpty()).toList();
+    return acknowledgedIds.stream().filter(id -> cluster.log.store.findBatch(id).filter(batch -> batch.loadVersion() <= cluster.getState().getVisibleVersion()).isEmpty()).toList();
   }
 
   private static boolean isLogTrusted(Coordinator coordinator) {
