@@ -4,7 +4,6 @@ Models that tested independently saw these once, or inferred them from the code.
 
 | Lead | Evidence |
 |---|---|
-| In the second of a coordinator's kill, an exact query with a 30 s deadline got `53000` ("1 down") | Once; not again in 26 targeted rounds. A failed assignment fetch may end the node's wait for the version. |
 | `IN` over grouped extremes gets `54000` at a 90% sample with 900 MiB heaps | Once |
 | Four batches with schema changes that 0.2.0 stored get `23505`, `42P01` or `42P07` when they are resent | Once each |
 | `RESTORE`, repeated at once after a damaged file was repaired, returned the earlier `58030` | Once; it succeeded 8 s later |

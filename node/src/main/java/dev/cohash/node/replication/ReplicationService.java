@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import dev.cohash.rpc.TransportException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Acknowledgement;
@@ -306,27 +307,37 @@ public final class ReplicationService implements AutoCloseable {
             });
   }
 
-  /** While there is no reply, also asks up to {@code hedgeCount} further coordinators in turn. */
+  /**
+   * While there is no reply, or if the connection fails, also asks up to {@code hedgeCount} further
+   * coordinators in turn. A failed fetch ends the waits of queries for their version.
+   */
   private CompletableFuture<AssignmentReply> requestAssignment(
       AssignmentRequest request, int askedIndex, int hedgeCount) {
-    CompletableFuture<AssignmentReply> reply =
+    CompletableFuture<AssignmentReply> firstReply =
         context
             .transport()
             .sendRequest(coordinatorAddresses.get(askedIndex), request, REQUEST_TIMEOUT)
             .thenApply(assignment -> new AssignmentReply(askedIndex, assignment));
-    if (hedgeCount > 0) {
-      int nextIndex = (askedIndex + 1) % coordinatorAddresses.size();
-      EventLoop.Timer timer =
-          context
-              .getEventLoop()
-              .scheduleTask(
-                  HEDGE_DELAY,
-                  () ->
-                      requestAssignment(request, nextIndex, hedgeCount - 1)
-                          .thenAccept(reply::complete));
-      reply.whenComplete((_, _) -> timer.cancelTimer());
+    if (hedgeCount == 0) {
+      return firstReply;
     }
-    return reply;
+    int nextIndex = (askedIndex + 1) % coordinatorAddresses.size();
+    CompletableFuture<Void> hedgeStart = new CompletableFuture<>();
+    CompletableFuture<AssignmentReply> hedgeReply =
+        hedgeStart.thenCompose(_ -> requestAssignment(request, nextIndex, hedgeCount - 1));
+    EventLoop.Timer timer =
+        context.getEventLoop().scheduleTask(HEDGE_DELAY, () -> hedgeStart.complete(null));
+    CompletableFuture<AssignmentReply> reply =
+        firstReply.exceptionallyCompose(
+            failure -> {
+              if (!(failure.getCause() instanceof TransportException)) {
+                return firstReply;
+              }
+              hedgeStart.complete(null);
+              return hedgeReply;
+            });
+    hedgeReply.thenAccept(reply::complete);
+    return reply.whenComplete((_, _) -> timer.cancelTimer());
   }
 
   private void acceptAssignment(int askedIndex, AssignmentReply reply, long deltaLossCount) {
