@@ -350,7 +350,11 @@ public final class LocalCluster {
         if (condition.test(status)) {
           return status;
         }
-        problem = status.formatSummary() + (status.quorumAvailable() ? "" : "; if half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md");
+        problem =
+            status.formatSummary()
+                + (status.quorumAvailable()
+                    ? ""
+                    : "; if half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md");
       } catch (IOException e) {
         problem = e.getMessage();
       }

@@ -1,12 +1,11 @@
 package dev.cohash.load;
 
-import dev.cohash.load.routing.ReadRowCheck;
-import java.util.Set;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.NodeSuspicions;
+import dev.cohash.load.routing.ReadRowCheck;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.Transport;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -93,8 +93,10 @@ public final class LoadService implements AutoCloseable {
   }
 
   /** See {@link ReadRowCheck#confirmTables}. */
-  public void confirmReadTables(Set<Integer> tableIds, long loadVersion, BooleanSupplier isCancelled) {
-    new ReadRowCheck(createContext(this::submitTask, isCancelled)).confirmTables(tableIds, loadVersion);
+  public void confirmReadTables(
+      Set<Integer> tableIds, long loadVersion, BooleanSupplier isCancelled) {
+    new ReadRowCheck(createContext(this::submitTask, isCancelled))
+        .confirmTables(tableIds, loadVersion);
   }
 
   /** Declares discarded partitions complete, and returns the notices. */

@@ -1,8 +1,5 @@
 package dev.cohash.metadata;
 
-import dev.cohash.metadata.repair.ReadConfirmer;
-import dev.cohash.rpc.replication.FindDeltas;
-import dev.cohash.metadata.repair.MembershipCommands;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -30,8 +27,10 @@ import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.LossAssessor;
+import dev.cohash.metadata.repair.MembershipCommands;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
+import dev.cohash.metadata.repair.ReadConfirmer;
 import dev.cohash.metadata.repair.RepairController;
 import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.repair.VersionPublisher;
@@ -522,7 +521,9 @@ public final class MetadataService implements AutoCloseable {
             });
   }
 
-  /** Lets the witnesses store a change that is no batch, but does not fail if too few of them run. */
+  /**
+   * Lets the witnesses store a change that is no batch, but does not fail if too few of them run.
+   */
   private void announceChange() {
     Futures.awaitResult(publisher.announceLatestVersion().exceptionally(_ -> null));
   }
@@ -568,13 +569,15 @@ public final class MetadataService implements AutoCloseable {
             });
   }
 
-  private CompletableFuture<MetadataState> awaitFirstStart(MetadataState state, long deadlineNanos) {
+  private CompletableFuture<MetadataState> awaitFirstStart(
+      MetadataState state, long deadlineNanos) {
     if (!state.isFirstStart() || state.rollback() != null) {
       return CompletableFuture.completedFuture(state);
     }
     if (eventLoop.getTimeNanos() - deadlineNanos >= 0) {
       throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW, "the cluster is starting: too few nodes have stored its version");
+          SqlState.CANNOT_CONNECT_NOW,
+          "the cluster is starting: too few nodes have stored its version");
     }
     return Futures.createDelay(eventLoop, FIRST_START_POLL_INTERVAL)
         .thenCompose(_ -> awaitFirstStart(store.getState(), deadlineNanos));

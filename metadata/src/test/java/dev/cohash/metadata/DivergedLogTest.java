@@ -13,18 +13,14 @@ import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators are restored from backups while the evidence of later commits is elsewhere. */
 class DivergedLogTest {

@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.transaction;
 
-import java.util.HashSet;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -32,6 +31,7 @@ import dev.cohash.sql.syntax.ParsedStatement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

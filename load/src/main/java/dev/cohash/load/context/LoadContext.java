@@ -1,6 +1,5 @@
 package dev.cohash.load.context;
 
-import java.util.concurrent.LinkedBlockingQueue;
 import com.google.common.collect.Queues;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
@@ -19,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 

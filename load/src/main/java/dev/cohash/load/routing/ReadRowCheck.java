@@ -1,8 +1,5 @@
 package dev.cohash.load.routing;
 
-import dev.cohash.rpc.Futures;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.load.batch.BatchContents;
@@ -10,8 +7,11 @@ import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
+import dev.cohash.rpc.Futures;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A client takes the rows that a write finds, and therefore omits, to be as durable as those that
@@ -20,7 +20,8 @@ import java.util.TreeMap;
 public record ReadRowCheck(LoadContext context) {
   /** Confirms the tables that a transaction's queries read, up to {@code loadVersion}. */
   public void confirmTables(Set<Integer> tableIds, long loadVersion) {
-    awaitConfirmation(context.metadata().getReadConfirmer().confirmTables(Set.copyOf(tableIds), loadVersion));
+    awaitConfirmation(
+        context.metadata().getReadConfirmer().confirmTables(Set.copyOf(tableIds), loadVersion));
   }
 
   /** Confirms the keys that ON CONFLICT DO NOTHING skipped. */
@@ -32,7 +33,13 @@ public record ReadRowCheck(LoadContext context) {
     }
     keysByTableId.forEach(
         (tableId, keys) ->
-            awaitConfirmation(context.metadata().getReadConfirmer().confirmKeys(new TableWrite(tableId, keys, false), Set.copyOf(contents.skippedPartitions().get(tableId)))));
+            awaitConfirmation(
+                context
+                    .metadata()
+                    .getReadConfirmer()
+                    .confirmKeys(
+                        new TableWrite(tableId, keys, false),
+                        Set.copyOf(contents.skippedPartitions().get(tableId)))));
   }
 
   private void awaitConfirmation(CompletableFuture<Void> confirmation) {
@@ -45,8 +52,7 @@ public record ReadRowCheck(LoadContext context) {
       }
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "the transaction has read an earlier batch that is not durable yet: "
-              + e.getMessage(),
+          "the transaction has read an earlier batch that is not durable yet: " + e.getMessage(),
           "Nothing was loaded. Start or decommission the nodes that are down, and send the batch again.",
           e);
     }

@@ -1,45 +1,42 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.metadata.placement.FailureDomains;
-import dev.cohash.rpc.replication.FindDeltas.Delta;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import com.google.common.collect.Sets;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Maps;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.replication.FindDeltas;
+import dev.cohash.rpc.replication.FindDeltas.Delta;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
- * The last step before a write is acknowledged: two nodes in separate failure domains confirm, after the commit, that they have
- * each delta on which it relies. Those include the deltas of earlier batches, which may have ended
- * with 08007. A holder that has failed since it staged one is replaced first. See
- * journal/bugs/omitted-row-has-one-copy.md. Thread-safe; its state is confined to the event loop.
+ * The last step before a write is acknowledged: two nodes in separate failure domains confirm,
+ * after the commit, that they have each delta on which it relies. Those include the deltas of
+ * earlier batches, which may have ended with 08007. A holder that has failed since it staged one is
+ * replaced first. See journal/bugs/omitted-row-has-one-copy.md. Thread-safe; its state is confined
+ * to the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The next attempt repeats whatever failed.
 final class CopyConfirmer {
@@ -80,7 +77,9 @@ final class CopyConfirmer {
     this.eventLoop = eventLoop;
   }
 
-  /** The local state must include the version of {@code scope}. Fails with 08007 after the timeout. */
+  /**
+   * The local state must include the version of {@code scope}. Fails with 08007 after the timeout.
+   */
   CompletableFuture<Void> confirmCopies(Scope scope) {
     return Futures.composeOn(eventLoop, () -> new Confirmation(scope).runAttempt());
   }
@@ -96,13 +95,20 @@ final class CopyConfirmer {
     Confirmation(Scope scope) {
       this.scope = scope;
       if (scope.kind() == Kind.ROWS) {
-        consensus.getLocalState().staging().pendingDeltas().forEach((index, deltas) -> forgetIfRequired(index, deltas.getLast()));
+        consensus
+            .getLocalState()
+            .staging()
+            .pendingDeltas()
+            .forEach((index, deltas) -> forgetIfRequired(index, deltas.getLast()));
       }
     }
 
     private void forgetIfRequired(int partitionIndex, PendingDelta pending) {
-      if (scope.isRequired().test(new Delta(partitionIndex, pending.stagingId(), pending.loadVersion()))) {
-        confirmedVersions.computeIfPresent(partitionIndex, (_, version) -> Math.min(version, pending.loadVersion() - 1));
+      if (scope
+          .isRequired()
+          .test(new Delta(partitionIndex, pending.stagingId(), pending.loadVersion()))) {
+        confirmedVersions.computeIfPresent(
+            partitionIndex, (_, version) -> Math.min(version, pending.loadVersion() - 1));
       }
     }
 
@@ -116,11 +122,12 @@ final class CopyConfirmer {
                   return runAttempt();
                 }
                 if (deficientDeltas.isEmpty()
-                    && (scope.kind() == Kind.CATALOG || synchronizer.isWitnessed(scope.loadVersion()))) {
+                    && (scope.kind() == Kind.CATALOG
+                        || synchronizer.isWitnessed(scope.loadVersion()))) {
                   return CompletableFuture.completedFuture(null);
                 }
                 if (eventLoop.getTimeNanos() - startNanos > CONFIRMATION_TIMEOUT.toNanos()) {
- throw createTimeoutError(deficientDeltas);
+                  throw createTimeoutError(deficientDeltas);
                 }
                 isRetry = true;
                 return replaceHolders(deficientDeltas)
@@ -159,7 +166,8 @@ final class CopyConfirmer {
     /** Completes as soon as no delta lacks a copy. */
     private CompletableFuture<Set<Delta>> findDeficientDeltas(
         MetadataState state, Map<Delta, PendingDelta> deltas) {
-      ListMultimap<Integer, Delta> deltasByNode = MultimapBuilder.treeKeys().arrayListValues().build();
+      ListMultimap<Integer, Delta> deltasByNode =
+          MultimapBuilder.treeKeys().arrayListValues().build();
       deltas.forEach(
           (delta, pending) ->
               listCandidates(state, delta.partitionIndex(), pending, isRetry)
@@ -202,16 +210,21 @@ final class CopyConfirmer {
           });
     }
 
-    /** The poll also announces the version, and has the holders added earlier fetch their deltas. */
+    /**
+     * The poll also announces the version, and has the holders added earlier fetch their deltas.
+     */
     private CompletableFuture<?> replaceHolders(Set<Delta> deficientDeltas) {
       return synchronizer
           .requestInventory()
           .thenCompose(
               inventory -> {
-                HolderPlanner planner = new HolderPlanner(inventory, inventory.findWritableNodeIds());
+                HolderPlanner planner =
+                    new HolderPlanner(inventory, inventory.findWritableNodeIds());
                 List<Command.AddHolders.Holder> holders = new ArrayList<>();
                 Maps.filterKeys(listRemainingDeltas(inventory.state()), deficientDeltas::contains)
-                    .forEach((delta, pending) -> holders.addAll(planner.planHolders(delta.partitionIndex(), pending)));
+                    .forEach(
+                        (delta, pending) ->
+                            holders.addAll(planner.planHolders(delta.partitionIndex(), pending)));
                 if (holders.isEmpty()) {
                   return CompletableFuture.completedFuture(null);
                 }
@@ -233,7 +246,9 @@ final class CopyConfirmer {
       return new SqlException(
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           "load version %d has committed, but %d of its partitions are not confirmed to be on two nodes in separate failure domains"
-              .formatted(scope.loadVersion(), deficientDeltas.stream().map(Delta::partitionIndex).distinct().count()),
+              .formatted(
+                  scope.loadVersion(),
+                  deficientDeltas.stream().map(Delta::partitionIndex).distinct().count()),
           "Start or decommission the nodes that are down, and send the batch again with the same cohash.batch_id.");
     }
   }

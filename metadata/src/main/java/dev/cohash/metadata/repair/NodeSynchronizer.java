@@ -1,6 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.metadata.state.Witnesses;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import com.google.common.collect.ListMultimap;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Request;
@@ -68,7 +68,9 @@ public final class NodeSynchronizer {
     rollbackDetector = new RollbackDetector(consensus, latestState);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
-    transport.getEventLoop().scheduleRepeatedly(WARNING_INTERVAL, rollbackDetector::logMissingWitnesses);
+    transport
+        .getEventLoop()
+        .scheduleRepeatedly(WARNING_INTERVAL, rollbackDetector::logMissingWitnesses);
   }
 
   /** Returns whether the nodes have confirmed that the log lacks nothing on which they acted. */
@@ -90,7 +92,9 @@ public final class NodeSynchronizer {
     return transport.sendRequest(node.getAddress(), request, timeout);
   }
 
-  /** Returns whether a write quorum of the witnesses is known to have stored {@code loadVersion}. */
+  /**
+   * Returns whether a write quorum of the witnesses is known to have stored {@code loadVersion}.
+   */
   boolean isWitnessed(long loadVersion) {
     MetadataState state = consensus.getLocalState();
     return state.rollback() == null
@@ -154,7 +158,8 @@ public final class NodeSynchronizer {
                   informedIds.add(sync.getKey());
                 }
                 if (awaitedReplicaCounts.isEmpty()
-                    && (awaitedIds.isEmpty() || informedIds.size() >= witnesses.computeWriteQuorumSize())) {
+                    && (awaitedIds.isEmpty()
+                        || informedIds.size() >= witnesses.computeWriteQuorumSize())) {
                   announced.complete(!currentIndexes.containsAll(servedIndexes));
                 }
               });
@@ -192,10 +197,11 @@ public final class NodeSynchronizer {
                 rollbackDetector
                     .checkVersion(node.id(), report.processId(), report.version())
                     .thenApply(
-latest -> {
-if (latest.includesVersion(report.storedVersion())) {
-storedLoadVersions.merge(node.id(), report.storedVersion().loadVersion(), Math::max);
-}
+                        latest -> {
+                          if (latest.includesVersion(report.storedVersion())) {
+                            storedLoadVersions.merge(
+                                node.id(), report.storedVersion().loadVersion(), Math::max);
+                          }
                           return report;
                         }));
   }
@@ -228,8 +234,7 @@ storedLoadVersions.merge(node.id(), report.storedVersion().loadVersion(), Math::
     boolean canConfirm = state.placement().isAssigned() && state.rollback() == null;
     List<NodeInfo> nodes =
         state.membership().nodes().values().stream()
-            .filter(
-                node -> canConfirm && !rollbackDetector.hasConfirmed(node.id()))
+            .filter(node -> canConfirm && !rollbackDetector.hasConfirmed(node.id()))
             .toList();
     Duration interval =
         Comparators.max(STARTUP_POLL_INTERVAL, computeMinPollInterval(nodes.size()));

@@ -14,7 +14,9 @@ import java.util.function.Predicate;
  * 08007 if it is not. Thread-safe.
  */
 public record ReadConfirmer(MetadataStore store, VersionPublisher publisher) {
-  /** Without {@code tableIds}, confirms the last known version, whose catalog the write has read. */
+  /**
+   * Without {@code tableIds}, confirms the last known version, whose catalog the write has read.
+   */
   public CompletableFuture<Void> confirmTables(Set<Integer> tableIds, long loadVersion) {
     return tableIds.isEmpty()
         ? confirmCopies(Kind.CATALOG, store.getState().getLoadVersion(), _ -> false)
@@ -34,8 +36,11 @@ public record ReadConfirmer(MetadataStore store, VersionPublisher publisher) {
                 && listWrites(keys.tableId(), delta).stream().anyMatch(keys::overlapsWith));
   }
 
-  private CompletableFuture<Void> confirmCopies(Kind kind, long loadVersion, Predicate<Delta> isRead) {
-    return publisher.getCopyConfirmer().confirmCopies(new CopyConfirmer.Scope(kind, loadVersion, isRead));
+  private CompletableFuture<Void> confirmCopies(
+      Kind kind, long loadVersion, Predicate<Delta> isRead) {
+    return publisher
+        .getCopyConfirmer()
+        .confirmCopies(new CopyConfirmer.Scope(kind, loadVersion, isRead));
   }
 
   private List<TableWrite> listWrites(int tableId, Delta delta) {

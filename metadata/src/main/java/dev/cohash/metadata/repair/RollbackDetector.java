@@ -1,18 +1,18 @@
 package dev.cohash.metadata.repair;
 
-import dev.cohash.metadata.state.Witnesses;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that a majority of the coordinators were restored from backups, which Raft cannot: a node
  * has then acted on a version that the log lacks. A coordinator trusts its log only after comparing
- * it with a read quorum of its {@link Witnesses}. Confined to the event
- * loop, except {@link #isLogTrusted} and {@link #confirmLog}.
+ * it with a read quorum of its {@link Witnesses}. Confined to the event loop, except {@link
+ * #isLogTrusted} and {@link #confirmLog}.
  */
 final class RollbackDetector {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
@@ -92,7 +92,8 @@ final class RollbackDetector {
   }
 
   /** Returns a state that includes a node's version, or fails with 55000 if none exists. */
-  CompletableFuture<MetadataState> checkVersion(int nodeId, long processId, MetadataVersion version) {
+  CompletableFuture<MetadataState> checkVersion(
+      int nodeId, long processId, MetadataVersion version) {
     MetadataState localState = consensus.getLocalState();
     CompletableFuture<MetadataState> state =
         localState.includesVersion(version)

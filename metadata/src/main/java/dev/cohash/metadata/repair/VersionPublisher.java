@@ -1,8 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import org.jspecify.annotations.Nullable;
-import dev.cohash.rpc.replication.FindDeltas;
-import java.util.function.Predicate;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import dev.cohash.common.error.SqlException;
@@ -15,7 +12,6 @@ import dev.cohash.rpc.Futures;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
  * Lets queries read a withheld load version once the replicas have applied it. Until then they read
@@ -48,8 +44,8 @@ public final class VersionPublisher {
   }
 
   CopyConfirmer getCopyConfirmer() {
- return copyConfirmer;
- }
+    return copyConfirmer;
+  }
 
   public NodeSynchronizer getSynchronizer() {
     return synchronizer;
@@ -88,7 +84,9 @@ public final class VersionPublisher {
    * state includes; else fails with 08007.
    */
   CompletableFuture<Void> confirmCopies(long loadVersion) {
-    return copyConfirmer.confirmCopies(new CopyConfirmer.Scope(CopyConfirmer.Kind.ROWS, loadVersion, delta -> delta.loadVersion() == loadVersion));
+    return copyConfirmer.confirmCopies(
+        new CopyConfirmer.Scope(
+            CopyConfirmer.Kind.ROWS, loadVersion, delta -> delta.loadVersion() == loadVersion));
   }
 
   /** Completes when the witnesses have stored the latest version, or one poll of them has ended. */

@@ -13,7 +13,10 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
-/** Moves the {@link Witnesses} toward the serving nodes that are not lost. Confined to the event loop. */
+/**
+ * Moves the {@link Witnesses} toward the serving nodes that are not lost. Confined to the event
+ * loop.
+ */
 final class WitnessPlanner {
   private long loggedCatalogVersion;
 

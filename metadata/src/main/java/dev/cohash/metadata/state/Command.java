@@ -47,10 +47,11 @@ public sealed interface Command {
   record DropWitness(int nodeId) implements ChangeWitnesses {}
 
   /**
-   * Replaces the witnesses without a quorum, and clears a recorded rollback, because an operator has accepted the log. Has no
-   * effect unless their catalog version is {@code expectedVersion}.
+   * Replaces the witnesses without a quorum, and clears a recorded rollback, because an operator
+   * has accepted the log. Has no effect unless their catalog version is {@code expectedVersion}.
    */
-  record ReplaceWitnesses(long expectedVersion, List<Integer> nodeIds, List<Long> acceptedProcessIds)
+  record ReplaceWitnesses(
+      long expectedVersion, List<Integer> nodeIds, List<Long> acceptedProcessIds)
       implements ChangeWitnesses {}
 
   record ChangeCatalog(long requestId, CatalogChange change) implements Command {}

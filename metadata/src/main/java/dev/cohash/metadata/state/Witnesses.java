@@ -1,8 +1,8 @@
 package dev.cohash.metadata.state;
 
-import java.util.List;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -71,7 +71,10 @@ public record Witnesses(
                   removeUnlessLast(proposedNodeIds, nodeId),
                   acceptedProcessIds)
               : this;
-      case Command.ReplaceWitnesses(long expectedVersion, List<Integer> ids, List<Long> processIds) ->
+      case Command.ReplaceWitnesses(
+              long expectedVersion,
+              List<Integer> ids,
+              List<Long> processIds) ->
           expectedVersion == catalogVersion
               ? new Witnesses(nextVersion, Set.copyOf(ids), Set.of(), Set.copyOf(processIds))
               : this;

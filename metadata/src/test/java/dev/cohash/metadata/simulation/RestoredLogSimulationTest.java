@@ -186,12 +186,23 @@ class RestoredLogSimulationTest {
 
   private void checkTrustedLog() {
     if (cluster.coordinators.values().stream().anyMatch(RestoredLogSimulationTest::isLogTrusted)) {
-      assertThat(listMissingBatchIds()).as("acknowledged batches that a trusted log lacks").isEmpty();
+      assertThat(listMissingBatchIds())
+          .as("acknowledged batches that a trusted log lacks")
+          .isEmpty();
     }
   }
 
   private List<String> listMissingBatchIds() {
-    return acknowledgedIds.stream().filter(id -> cluster.log.store.findBatch(id).filter(batch -> batch.loadVersion() <= cluster.getState().getVisibleVersion()).isEmpty()).toList();
+    return acknowledgedIds.stream()
+        .filter(
+            id ->
+                cluster
+                    .log
+                    .store
+                    .findBatch(id)
+                    .filter(batch -> batch.loadVersion() <= cluster.getState().getVisibleVersion())
+                    .isEmpty())
+        .toList();
   }
 
   private static boolean isLogTrusted(Coordinator coordinator) {

@@ -1,15 +1,15 @@
 package dev.cohash.metadata.simulation;
 
-import dev.cohash.metadata.state.StateLimits;
-import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.metadata.state.StateLimits;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
 import dev.cohash.simulation.SimulatedTransport;

@@ -79,6 +79,7 @@ class WithheldVersionTest {
     assertThat(cluster.simulation.runUntil(() -> cluster.getState().getLoadVersion() == 1, TIMEOUT))
         .isTrue();
     cluster.coordinators.get(0).transport().close();
+    cluster.coordinators.get(1).transport().close();
 
     CompletableFuture<Void> version = cluster.services.get(1).awaitVersion(1);
 

@@ -101,6 +101,28 @@ class WitnessTest {
     assertLogTrusted(true);
   }
 
+  @Test
+  void logWithoutThePublicationOfAnAcknowledgedBatchIsTrustedOnceItIsRepeated() {
+    startCluster(2);
+    cluster.withholdingMask = 7;
+    restartCoordinators();
+    new SimulatedLoader(cluster).loadBatches(1);
+    cluster.coordinators.values().forEach(coordinator -> coordinator.transport().close());
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    cluster.log.stateListener = _ -> {};
+    cluster.log.restoreEntries(
+        cluster.log.copyEntries().stream()
+            .takeWhile(entry -> !(entry.command() instanceof Command.PublishVersion))
+            .toList());
+    cluster.leaderMask = 0;
+    restartCoordinators();
+    assertLogTrusted(false);
+
+    cluster.leaderMask = 1;
+    assertLogTrusted(true);
+    assertThat(cluster.getState().getVisibleVersion()).isEqualTo(1);
+  }
+
   private void startCluster(int nodeCount) {
     cluster =
         new SimulatedCluster(

@@ -162,7 +162,11 @@ final class Reconciler {
   FindDeltas.Found findDeltas(FindDeltas request) {
     NodeReport report = createReport();
     return new FindDeltas.Found(
-request.deltas().stream().filter(delta -> hasDelta(report, delta.partitionIndex(), delta.stagingId(), delta.loadVersion()))
+        request.deltas().stream()
+            .filter(
+                delta ->
+                    hasDelta(
+                        report, delta.partitionIndex(), delta.stagingId(), delta.loadVersion()))
             .toList());
   }
 

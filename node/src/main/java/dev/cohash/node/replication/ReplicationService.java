@@ -1,6 +1,5 @@
 package dev.cohash.node.replication;
 
-import dev.cohash.rpc.TransportException;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Acknowledgement;
@@ -9,6 +8,7 @@ import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.CheckRestoreEnded;
 import dev.cohash.rpc.cluster.Location;
@@ -91,7 +91,8 @@ public final class ReplicationService implements AutoCloseable {
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
     BackupSource backupSource = new BackupSource();
     reconciler =
-        new Reconciler(context, processId, backupSource, this::refreshAndApply, this::recordServableVersion);
+        new Reconciler(
+            context, processId, backupSource, this::refreshAndApply, this::recordServableVersion);
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
