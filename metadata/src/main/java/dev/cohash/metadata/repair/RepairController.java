@@ -167,7 +167,7 @@ public final class RepairController {
     }
     witnessPlanner.planChange(inventory, condition.lostNodeIds()).ifPresent(commands::add);
     commands.addAll(removalPlanner.planRemovals(inventory));
-    return commands;
+    return List.copyOf(commands);
   }
 
   /** Replaces lost and decommissioned holders, where no move will make the second copy. */
