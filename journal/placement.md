@@ -50,6 +50,8 @@ Triples beat both by two orders of magnitude, for half as much disk again. They 
 
 ## Details
 
+[zones.md](zones.md) covers zones, racks and the order of replicas.
+
 - Pairs take their nodes from the two hosts with most nodes left. A leftover node joins a pair, and the three rotate. If one host
   has most of the nodes, distinct hosts win over equal loads.
 - Among equal hosts, the first version paired those with consecutive node ids, which are the likeliest to share a rack: ten consecutive hosts of 200 held

@@ -345,6 +345,11 @@ public final class MetadataService implements AutoCloseable {
     return store.getState().revision();
   }
 
+  /** Returns the last known nodes that keep what a replica of a partition has missed. */
+  public List<Integer> getBacklogHolderIds(int partitionIndex) {
+    return store.getState().staging().getBacklogHolderIds(partitionIndex);
+  }
+
   /** Returns the last known failure domains, in time linear in the node count. */
   public FailureDomains computeFailureDomains() {
     return store.getState().membership().computeFailureDomains();

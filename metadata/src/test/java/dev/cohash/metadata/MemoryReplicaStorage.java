@@ -11,6 +11,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.replication.ReplicaStorage;
 import dev.cohash.rpc.replication.AuditReplica;
+import dev.cohash.rpc.replication.BacklogEntry;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -46,6 +47,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private final Map<Long, Long> loadVersionsByContentId = new TreeMap<>(Map.of(0L, 0L));
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Map<Long, Map<Integer, List<String>>> stagedBatches = new TreeMap<>();
+  private final Map<Long, List<BacklogEntry>> backlogFiles = new TreeMap<>();
   private long deltaLossCount;
   private final Map<Long, Map<Integer, List<String>>> unsyncedDeletions = new TreeMap<>();
   private final Map<Integer, Replica> unsyncedReplicas = new TreeMap<>();
@@ -66,6 +68,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     copy.replicas.putAll(replicas);
     stagedBatches.forEach((id, deltas) -> copy.stagedBatches.put(id, new TreeMap<>(deltas)));
     copy.loadVersionsByContentId.putAll(loadVersionsByContentId);
+    copy.backlogFiles.putAll(backlogFiles);
     copy.version = version;
     return copy;
   }
@@ -249,6 +252,22 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     Optional.ofNullable(stagedBatches.remove(stagingId))
         .ifPresent(deltas -> unsyncedDeletions.put(stagingId, deltas));
     writeCount++;
+  }
+
+  @Override
+  public synchronized List<BacklogEntry> readBacklogEntries() {
+    return backlogFiles.values().stream().flatMap(List::stream).toList();
+  }
+
+  @Override
+  public synchronized void writeBacklogEntries(long fileId, List<BacklogEntry> entries) {
+    checkWritable();
+    backlogFiles.put(fileId, entries);
+  }
+
+  @Override
+  public synchronized void dropBacklogEntries(long fileId) {
+    backlogFiles.remove(fileId);
   }
 
   @Override

@@ -195,7 +195,7 @@ public final class DeltaStager {
     return substitutes;
   }
 
-  /** Prefers another failure domain, then a replica, then the partition's cell. */
+  /** Prefers another failure domain, then a replica, a holder of its backlog, and its cell. */
   private Optional<Integer> findSubstitute(
       int partitionIndex, List<Integer> holders, Set<Integer> slowNodeIds) {
     Placement placement = state.placement();
@@ -212,15 +212,17 @@ public final class DeltaStager {
                 && nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0
                 && domains.isUsefulCopy(nodeId, holders, requiredCount);
     Iterable<Integer> nodeIds =
-        Iterables.concat(replicas, cell, Iterables.concat(placement.cells()));
+        Iterables.concat(
+            replicas,
+            context.metadata().getBacklogHolderIds(partitionIndex),
+            cell,
+            Iterables.concat(placement.cells()));
     // The first search normally ends within the cell, whereas the second reads every node.
     return Streams.stream(nodeIds)
         .filter(isCandidate)
         .filter(
             nodeId -> !retryNanosByNode.containsKey(nodeId) && context.nodes().isResponsive(nodeId))
-        .filter(
-            nodeId ->
-                domains.isFullySpread(Stream.concat(holders.stream(), Stream.of(nodeId)).toList()))
+        .filter(nodeId -> domains.isIdealAddition(nodeId, holders))
         .findFirst()
         .or(
             () ->

@@ -147,6 +147,9 @@ public record PurgeRunner(MaintenanceContext context) {
   /** Counts the versions to publish, the deltas to release and the replicas to move. */
   private static long countRemainingSteps(MetadataState state, long loadVersion) {
     return Math.max(0, loadVersion - state.getVisibleVersion())
+        + state.staging().backlogs().values().stream()
+            .filter(backlog -> backlog.baseVersion() < loadVersion)
+            .count()
         + state.staging().pendingDeltas().values().stream()
             .flatMap(List::stream)
             .filter(delta -> delta.loadVersion() <= loadVersion)

@@ -85,6 +85,11 @@ public final class FailureDomains {
         && (nodeIds.isEmpty() || hasEnoughCopies(appendId(nodeIds, addedId), requiredCount));
   }
 
+  /** Returns whether {@code nodeIds} are as spread as possible once {@code addedId} joins them. */
+  public boolean isIdealAddition(int addedId, Collection<Integer> nodeIds) {
+    return isFullySpread(appendId(nodeIds, addedId));
+  }
+
   /** Orders first the nodes that add most to the spread of {@code nodeIds}. */
   public Comparator<Integer> compareAdditions(Collection<Integer> nodeIds) {
     return Comparator.comparingInt(id -> -computeSpread(appendId(nodeIds, id)));
@@ -119,7 +124,7 @@ public final class FailureDomains {
   }
 
   /** Returns whether {@code nodeIds} are in as many domains as possible, at every level. */
-  public boolean isFullySpread(List<Integer> nodeIds) {
+  boolean isFullySpread(List<Integer> nodeIds) {
     return domainCounts.entrySet().stream()
         .allMatch(
             entry ->

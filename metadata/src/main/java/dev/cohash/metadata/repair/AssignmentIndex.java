@@ -3,6 +3,7 @@ package dev.cohash.metadata.repair;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.DistributionKeys;
@@ -13,6 +14,8 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.Backlog;
+import dev.cohash.rpc.replication.BacklogAssignment;
 import dev.cohash.rpc.replication.CopyAssignment;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
@@ -48,6 +51,8 @@ final class AssignmentIndex {
 
   private final Placement placement;
   private final Map<Integer, List<PendingDelta>> pendingDeltas;
+  private final Map<Integer, Backlog> backlogs;
+  private final ListMultimap<Integer, Integer> heldBacklogsByNode = ArrayListMultimap.create();
   private final ListMultimap<Integer, Integer> partitionsByNode = ArrayListMultimap.create();
   private final ListMultimap<Integer, HeldDelta> heldDeltasByNode = ArrayListMultimap.create();
   private final Map<Integer, List<Integer>> cellsByNode = new HashMap<>();
@@ -56,6 +61,10 @@ final class AssignmentIndex {
   AssignmentIndex(MetadataState state) {
     placement = state.placement();
     pendingDeltas = state.staging().pendingDeltas();
+    backlogs = state.staging().backlogs();
+    backlogs.forEach(
+        (index, backlog) ->
+            backlog.holderNodeIds().forEach(id -> heldBacklogsByNode.put(id, index)));
     placedNodeIds = state.placement().getNodeIds();
     List<PartitionPlacement> partitions = state.placement().partitions();
     for (int partitionIndex = 0; partitionIndex < partitions.size(); partitionIndex++) {
@@ -75,7 +84,9 @@ final class AssignmentIndex {
   /** Stays true while nodes register, so that 2,000 registrations do not build 2,000 indexes. */
   @SuppressWarnings("ReferenceEquality") // An unchanged component is the same instance.
   boolean isValidFor(MetadataState state) {
-    return state.placement() == placement && state.staging().pendingDeltas() == pendingDeltas;
+    return state.placement() == placement
+        && state.staging().pendingDeltas() == pendingDeltas
+        && state.staging().backlogs() == backlogs;
   }
 
   NodeAssignment createAssignment(MetadataState state, AssignmentRequest request) {
@@ -109,8 +120,14 @@ final class AssignmentIndex {
       replicas.add(replica);
     }
     CopyAssignment copies = assignCopies(state, request, Set.copyOf(partitionIndexes));
+    copies
+        .backlogs()
+        .values()
+        .forEach(assigned -> knownNodeIds.addAll(assigned.backlog().holderNodeIds()));
     copies.servingNodeIds().values().forEach(knownNodeIds::addAll);
-    copies.heldDeltas().values().stream()
+    Stream.concat(
+            copies.heldDeltas().values().stream(),
+            copies.backlogs().values().stream().map(BacklogAssignment::nextDeltas))
         .flatMap(List::stream)
         .forEach(delta -> knownNodeIds.addAll(delta.holderNodeIds()));
     List<NodeInfo> nodes =
@@ -198,7 +215,26 @@ final class AssignmentIndex {
         servingNodeIds.put(index, placement.getReplicaNodeIds(index));
       }
     }
-    return new CopyAssignment(heldDeltas, heldVersion, servingNodeIds);
+    return new CopyAssignment(
+        heldDeltas, heldVersion, servingNodeIds, assignBacklogs(state, nodeId));
+  }
+
+  private Map<Integer, BacklogAssignment> assignBacklogs(MetadataState state, int nodeId) {
+    List<Integer> heldIndexes = heldBacklogsByNode.get(nodeId);
+    int maxDeltaCount =
+        Math.max(MIN_REPLICA_DELTA_COUNT, MAX_DELTA_COUNT / Math.max(1, heldIndexes.size()));
+    Map<Integer, BacklogAssignment> assignments = new TreeMap<>();
+    for (int index : Iterables.concat(heldIndexes, partitionsByNode.get(nodeId))) {
+      Backlog backlog = backlogs.get(index);
+      if (backlog != null) {
+        List<PendingDelta> nextDeltas =
+            BacklogPlanner.selectNextDeltas(state.staging().getPendingDeltas(index)).stream()
+                .limit(backlog.holderNodeIds().contains(nodeId) ? maxDeltaCount : 0)
+                .toList();
+        assignments.put(index, new BacklogAssignment(backlog, nextDeltas));
+      }
+    }
+    return assignments;
   }
 
   private List<Integer> findPeers(int nodeId, int partitionIndex, List<Integer> cell) {

@@ -1,5 +1,7 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Chooses further holders for pending deltas that too few of their holders can keep. */
 final class HolderPlanner {
@@ -24,6 +27,7 @@ final class HolderPlanner {
   private final int requiredCount;
   private final FailureDomains domains;
   private final Map<Copies, List<Integer>> additions = new HashMap<>();
+  private final Multiset<Integer> selectedIds = HashMultiset.create();
 
   /** Only the holders among {@code usableIds} count as copies. */
   HolderPlanner(ReplicaInventory inventory, Set<Integer> usableIds) {
@@ -50,14 +54,19 @@ final class HolderPlanner {
       return List.of();
     }
     copyIds.retainAll(usableIds);
-    return additions
-        .computeIfAbsent(new Copies(partitionIndex, copyIds), this::selectNodes)
-        .stream()
+    return selectAdditions(partitionIndex, copyIds).stream()
         .map(nodeId -> new Command.AddHolders.Holder(partitionIndex, delta.stagingId(), nodeId))
         .toList();
   }
 
-  /** Prefers another failure domain, then a replica, then the partition's cell. */
+  /** Returns the nodes that, with {@code copyIds}, are enough holders, as far as there are any. */
+  List<Integer> selectAdditions(int partitionIndex, Set<Integer> copyIds) {
+    return additions.computeIfAbsent(new Copies(partitionIndex, copyIds), this::selectNodes);
+  }
+
+  /**
+   * Prefers another failure domain, then a replica, the partition's cell, and the least selected.
+   */
   private List<Integer> selectNodes(Copies copies) {
     List<Integer> replicaIds = state.placement().getReplicaNodeIds(copies.partitionIndex());
     int cellIndex = state.placement().findCellIndex(replicaIds.getFirst());
@@ -65,20 +74,32 @@ final class HolderPlanner {
     Set<Integer> nodeIds = new HashSet<>(copies.nodeIds());
     List<Integer> addedIds = new ArrayList<>();
     while (!domains.hasEnoughCopies(nodeIds, requiredCount)) {
+      // Searching all nodes for each partition of a zone would block the event loop for seconds.
+      List<Integer> localIds =
+          Stream.concat(replicaIds.stream(), cell.stream())
+              .filter(
+                  id ->
+                      candidateIds.contains(id)
+                          && !nodeIds.contains(id)
+                          && domains.isIdealAddition(id, nodeIds))
+              .toList();
       Optional<Integer> addedId =
-          candidateIds.stream()
-              .filter(id -> domains.isUsefulCopy(id, nodeIds, requiredCount))
-              .min(
-                  domains
-                      .compareAdditions(nodeIds)
-                      .thenComparing(id -> !replicaIds.contains(id))
-                      .thenComparing(id -> !cell.contains(id))
-                      .thenComparingInt(id -> id));
+          (localIds.isEmpty() ? candidateIds : localIds)
+              .stream()
+                  .filter(id -> domains.isUsefulCopy(id, nodeIds, requiredCount))
+                  .min(
+                      domains
+                          .compareAdditions(nodeIds)
+                          .thenComparing(id -> !replicaIds.contains(id))
+                          .thenComparing(id -> !cell.contains(id))
+                          .thenComparingInt(selectedIds::count)
+                          .thenComparingInt(id -> id));
       if (addedId.isEmpty()) {
         break;
       }
       nodeIds.add(addedId.get());
       addedIds.add(addedId.get());
+      selectedIds.add(addedId.get());
     }
     return addedIds;
   }

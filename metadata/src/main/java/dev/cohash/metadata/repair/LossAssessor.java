@@ -12,7 +12,9 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.backup.CheckRestoreEnded;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.replication.Backlog;
 import dev.cohash.rpc.replication.DescribeReplica;
+import dev.cohash.rpc.replication.FindBacklogDelta;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -86,6 +89,7 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
         .thenCompose(
             candidates ->
                 checkNextDeltaLost(partitionIndex, candidates)
+                    .thenCompose(_ -> checkBacklogDeltaLost(partitionIndex, candidates))
                     .thenCompose(_ -> checkRestoreEnded(partitionIndex, assignedIds))
                     .thenApply(_ -> findSurvivor(partitionIndex, candidates)));
   }
@@ -154,14 +158,45 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
     ReadDeltas request = new ReadDeltas(nextDelta.get().stagingId(), List.of(partitionIndex), 0);
     Set<Integer> holderIds =
         Maps.filterKeys(inventory.reports(), nextDelta.get().holderNodeIds()::contains).keySet();
+    return checkNoneStores(
+        partitionIndex,
+        Sets.union(holderIds, replicaIds),
+        request,
+        page -> !page.deltas().isEmpty());
+  }
+
+  /**
+   * A former replica replays no backlog, so it is checked only after {@link #planReinstatement}.
+   */
+  private CompletableFuture<Void> checkBacklogDeltaLost(
+      int partitionIndex, List<Survivor> candidates) {
+    Backlog backlog = inventory.state().staging().backlogs().get(partitionIndex);
+    List<Integer> servingIds = inventory.state().placement().getReplicaNodeIds(partitionIndex);
+    Optional<Survivor> survivor =
+        findSurvivor(partitionIndex, candidates)
+            .filter(found -> servingIds.contains(found.nodeId()));
+    if (backlog == null || survivor.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    FindBacklogDelta request =
+        new FindBacklogDelta(partitionIndex, backlog, survivor.get().replica().entry().contentId());
+    return checkNoneStores(
+        partitionIndex,
+        Maps.filterKeys(inventory.reports(), backlog.holderNodeIds()::contains).keySet(),
+        request,
+        FindBacklogDelta.Result::isStored);
+  }
+
+  private <R> CompletableFuture<Void> checkNoneStores(
+      int partitionIndex, Set<Integer> nodeIds, Request<R> request, Predicate<R> isStored) {
     CompletableFuture<Void> checked = CompletableFuture.completedFuture(null);
-    for (int nodeId : Sets.union(holderIds, replicaIds)) {
+    for (int nodeId : nodeIds) {
       checked =
           checked
               .thenCompose(_ -> sendRequest(nodeId, request))
               .thenAccept(
-                  page -> {
-                    if (!page.deltas().isEmpty()) {
+                  response -> {
+                    if (isStored.test(response)) {
                       throw createNotLostException(partitionIndex, nodeId);
                     }
                   });

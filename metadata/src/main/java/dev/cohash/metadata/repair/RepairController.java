@@ -157,8 +157,14 @@ public final class RepairController {
       commands.add(new Command.ReleaseDeltas(releasableVersions));
     }
     ClusterCondition condition = assessNodes(inventory);
+    Set<Integer> usableIds =
+        Sets.difference(state.membership().getActiveNodeIds(), condition.lostNodeIds())
+            .immutableCopy();
+    new BacklogPlanner(inventory, usableIds)
+        .planChanges(releasableVersions.keySet())
+        .ifPresent(commands::add);
     planPlacementChange(inventory, condition)
-        .or(() -> planHolders(inventory, condition))
+        .or(() -> planHolders(inventory, usableIds))
         .ifPresent(commands::add);
     if (state.restoreSource() != null
         && inventory.computeHealth(true).healthyPartitionCount()
@@ -171,12 +177,8 @@ public final class RepairController {
   }
 
   /** Replaces lost and decommissioned holders, where no move will make the second copy. */
-  private static Optional<Command> planHolders(
-      ReplicaInventory inventory, ClusterCondition condition) {
+  private static Optional<Command> planHolders(ReplicaInventory inventory, Set<Integer> usableIds) {
     MetadataState state = inventory.state();
-    Set<Integer> usableIds =
-        Sets.difference(state.membership().getActiveNodeIds(), condition.lostNodeIds())
-            .immutableCopy();
     if (usableIds.size() == state.membership().nodes().size()) {
       return Optional.empty();
     }

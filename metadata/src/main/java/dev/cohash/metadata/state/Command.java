@@ -96,6 +96,15 @@ public sealed interface Command {
     public record Holder(int partitionIndex, long stagingId, int nodeId) {}
   }
 
+  /**
+   * Creates or extends {@code Backlog}s, by partition index, if the placement is still at that
+   * version. A change of holders increases that version, as {@link AddHolders} does.
+   */
+  record ChangeBacklogs(long expectedVersion, Map<Integer, Change> changes) implements Command {
+    /** The pending deltas up to {@code loadVersion} join the backlog, unless it is new. */
+    public record Change(long loadVersion, List<Integer> holderNodeIds) {}
+  }
+
   /** Releases the staged copies of each partition's deltas up to a load version. */
   record ReleaseDeltas(Map<Integer, Long> loadVersions) implements Command {}
 

@@ -256,6 +256,7 @@ public final class MetadataStore {
       case Command.ChangeWitnesses change -> editor.changeWitnesses(change);
       case Command.ChangePlacement change -> editor.changePlacement(change);
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
+      case Command.ChangeBacklogs change -> editor.changeBacklogs(change);
       case Command.AddHolders addition -> editor.addHolders(addition.holders());
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.PurgeStatistics purge -> editor.purgeStatistics(purge.liveEntries());

@@ -7,9 +7,12 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.replication.Backlog;
 import dev.cohash.rpc.replication.PendingDelta;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -21,17 +24,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param openStagingIds the batches that may still commit
  * @param pendingDeltas by partition index, oldest first; no list is empty
+ * @param backlogs by partition index, the deltas before the pending ones; null in formats 1 to 3
  */
 public record Staging(
-    long lastStagingId, Set<Long> openStagingIds, Map<Integer, List<PendingDelta>> pendingDeltas) {
-  static final Staging EMPTY = new Staging(0, Set.of(), Map.of());
+    long lastStagingId,
+    Set<Long> openStagingIds,
+    Map<Integer, List<PendingDelta>> pendingDeltas,
+    Map<Integer, Backlog> backlogs) {
+  static final Staging EMPTY = new Staging(0, Set.of(), Map.of(), Map.of());
 
-  /** Bounds a coordinator's heap and snapshot while replicas are down and cannot be rebuilt. */
+  /**
+   * Bounds a coordinator's heap and snapshot while deltas can neither be released nor join a
+   * backlog.
+   */
   private static final int MAX_PENDING_DELTA_COUNT = 1_000_000;
 
   public Staging {
     openStagingIds = ImmutableSortedSet.copyOf(openStagingIds);
     pendingDeltas = ImmutableSortedMap.copyOf(pendingDeltas);
+    backlogs = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(backlogs, Map.of()));
   }
 
   public List<PendingDelta> getPendingDeltas(int partitionIndex) {
@@ -59,7 +70,8 @@ public record Staging(
         openStagingIds.stream()
             .filter(id -> id != stagingId)
             .collect(ImmutableSortedSet.toImmutableSortedSet(Long::compare)),
-        pendingDeltas);
+        pendingDeltas,
+        backlogs);
   }
 
   /** Ignores deltas that were released, and nodes outside {@code activeNodeIds}. */
@@ -81,7 +93,8 @@ public record Staging(
             index ->
                 getPendingDeltas(index).stream()
                     .map(delta -> addHolderIds(delta, addedIds.get(index, delta.stagingId())))
-                    .toList()));
+                    .toList()),
+        backlogs);
   }
 
   private static PendingDelta addHolderIds(PendingDelta delta, @Nullable Set<Integer> nodeIds) {
@@ -94,9 +107,67 @@ public record Staging(
             Stream.concat(delta.holderNodeIds().stream(), nodeIds.stream()).distinct().toList());
   }
 
+  /** Ignores a partition without pending deltas, which were released meanwhile. */
+  Staging changeBacklogs(Map<Integer, Command.ChangeBacklogs.Change> changes) {
+    Map<Integer, List<PendingDelta>> nextDeltas = new HashMap<>(pendingDeltas);
+    Map<Integer, Backlog> nextBacklogs = new HashMap<>(backlogs);
+    Maps.filterKeys(changes, pendingDeltas::containsKey)
+        .forEach(
+            (index, change) -> {
+              List<PendingDelta> deltas = getPendingDeltas(index);
+              PendingDelta first = deltas.getFirst();
+              Backlog previous = backlogs.get(index);
+              long baseVersion =
+                  previous == null ? first.loadVersion() - 1 : previous.baseVersion();
+              long baseContentId =
+                  previous == null ? first.previousContentId() : previous.baseContentId();
+              long lastVersion = previous == null ? baseVersion : previous.lastVersion();
+              int movedCount = 0;
+              while (previous != null
+                  && movedCount < deltas.size() - 1
+                  && deltas.get(movedCount).loadVersion() <= change.loadVersion()) {
+                lastVersion = deltas.get(movedCount++).loadVersion();
+              }
+              nextDeltas.put(index, List.copyOf(deltas.subList(movedCount, deltas.size())));
+              nextBacklogs.put(
+                  index,
+                  new Backlog(
+                      baseVersion,
+                      baseContentId,
+                      lastVersion,
+                      deltas.get(movedCount).previousContentId(),
+                      change.holderNodeIds()));
+            });
+    return new Staging(lastStagingId, openStagingIds, nextDeltas, nextBacklogs);
+  }
+
+  /** Releases the deltas of each partition up to a load version, and a backlog only as a whole. */
+  Staging releaseDeltas(Map<Integer, Long> loadVersions) {
+    Map<Integer, List<PendingDelta>> nextDeltas = new HashMap<>(pendingDeltas);
+    Map<Integer, Backlog> nextBacklogs = new HashMap<>(backlogs);
+    loadVersions.forEach(
+        (index, loadVersion) -> {
+          nextDeltas.put(
+              index,
+              getPendingDeltas(index).stream()
+                  .filter(delta -> delta.loadVersion() > loadVersion)
+                  .toList());
+          nextBacklogs.computeIfPresent(
+              index, (_, backlog) -> backlog.lastVersion() > loadVersion ? backlog : null);
+        });
+    nextDeltas.values().removeIf(List::isEmpty);
+    return new Staging(lastStagingId, openStagingIds, nextDeltas, nextBacklogs);
+  }
+
+  public List<Integer> getBacklogHolderIds(int partitionIndex) {
+    Backlog backlog = backlogs.get(partitionIndex);
+    return backlog == null ? List.of() : backlog.holderNodeIds();
+  }
+
   boolean isHolder(int nodeId) {
-    return pendingDeltas.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(delta -> delta.holderNodeIds().contains(nodeId));
+    return backlogs.values().stream().anyMatch(backlog -> backlog.holderNodeIds().contains(nodeId))
+        || pendingDeltas.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(delta -> delta.holderNodeIds().contains(nodeId));
   }
 }

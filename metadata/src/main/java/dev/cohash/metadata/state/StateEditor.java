@@ -288,7 +288,7 @@ final class StateEditor {
             | randomBits >>> (Integer.SIZE - STAGING_ID_RANDOM_BITS);
     Set<Long> openStagingIds = new HashSet<>(staging.openStagingIds());
     openStagingIds.add(stagingId);
-    staging = new Staging(stagingId, openStagingIds, staging.pendingDeltas());
+    staging = new Staging(stagingId, openStagingIds, staging.pendingDeltas(), staging.backlogs());
     return stagingId;
   }
 
@@ -349,7 +349,9 @@ final class StateEditor {
     manifest =
         new Manifest(
             loadVersion, List.copyOf(entries), replicatedEntry, ImmutableMap.copyOf(splitRows));
-    staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+    staging =
+        new Staging(
+            staging.lastStagingId(), staging.openStagingIds(), pendingDeltas, staging.backlogs());
     return loadVersion;
   }
 
@@ -386,7 +388,6 @@ final class StateEditor {
       @Nullable Map<Integer, Long> survivorVersions) {
     Map<Integer, PartitionEntry> entries = new HashMap<>();
     List<PartitionPlacement> partitions = new ArrayList<>(placement.partitions());
-    Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
     Map<Integer, Long> measuredSizes = new TreeMap<>(familyRefresh.measuredSizes());
     publishVersion(manifest.loadVersion());
     losses = new HashMap<>(losses);
@@ -415,14 +416,13 @@ final class StateEditor {
       if (!survivors.containsKey(index) && index != PartitionEntry.REPLICATED_PARTITION_INDEX) {
         partitions.set(index, new PartitionPlacement(selectReplicas(delta), List.of()));
       }
-      pendingDeltas.remove(index);
       measuredSizes.remove(index);
     }
     manifest = manifest.replaceEntries(entries);
     placement =
         new Placement(
             placement.version() + 1, placement.replicationFactor(), placement.cells(), partitions);
-    staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+    staging = staging.releaseDeltas(Maps.toMap(entries.keySet(), _ -> Long.MAX_VALUE));
     // An excess that was measured on the discarded rows must not be subtracted.
     familyRefresh =
         new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(measuredSizes));
@@ -488,26 +488,36 @@ final class StateEditor {
   void addHolders(List<Command.AddHolders.Holder> holders) {
     staging = staging.addHolders(holders, membership.getActiveNodeIds());
     if (!staging.equals(original.staging())) {
-      placement =
-          new Placement(
-              placement.version() + 1,
-              placement.replicationFactor(),
-              placement.cells(),
-              placement.partitions());
+      increasePlacementVersion();
     }
   }
 
+  void changeBacklogs(Command.ChangeBacklogs command) {
+    if (command.expectedVersion() != placement.version()) {
+      return;
+    }
+    staging = staging.changeBacklogs(command.changes());
+    if (command.changes().keySet().stream()
+        .anyMatch(
+            index ->
+                !staging
+                    .getBacklogHolderIds(index)
+                    .equals(original.staging().getBacklogHolderIds(index)))) {
+      increasePlacementVersion();
+    }
+  }
+
+  private void increasePlacementVersion() {
+    placement =
+        new Placement(
+            placement.version() + 1,
+            placement.replicationFactor(),
+            placement.cells(),
+            placement.partitions());
+  }
+
   void releaseDeltas(Map<Integer, Long> loadVersions) {
-    Map<Integer, List<PendingDelta>> pendingDeltas = new HashMap<>(staging.pendingDeltas());
-    loadVersions.forEach(
-        (partitionIndex, loadVersion) ->
-            pendingDeltas.put(
-                partitionIndex,
-                staging.getPendingDeltas(partitionIndex).stream()
-                    .filter(delta -> delta.loadVersion() > loadVersion)
-                    .toList()));
-    pendingDeltas.values().removeIf(List::isEmpty);
-    staging = new Staging(staging.lastStagingId(), staging.openStagingIds(), pendingDeltas);
+    staging = staging.releaseDeltas(loadVersions);
   }
 
   void refreshFamilies(Command.RefreshFamilies command) {

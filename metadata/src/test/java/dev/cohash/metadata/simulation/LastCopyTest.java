@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
-import dev.cohash.metadata.repair.LossAssessor;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.VersionLease;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,10 +78,11 @@ class LastCopyTest {
     cluster.simulation.runFor(Duration.ofHours(1));
 
     assertThat(cluster.disks.get(formerId).getReplica(0)).isEqualTo(expected);
-    assertThat(assessLoss().join().orElseThrow().replica().entry().contentId())
+    assertThat(cluster.assessLoss(0).join().orElseThrow().replica().entry().contentId())
         .isEqualTo(expected.contentId());
     cluster.stopNode(formerId);
-    assertThatThrownBy(assessLoss()::join).hasMessageContaining("node %d is unreachable", formerId);
+    assertThatThrownBy(cluster.assessLoss(0)::join)
+        .hasMessageContaining("node %d is unreachable", formerId);
   }
 
   @ParameterizedTest(name = "isResent={0}")
@@ -195,22 +193,7 @@ class LastCopyTest {
     fullIds.forEach(cluster::startNode);
     cluster.simulation.runFor(Duration.ofMinutes(1));
 
-    assertThatThrownBy(assessLoss()::join).hasMessageContaining("partition 0 is not lost");
-  }
-
-  private CompletableFuture<Optional<LossAssessor.Survivor>> assessLoss() {
-    SimulatedCluster.Coordinator coordinator = cluster.coordinators.get(0);
-    var survivor =
-        coordinator
-            .submitter()
-            .publisher()
-            .getSynchronizer()
-            .requestInventory()
-            .thenCompose(
-                inventory ->
-                    new LossAssessor(coordinator.transport(), inventory).assessPartition(0));
-    cluster.runUntil(survivor::isDone, TIMEOUT);
-    return survivor;
+    assertThatThrownBy(cluster.assessLoss(0)::join).hasMessageContaining("partition 0 is not lost");
   }
 
   @Test

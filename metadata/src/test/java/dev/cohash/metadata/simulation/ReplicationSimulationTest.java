@@ -30,6 +30,9 @@ class ReplicationSimulationTest {
   private SimulatedCluster cluster;
   private RandomGenerator random;
 
+  /** The node that no fault may restart, or -1. */
+  private int downNodeId = -1;
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 60));
@@ -38,16 +41,22 @@ class ReplicationSimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void committedBatchesSurviveFaults(long seed) {
-    runSimulation(seed, 0);
+    runSimulation(seed, 0, false);
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void committedBatchesSurviveFaultsInThreeZones(long seed) {
-    runSimulation(seed, 3);
+    runSimulation(seed, 3, false);
   }
 
-  private void runSimulation(long seed, int zoneCount) {
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void committedBatchesSurviveFaultsDuringALongOutage(long seed) {
+    runSimulation(seed, seed % 2 == 0 ? 0 : 3, true);
+  }
+
+  private void runSimulation(long seed, int zoneCount, boolean hasLongOutage) {
     RandomGenerator settingsRandom = new SplittableRandom(seed);
     int replicationFactor = settingsRandom.nextInt(4) == 0 ? 3 : 2;
     cluster =
@@ -57,7 +66,8 @@ class ReplicationSimulationTest {
                 settingsRandom.nextInt(replicationFactor, 9),
                 settingsRandom.nextInt(1, 9),
                 replicationFactor,
-                Duration.ofSeconds(settingsRandom.nextInt(2, 40)),
+                Duration.ofSeconds(settingsRandom.nextInt(2, 40))
+                    .multipliedBy(hasLongOutage ? 20 : 1),
                 2,
                 zoneCount));
     random = cluster.random;
@@ -65,6 +75,9 @@ class ReplicationSimulationTest {
     SimulatedLoader loader = new SimulatedLoader(cluster);
     try {
       for (int phase = 0; phase < PHASE_COUNT; phase++) {
+        if (hasLongOutage) {
+          runLongOutage(loader);
+        }
         runFaults(loader);
         healCluster();
       }
@@ -75,6 +88,18 @@ class ReplicationSimulationTest {
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed %d failed with %s".formatted(seed, cluster.settings), failure);
     }
+  }
+
+  /** Keeps a node down until its partitions have backlogs, and then under random faults. */
+  private void runLongOutage(SimulatedLoader loader) {
+    downNodeId = cluster.pickNode();
+    cluster.stopNode(downNodeId);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      loader.sendFullBatch();
+      cluster.simulation.runFor(Duration.ofMillis(random.nextInt(500)));
+    }
+    runFaults(loader);
+    downNodeId = -1;
   }
 
   private void runFaults(SimulatedLoader loader) {
@@ -91,7 +116,10 @@ class ReplicationSimulationTest {
       }
       cluster.simulation.runFor(
           Duration.ofMillis(random.nextInt(random.nextBoolean() ? 5 : 3_000)));
-      injectFault(cluster.pickNode());
+      int nodeId = cluster.pickNode();
+      if (nodeId != downNodeId) {
+        injectFault(nodeId);
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.repair.CommitSubmitter;
+import dev.cohash.metadata.repair.LossAssessor;
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.RepairController;
@@ -27,8 +28,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -209,6 +212,7 @@ final class SimulatedCluster {
         .allMatch(
             nodeId ->
                 disks.get(nodeId).listStagingIds().isEmpty()
+                    && disks.get(nodeId).readBacklogEntries().isEmpty()
                     && disks.get(nodeId).getContentIds().equals(expected.get(nodeId)));
   }
 
@@ -222,6 +226,23 @@ final class SimulatedCluster {
       simulation.runFor(Duration.ofSeconds(1));
     }
     return secondCount;
+  }
+
+  /** Runs until a coordinator has decided whether a partition is lost. */
+  CompletableFuture<Optional<LossAssessor.Survivor>> assessLoss(int partitionIndex) {
+    Coordinator coordinator = coordinators.get(0);
+    var survivor =
+        coordinator
+            .submitter()
+            .publisher()
+            .getSynchronizer()
+            .requestInventory()
+            .thenCompose(
+                inventory ->
+                    new LossAssessor(coordinator.transport(), inventory)
+                        .assessPartition(partitionIndex));
+    runUntil(survivor::isDone, Duration.ofMinutes(3));
+    return survivor;
   }
 
   int pickNode() {

@@ -18,9 +18,10 @@ class StagingTest {
   void refusesBatchesAtAMillionPendingDeltasOverAllPartitions() {
     List<PendingDelta> deltas = Collections.nCopies(999_999, DELTA);
 
-    assertThatNoException().isThrownBy(new Staging(1, Set.of(), Map.of(0, deltas))::checkBacklog);
+    assertThatNoException()
+        .isThrownBy(new Staging(1, Set.of(), Map.of(0, deltas), Map.of())::checkBacklog);
     assertSqlState(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
-        new Staging(1, Set.of(), Map.of(0, deltas, 1, List.of(DELTA)))::checkBacklog);
+        new Staging(1, Set.of(), Map.of(0, deltas, 1, List.of(DELTA)), Map.of())::checkBacklog);
   }
 }

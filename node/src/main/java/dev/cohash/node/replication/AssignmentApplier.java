@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.ListMultimap;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
@@ -17,7 +18,8 @@ import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
 
 /** Brings the disk as close to an assignment as local data allows. Blocks. */
-record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
+record AssignmentApplier(
+    ReplicaStorage storage, BacklogIndex backlogIndex, NodeAssignment assignment) {
   private record Batch(long stagingId, Map<Integer, Long> newContentIds) {}
 
   /**
@@ -41,6 +43,7 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
           .warn(
               "The data directory has no identity, and its content does not match this cluster; moving {} replicas to corrupt-partition-*",
               contentIds.size());
+      backlogIndex.retainEntries(_ -> false);
       storage.quarantineReplicas();
     }
     // An earlier pass may have failed to store the change.
@@ -51,14 +54,23 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
    * Applies the staged deltas in commit order, except to {@code skippedPartitionIndexes}, without
    * syncing. Returns whether every replica can now serve the assignment's version. A partition to
    * which a delta cannot be applied is passed to {@code failureListener}, and delays no other.
+   *
+   * @param replayDeltas by partition index, the next deltas of replicas that precede the pending
+   *     ones
    */
-  boolean applyStagedDeltas(Set<Integer> skippedPartitionIndexes, IntConsumer failureListener) {
+  boolean applyStagedDeltas(
+      ListMultimap<Integer, PendingDelta> replayDeltas,
+      Set<Integer> skippedPartitionIndexes,
+      IntConsumer failureListener) {
     dropDiscardedReplicas(skippedPartitionIndexes);
     NavigableMap<Long, Batch> batches = new TreeMap<>();
     List<ReplicaProgress> replicas =
         ReplicaProgress.compareReplicas(assignment, storage.getContentIds());
     for (ReplicaProgress progress : replicas) {
-      for (PendingDelta delta : progress.remainingDeltas()) {
+      for (PendingDelta delta :
+          progress.needsCopy()
+              ? replayDeltas.get(progress.getPartitionIndex())
+              : progress.remainingDeltas()) {
         batches
             .computeIfAbsent(
                 delta.loadVersion(), _ -> new Batch(delta.stagingId(), new TreeMap<>()))
@@ -104,9 +116,13 @@ record AssignmentApplier(ReplicaStorage storage, NodeAssignment assignment) {
     }
   }
 
-  void dropReleasedBatches() {
+  /** Keeps every batch of {@code unlistedIndexes}, partitions whose backlog entries are missing. */
+  void dropReleasedBatches(Set<Integer> unlistedIndexes) {
+    Set<Long> backlogIds = backlogIndex.listStagingIds();
     storage.listStagingIds().stream()
-        .filter(assignment::isBatchReleased)
+        .filter(id -> assignment.isBatchReleased(id) && !backlogIds.contains(id))
+        .filter(
+            id -> unlistedIndexes.stream().allMatch(index -> storage.getDeltaCount(id, index) == 0))
         .forEach(storage::dropStagedBatch);
   }
 

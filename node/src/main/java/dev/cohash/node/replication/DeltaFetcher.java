@@ -1,10 +1,12 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Maps;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.rpc.replication.ReadBacklog;
 import dev.cohash.rpc.replication.ReadDeltas;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -64,6 +66,33 @@ final class DeltaFetcher {
           .computeIfAbsent(delta.loadVersion(), _ -> new TreeMap<>())
           .putIfAbsent(partitionIndex, new MissingDelta(partitionIndex, delta, sources));
     }
+  }
+
+  /** Adds to {@code index} the entries after {@code afterVersion} of each source that responds. */
+  CompletableFuture<?> fetchBacklogEntries(
+      BacklogIndex index, Set<Integer> sourceIds, long afterVersion) {
+    return Futures.collectSuccesses(
+        Maps.filterKeys(nodesById, sourceIds::contains).values(),
+        source -> fetchEntryPages(index, source, afterVersion));
+  }
+
+  /** Completes with the load version of the last entry. */
+  private CompletableFuture<Long> fetchEntryPages(
+      BacklogIndex index, NodeInfo source, long afterVersion) {
+    return context
+        .transport()
+        .sendRequest(source.getAddress(), new ReadBacklog(afterVersion), PAGE_TIMEOUT)
+        .thenCompose(
+            page -> {
+              if (page.entries().isEmpty()) {
+                return CompletableFuture.completedFuture(afterVersion);
+              }
+              return context
+                  .disk()
+                  .runWrite(() -> index.addEntries(page.entries()))
+                  .thenCompose(
+                      _ -> fetchEntryPages(index, source, page.entries().getLast().loadVersion()));
+            });
   }
 
   /** Returns the partitions for which no source could supply a delta. */

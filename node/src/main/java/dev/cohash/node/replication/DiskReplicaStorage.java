@@ -9,6 +9,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.rpc.replication.AuditReplica;
+import dev.cohash.rpc.replication.BacklogEntry;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -131,6 +132,25 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   @Override
   public void dropStagedBatch(long stagingId) {
     store.dropStagedBatch(stagingId);
+  }
+
+  @Override
+  public List<BacklogEntry> readBacklogEntries() {
+    return getBacklogFiles().readEntries();
+  }
+
+  @Override
+  public void writeBacklogEntries(long fileId, List<BacklogEntry> entries) {
+    getBacklogFiles().writeFile(fileId, entries);
+  }
+
+  @Override
+  public void dropBacklogEntries(long fileId) {
+    getBacklogFiles().deleteFile(fileId);
+  }
+
+  private BacklogFiles getBacklogFiles() {
+    return new BacklogFiles(identityFile.toAbsolutePath().resolveSibling(""));
   }
 
   @Override

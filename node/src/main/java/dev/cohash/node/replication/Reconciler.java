@@ -6,6 +6,7 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.replication.BacklogAssignment;
 import dev.cohash.rpc.replication.CopyAssignment;
 import dev.cohash.rpc.replication.FindDeltas;
 import dev.cohash.rpc.replication.MetadataVersion;
@@ -40,6 +41,9 @@ final class Reconciler {
   /** After a failed apply, passes leave the partition to a copy from a peer for this long. */
   private static final Duration FAILED_APPLY_DELAY = Duration.ofSeconds(10);
 
+  /** A replica that no peer can supply replays its backlog for this long, and then asks again. */
+  private static final Duration REPLAY_DURATION = Duration.ofSeconds(10);
+
   /** A replica that has missed more batches is copied whole, if a peer can supply it. */
   private static final int MAX_FETCHED_DELTA_COUNT = 32;
 
@@ -52,7 +56,10 @@ final class Reconciler {
   private final LongConsumer versionListener;
   private final CoalescedTask<Void> pass;
   private final ReplicaRetirement retirement;
+  private final BacklogIndex backlogIndex;
+  private final BacklogTracker backlogTracker;
   private final Set<Integer> failedIndexes = new HashSet<>();
+  private final Set<Integer> replayIndexes = new HashSet<>();
   private NodeAssignment assignment;
 
   /** Set by the disk thread, so that it does not wait for the rest of a slow pass. */
@@ -61,6 +68,7 @@ final class Reconciler {
   /** The store shows a change before it is on stable storage; reports must not. */
   private Map<Integer, Long> durableContentIds = Map.of();
 
+  private BacklogTracker.Status backlogStatus = new BacklogTracker.Status(Map.of());
   private long assignedLossCount;
   private Set<Integer> unobtainableIndexes = Set.of();
   private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
@@ -74,12 +82,15 @@ final class Reconciler {
       ReplicationContext context,
       long processId,
       BackupSource backupSource,
+      BacklogIndex backlogIndex,
       Runnable refreshRequester,
       LongConsumer versionListener) {
     this.versionListener = versionListener;
     this.context = context;
     this.processId = processId;
     this.backupSource = backupSource;
+    this.backlogIndex = backlogIndex;
+    backlogTracker = new BacklogTracker(context.nodeId(), context.storage(), backlogIndex);
     this.refreshRequester = refreshRequester;
     eventLoop = context.getEventLoop();
     storedVersion = context.storage().readVersion();
@@ -127,6 +138,9 @@ final class Reconciler {
         replicas.stream().mapToInt(ReplicaProgress::getPartitionIndex).toArray(),
         replicas.stream().mapToLong(ReplicaProgress::loadVersion).toArray(),
         retirement.findUnassignedReplicas(assignment),
+        hasLostDeltas()
+            ? Map.of()
+            : backlogStatus.selectStoredVersions(assignment.copies().backlogs()),
         context.storage().getDisputedIndexes(),
         context.disk().hasRecentWriteFailure());
   }
@@ -227,7 +241,11 @@ final class Reconciler {
     Set<Integer> retiredIndexes = retirement.findRetiredPartitions(passAssignment);
     boolean isComplete =
         passAssignment.replicas().stream().allMatch(replica -> replica.latestDeltas().isEmpty());
-    AssignmentApplier applier = new AssignmentApplier(context.storage(), passAssignment);
+    AssignmentApplier applier =
+        new AssignmentApplier(context.storage(), backlogIndex, passAssignment);
+    Map<Integer, BacklogAssignment> backlogs = passAssignment.copies().backlogs();
+    Set<Integer> passReplayIndexes = Set.copyOf(replayIndexes);
+    BacklogTracker.Status status = new BacklogTracker.Status(backlogs);
     return context
         .disk()
         .runWrite(
@@ -242,20 +260,25 @@ final class Reconciler {
                   storedVersion = version;
                 }
                 applier.dropUnassignedData(retiredIndexes);
+                backlogTracker.compareBacklogs(backlogs, passReplayIndexes, status);
                 if (applier.applyStagedDeltas(
-                        skippedIndexes, index -> eventLoop.execute(() -> recordFailedApply(index)))
+                        status.replayDeltas(),
+                        skippedIndexes,
+                        index -> eventLoop.execute(() -> recordFailedApply(index)))
                     && isComplete) {
                   eventLoop.execute(() -> versionListener.accept(version.loadVersion()));
                 }
                 context.storage().syncReplicas();
               } finally {
                 // Also when the disk is too full for any write.
-                applier.dropReleasedBatches();
+                backlogTracker.releaseEntries(backlogs);
+                applier.dropReleasedBatches(backlogTracker.findUnlistedPartitions(backlogs));
               }
             })
         .handle(
             (_, failure) -> {
               if (failure == null) {
+                backlogStatus = status;
                 durableContentIds = new HashMap<>(context.storage().getContentIds());
                 durableContentIds.keySet().removeAll(copyingIndexes);
                 startCatchUp(passAssignment, copyingIndexes);
@@ -291,19 +314,31 @@ final class Reconciler {
     copier.retainCopiedIndexes(laggingIndexes);
     backupSource.retainFailures(Sets.union(laggingIndexes, skippedIndexes));
     ListMultimap<Integer, PendingDelta> heldDeltas = findMissingHeldDeltas(passAssignment);
+    heldDeltas.putAll(backlogStatus.missingDeltas());
+    heldDeltas.putAll(backlogStatus.replayDeltas());
     CopyAssignment copies = passAssignment.copies();
     if (laggingReplicas.isEmpty()
         && heldDeltas.isEmpty()
+        && backlogStatus.entrySourceIds().isEmpty()
         && copies.heldVersion() >= passAssignment.version().loadVersion()) {
       unobtainableIndexes = Set.of();
       return;
     }
     scheduleRetry();
+    for (ReplicaProgress progress : laggingReplicas) {
+      int index = progress.getPartitionIndex();
+      if (progress.needsCopy()
+          && copies.backlogs().containsKey(index)
+          && !copier.hasSource(progress.replica())
+          && replayIndexes.add(index)) {
+        eventLoop.scheduleTask(REPLAY_DURATION, () -> replayIndexes.remove(index));
+      }
+    }
     copier.startCopies(
         laggingReplicas.stream()
             .filter(
                 replica ->
-                    replica.needsCopy()
+                    (replica.needsCopy() && !isReplaying(replica.getPartitionIndex()))
                         || prefersCopy(replica)
                         || failedIndexes.contains(replica.getPartitionIndex())
                         || unobtainableIndexes.contains(replica.getPartitionIndex()))
@@ -322,12 +357,22 @@ final class Reconciler {
       for (int index : heldDeltas.keySet()) {
         fetcher.addDeltas(index, heldDeltas.get(index), copies.getServingNodeIds(index));
       }
+      long baseVersion =
+          backlogStatus.baseVersions().values().stream().min(Long::compare).orElse(0L);
       fetch =
           fetcher
               .fetchDeltas()
+              .thenCombine(
+                  fetcher.fetchBacklogEntries(
+                      backlogIndex, backlogStatus.entrySourceIds(), baseVersion),
+                  (indexes, _) -> indexes)
               .handle(
                   (indexes, failure) -> unobtainableIndexes = failure == null ? indexes : Set.of());
     }
+  }
+
+  private boolean isReplaying(int partitionIndex) {
+    return backlogStatus.replayDeltas().containsKey(partitionIndex);
   }
 
   /** A copy is not repeated, since a long one may itself outlast that many batches. */

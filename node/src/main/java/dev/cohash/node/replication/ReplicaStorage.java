@@ -3,6 +3,7 @@ package dev.cohash.node.replication;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.rpc.replication.AuditReplica;
+import dev.cohash.rpc.replication.BacklogEntry;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.ReadDeltas;
@@ -72,6 +73,15 @@ public interface ReplicaStorage {
   Writer<ReadDeltas.Delta> beginStaging(long stagingId);
 
   void dropStagedBatch(long stagingId);
+
+  /** Returns the entries of all intact files. */
+  List<BacklogEntry> readBacklogEntries();
+
+  /** Creates or atomically replaces one file. */
+  void writeBacklogEntries(long fileId, List<BacklogEntry> entries);
+
+  /** Deletes one file without syncing. */
+  void dropBacklogEntries(long fileId);
 
   Optional<Export> exportPartition(int partitionIndex);
 

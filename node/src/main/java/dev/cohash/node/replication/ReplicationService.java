@@ -16,10 +16,12 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
+import dev.cohash.rpc.replication.FindBacklogDelta;
 import dev.cohash.rpc.replication.FindDeltas;
 import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.ReadBacklog;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.rpc.replication.ReadPartition;
 import dev.cohash.rpc.replication.SyncRequest;
@@ -90,15 +92,27 @@ public final class ReplicationService implements AutoCloseable {
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
     BackupSource backupSource = new BackupSource();
+    BacklogIndex backlogIndex = new BacklogIndex(context.storage());
     reconciler =
         new Reconciler(
-            context, processId, backupSource, this::refreshAndApply, this::recordServableVersion);
+            context,
+            processId,
+            backupSource,
+            backlogIndex,
+            this::refreshAndApply,
+            this::recordServableVersion);
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
     transport.registerRequestHandler(FindDeltas.class, this::handleFindDeltas);
     transport.registerRequestHandler(
         ReadDeltas.class, request -> context.disk().runRead(() -> source.readDeltas(request)));
+    transport.registerRequestHandler(
+        ReadBacklog.class,
+        request -> context.disk().runRead(() -> backlogIndex.readEntries(request)));
+    transport.registerRequestHandler(
+        FindBacklogDelta.class,
+        request -> context.disk().runRead(() -> backlogIndex.findDelta(request)));
     transport.registerRequestHandler(
         ReadPartition.class,
         request -> context.disk().runRead(() -> source.readPartition(request)));

@@ -11,12 +11,14 @@ import java.util.Map;
  * @param heldVersion the load version up to which {@code heldDeltas} is complete
  * @param servingNodeIds by partition index, the replicas of each partition of {@code heldDeltas},
  *     and of each that the node stores but is no longer assigned
+ * @param backlogs by partition index, those that the node holds, and those of its replicas
  */
 public record CopyAssignment(
     Map<Integer, List<PendingDelta>> heldDeltas,
     long heldVersion,
-    Map<Integer, List<Integer>> servingNodeIds) {
-  public static final CopyAssignment EMPTY = new CopyAssignment(Map.of(), 0, Map.of());
+    Map<Integer, List<Integer>> servingNodeIds,
+    Map<Integer, BacklogAssignment> backlogs) {
+  public static final CopyAssignment EMPTY = new CopyAssignment(Map.of(), 0, Map.of(), Map.of());
 
   public List<Integer> getServingNodeIds(int partitionIndex) {
     return servingNodeIds.getOrDefault(partitionIndex, List.of());

@@ -14,6 +14,8 @@ import java.util.Set;
  * @param partitionIndexes the assigned replicas, in ascending order
  * @param loadVersions for each, a load version up to which it has every batch, or {@link #UNKNOWN}
  * @param unassignedContentIds of the stored replicas that are not assigned, by partition index
+ * @param backlogVersions by partition index, the load version up to which it has every delta of a
+ *     {@link Backlog} that it holds
  * @param disputedIndexes the replicas that queries do not read, because a peer's differs
  * @param hasWriteFailure whether its disk was recently full or failing
  */
@@ -24,6 +26,7 @@ public record NodeReport(
     int[] partitionIndexes,
     long[] loadVersions,
     Map<Integer, Long> unassignedContentIds,
+    Map<Integer, Long> backlogVersions,
     Set<Integer> disputedIndexes,
     boolean hasWriteFailure) {
   public static final long UNKNOWN = -1;

@@ -1,7 +1,5 @@
 package dev.cohash.storage.staging;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
@@ -36,8 +34,8 @@ public final class StagingArea {
 
   private static final String SUFFIX = ".deltas";
 
-  /** {@code partitionIndexes} has the partition of each usable delta of a file. */
-  private record Entry(Path path, Multiset<Integer> partitionIndexes, long byteCount) {}
+  /** {@code deltaCounts} has only the usable deltas of the file. */
+  private record Entry(Path path, DeltaCounts deltaCounts, long byteCount) {}
 
   private final Disk disk;
   private final Path directory;
@@ -86,7 +84,7 @@ public final class StagingArea {
 
   public synchronized int getDeltaCount(long stagingId, int partitionIndex) {
     return findEntry(stagingId, partitionIndex)
-        .map(entry -> entry.partitionIndexes.count(partitionIndex))
+        .map(entry -> entry.deltaCounts.getCount(partitionIndex))
         .orElse(0);
   }
 
@@ -124,7 +122,9 @@ public final class StagingArea {
   public void verifyBatch(long stagingId) {
     Set<Integer> partitionIndexes = new TreeSet<>();
     synchronized (this) {
-      listEntries(stagingId).forEach(entry -> partitionIndexes.addAll(entry.partitionIndexes));
+      listEntries(stagingId)
+          .forEach(
+              entry -> entry.deltaCounts.streamPartitionIndexes().forEach(partitionIndexes::add));
     }
     try (BatchReader reader = openBatch(stagingId)) {
       partitionIndexes.forEach(reader::verifyDeltas);
@@ -230,7 +230,7 @@ public final class StagingArea {
           exception);
       synchronized (StagingArea.this) {
         findEntry(stagingId, partitionIndex)
-            .ifPresent(entry -> entry.partitionIndexes.setCount(partitionIndex, 0));
+            .ifPresent(entry -> entry.deltaCounts.setCount(partitionIndex, 0));
         lossCount.incrementAndGet();
       }
     }
@@ -238,16 +238,16 @@ public final class StagingArea {
 
   private synchronized Optional<Entry> findEntry(long stagingId, int partitionIndex) {
     return entries.getOrDefault(stagingId, List.of()).reversed().stream()
-        .filter(entry -> entry.partitionIndexes.contains(partitionIndex))
+        .filter(entry -> entry.deltaCounts.getCount(partitionIndex) > 0)
         .findFirst();
   }
 
   private void registerFile(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       StagedFile file = StagedFile.openFile(path, arena);
-      Multiset<Integer> partitionIndexes = HashMultiset.create();
+      DeltaCounts deltaCounts = new DeltaCounts();
       file.deltas()
-          .forEach((partitionIndex, deltas) -> partitionIndexes.add(partitionIndex, deltas.size()));
+          .forEach((partitionIndex, deltas) -> deltaCounts.setCount(partitionIndex, deltas.size()));
       long byteCount =
           file.deltas().values().stream()
               .flatMap(List::stream)
@@ -256,7 +256,7 @@ public final class StagingArea {
       synchronized (this) {
         entries
             .computeIfAbsent(file.stagingId(), _ -> new ArrayList<>())
-            .add(new Entry(path, partitionIndexes, byteCount));
+            .add(new Entry(path, deltaCounts, byteCount));
       }
     }
   }

@@ -1,0 +1,70 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.common.codec.RecordFile;
+import dev.cohash.common.codec.StorageFormat;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.replication.BacklogEntry;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/** The files {@code backlog-N} of a data directory, which hold a {@link BacklogIndex}. */
+record BacklogFiles(Path directory) {
+  private static final String PREFIX = "backlog-";
+  private static final RecordFile<BacklogFile> FORMAT =
+      new RecordFile<>(0x4348424c, StorageFormat.VERSION, BacklogFile.class);
+
+  private record BacklogFile(List<BacklogEntry> entries) {}
+
+  /**
+   * Deletes a corrupt file. The content ids of the backlogs reveal that its entries are missing.
+   */
+  List<BacklogEntry> readEntries() {
+    List<BacklogEntry> entries = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, PREFIX + "*")) {
+      for (Path file : files) {
+        try {
+          entries.addAll(FORMAT.readRecord(file).entries());
+        } catch (SqlException exception) {
+          if (exception.getSqlState() != SqlState.DATA_CORRUPTED) {
+            throw exception;
+          }
+          LoggerFactory.getLogger(BacklogFiles.class).error("Deleting {}", file, exception);
+          Files.delete(file);
+        }
+      }
+    } catch (IOException exception) {
+      throw createIoException(exception);
+    }
+    return entries;
+  }
+
+  void writeFile(long fileId, List<BacklogEntry> entries) {
+    try {
+      FORMAT.writeRecord(directory.resolve(PREFIX + fileId), new BacklogFile(entries));
+    } catch (IOException exception) {
+      throw createIoException(exception);
+    }
+  }
+
+  void deleteFile(long fileId) {
+    try {
+      Files.deleteIfExists(directory.resolve(PREFIX + fileId));
+    } catch (IOException exception) {
+      throw createIoException(exception);
+    }
+  }
+
+  private SqlException createIoException(IOException cause) {
+    return new SqlException(
+        SqlState.IO_ERROR,
+        "cannot access the backlog files in %s: %s".formatted(directory, cause),
+        null,
+        cause);
+  }
+}

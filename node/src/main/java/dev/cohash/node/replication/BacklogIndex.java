@@ -1,0 +1,115 @@
+package dev.cohash.node.replication;
+
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.rpc.replication.Backlog;
+import dev.cohash.rpc.replication.BacklogEntry;
+import dev.cohash.rpc.replication.FindBacklogDelta;
+import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.rpc.replication.ReadBacklog;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * A node's durable list of the committed batches that belong to {@link Backlog}s. The deltas
+ * themselves stay staged. Thread-safe; methods block.
+ */
+final class BacklogIndex {
+  /** The load versions of one file, which each change rewrites. */
+  private static final int FILE_VERSION_COUNT = 256;
+
+  private static final int PAGE_ENTRY_COUNT = 512;
+
+  private final ReplicaStorage storage;
+  private final NavigableMap<Long, BacklogEntry> entries = new TreeMap<>();
+
+  BacklogIndex(ReplicaStorage storage) {
+    this.storage = storage;
+    storage.readBacklogEntries().forEach(entry -> entries.put(entry.loadVersion(), entry));
+  }
+
+  /** Stores entries of distinct versions, and unites the partitions of a batch that is listed. */
+  synchronized void addEntries(Collection<BacklogEntry> addedEntries) {
+    Map<Long, Map<Long, BacklogEntry>> changedFiles = new TreeMap<>();
+    for (BacklogEntry added : addedEntries) {
+      BacklogEntry known = entries.get(added.loadVersion());
+      BitSet knownIndexes =
+          known != null && known.stagingId() == added.stagingId()
+              ? known.getPartitionIndexes()
+              : new BitSet();
+      BitSet indexes = added.getPartitionIndexes();
+      indexes.or(knownIndexes);
+      if (!indexes.equals(knownIndexes)) {
+        changedFiles
+            .computeIfAbsent(
+                added.loadVersion() / FILE_VERSION_COUNT, id -> new TreeMap<>(getFileEntries(id)))
+            .put(
+                added.loadVersion(),
+                new BacklogEntry(added.loadVersion(), added.stagingId(), indexes.toLongArray()));
+      }
+    }
+    changedFiles.forEach(
+        (fileId, fileEntries) -> {
+          storage.writeBacklogEntries(fileId, List.copyOf(fileEntries.values()));
+          entries.putAll(fileEntries);
+        });
+  }
+
+  /** Needs no disk space. An entry stays in a file that has others, and returns at a restart. */
+  synchronized void retainEntries(Predicate<BacklogEntry> isNeeded) {
+    List<Long> fileIds =
+        entries.keySet().stream().map(version -> version / FILE_VERSION_COUNT).distinct().toList();
+    entries.values().removeIf(isNeeded.negate());
+    fileIds.stream()
+        .filter(id -> getFileEntries(id).isEmpty())
+        .forEach(storage::dropBacklogEntries);
+  }
+
+  synchronized Set<Long> listStagingIds() {
+    return entries.values().stream().map(BacklogEntry::stagingId).collect(Collectors.toSet());
+  }
+
+  /** Returns the deltas of {@code backlog}, oldest first, unless an entry is missing. */
+  synchronized Optional<List<PendingDelta>> listDeltas(int partitionIndex, Backlog backlog) {
+    List<PendingDelta> deltas = new ArrayList<>();
+    long contentId = backlog.baseContentId();
+    for (BacklogEntry entry :
+        entries.subMap(backlog.baseVersion(), false, backlog.lastVersion(), true).values()) {
+      if (entry.hasPartition(partitionIndex)) {
+        deltas.add(
+            new PendingDelta(
+                entry.loadVersion(), entry.stagingId(), contentId, backlog.holderNodeIds()));
+        contentId = PartitionEntry.computeContentId(contentId, entry.stagingId());
+      }
+    }
+    return contentId == backlog.lastContentId() ? Optional.of(deltas) : Optional.empty();
+  }
+
+  FindBacklogDelta.Result findDelta(FindBacklogDelta request) {
+    int index = request.partitionIndex();
+    return new FindBacklogDelta.Result(
+        listDeltas(index, request.backlog()).orElse(List.of()).stream()
+            .filter(delta -> delta.previousContentId() == request.contentId())
+            .anyMatch(delta -> storage.readDelta(delta.stagingId(), index, 0).isPresent()));
+  }
+
+  synchronized ReadBacklog.Page readEntries(ReadBacklog request) {
+    return new ReadBacklog.Page(
+        entries.tailMap(request.afterVersion(), false).values().stream()
+            .limit(PAGE_ENTRY_COUNT)
+            .toList());
+  }
+
+  private SortedMap<Long, BacklogEntry> getFileEntries(long fileId) {
+    return entries.subMap(fileId * FILE_VERSION_COUNT, (fileId + 1) * FILE_VERSION_COUNT);
+  }
+}
