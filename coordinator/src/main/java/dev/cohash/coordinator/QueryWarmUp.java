@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -80,7 +81,7 @@ final class QueryWarmUp {
         SqlParser.parseStatements(
             Resources.toString(Resources.getResource(QueryWarmUp.class, "warm-up.sql"), UTF_8))) {
       switch (warmUp.bindStatement(parsed)) {
-        case Statement.ChangeCatalog(_, CatalogChange.CreateTable(Table table, _), _) ->
+        case Statement.ChangeCatalog(_, CatalogChange.CreateTable(Table table, _, _), _) ->
             warmUp.tables.add(table.withId(warmUp.tables.size() + 1));
         case Statement.Insert insert ->
             (insert.table().isReplicated() ? warmUp.replicatedRows : warmUp.partitionedRows)
@@ -113,7 +114,9 @@ final class QueryWarmUp {
 
   private Statement bindStatement(ParsedStatement parsed) {
     return Binder.bindStatement(
-        parsed, new BindContext(catalog, ZoneOffset.UTC, Instant.EPOCH, "", Map.of(), List.of()));
+        parsed,
+        new BindContext(
+            catalog, ZoneOffset.UTC, Instant.EPOCH, Role.BOOTSTRAP.name(), Map.of(), List.of()));
   }
 
   private PartitionEntry storeRows(

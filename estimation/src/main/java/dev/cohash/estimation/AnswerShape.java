@@ -1,6 +1,7 @@
 package dev.cohash.estimation;
 
 import dev.cohash.common.plan.ColumnRole;
+import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.AnswerLayout.ColumnKind;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * The columns of an answer. They depend only on the query text and the answer mode.
  *
  * @param allowsApproximation whether the columns carry a label, without which only an exact answer
- *     may be returned
+ *     may be returned, and the role may learn their bounds
  */
 public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApproximation) {
   private static final Set<String> LABEL_NAMES =
@@ -39,10 +40,11 @@ public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApprox
           new Column(
               new ResultColumn(column.name(), outputs.get(index).type()), column.role(), index));
     }
+    boolean allowsBounds = plan.disclosure() != Disclosure.RESULT_ONLY;
     if (mode != AnswerMode.BEST_EFFORT || !plan.readsUserTable()) {
       boolean selectsLabel =
           columns.stream().anyMatch(column -> column.role() == ColumnRole.ANSWER);
-      return new AnswerShape(columns, mode == AnswerMode.EXPLICIT && selectsLabel);
+      return new AnswerShape(columns, mode == AnswerMode.EXPLICIT && selectsLabel && allowsBounds);
     }
     renameStoredLabel(columns);
     for (int index = 0; index < outputs.size(); index++) {
@@ -57,7 +59,7 @@ public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApprox
         appendColumn(columns, "", role.getLabelType(), role, -1);
       }
     }
-    return new AnswerShape(columns, true);
+    return new AnswerShape(columns, allowsBounds);
   }
 
   /** Returns the kind of each of the query's own columns. */

@@ -6,7 +6,6 @@ import dev.cohash.sql.binder.CommandBinder;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.statement.Statement;
-import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.type.Parameters;
 import java.util.ArrayList;
@@ -45,11 +44,8 @@ public final class Binder {
       BindContext context,
       List<Literal> parameters,
       QueryEvaluator evaluator) {
-    return new CommandBinder(
-            context,
-            Parameters.fromValues(parameters),
-            statement.command() instanceof Command.CreateView ? QueryEvaluator.NO_ROWS : evaluator)
-        .bindCommand(statement.command());
+    return CommandBinder.bindCommand(
+        statement.command(), context, Parameters.fromValues(parameters), evaluator);
   }
 
   /**
@@ -61,8 +57,7 @@ public final class Binder {
       ParsedStatement statement, BindContext context, List<@Nullable DataType> declaredTypes) {
     Parameters parameters = Parameters.fromTypes(declaredTypes, statement.parameterCount());
     Statement bound =
-        new CommandBinder(context, parameters, QueryEvaluator.NO_ROWS)
-            .bindCommand(statement.command());
+        CommandBinder.bindCommand(statement.command(), context, parameters, QueryEvaluator.NO_ROWS);
     List<DataType> types = parameters.getTypes();
     // A later use of a parameter may have decided the type of an earlier one in the select list.
     return types.equals(declaredTypes)

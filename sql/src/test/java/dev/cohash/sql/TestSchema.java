@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -46,7 +47,7 @@ final class TestSchema {
         new Catalog(16, List.copyOf(tables), List.copyOf(views)),
         ZoneOffset.UTC,
         Instant.EPOCH,
-        "analyst",
+        Role.BOOTSTRAP.name(),
         Map.of(),
         List.of());
   }
@@ -77,8 +78,9 @@ final class TestSchema {
   void executeDdl(String sql) {
     for (ParsedStatement parsed : SqlParser.parseStatements(sql)) {
       switch (((Statement.ChangeCatalog) Binder.bindStatement(parsed, createContext())).change()) {
-        case CatalogChange.CreateTable(Table table, _) -> tables.add(table.withId(tables.size()));
-        case CatalogChange.CreateView(View view, _) -> views.add(view);
+        case CatalogChange.CreateTable(Table table, _, _) ->
+            tables.add(table.withId(tables.size()));
+        case CatalogChange.CreateView(View view, _, _) -> views.add(view);
         default -> throw new IllegalArgumentException("unsupported DDL " + parsed.sql());
       }
     }

@@ -2,18 +2,14 @@ package dev.cohash.common.catalog;
 
 import java.util.Locale;
 
-/** What a role may do. Each level includes those before it. */
+/** The value of an ACCESS clause, which abbreviates an attribute or memberships of a role. */
 public enum AccessLevel {
-  /** Queries, temporary tables, and the role's own password and default settings. */
+  /** A member of {@link Role#READ_ALL_DATA}. */
   READ_ONLY,
-  /** COPY FROM, INSERT and DELETE. */
+  /** Also a member of {@link Role#WRITE_ALL_DATA}. */
   LOADER,
-  /** Tables, views, roles and nodes. */
+  /** A superuser. */
   ADMIN;
-
-  public boolean includesLevel(AccessLevel other) {
-    return compareTo(other) >= 0;
-  }
 
   /** Returns the word by which SQL names this level. */
   public String getSqlName() {

@@ -19,23 +19,29 @@ public record Catalog(
     List<Table> tables,
     List<View> views,
     List<Role> roles,
-    List<Schema> schemas) {
-  /** {@code roles} and {@code schemas} are null in metadata that was stored before they existed. */
+    List<Schema> schemas,
+    List<Acl> acls) {
+  /**
+   * {@code roles}, {@code schemas} and {@code acls} are null in metadata that was stored before
+   * they existed.
+   */
   public Catalog(
       int partitionCount,
       List<Table> tables,
       List<View> views,
       @Nullable List<Role> roles,
-      @Nullable List<Schema> schemas) {
+      @Nullable List<Schema> schemas,
+      @Nullable List<Acl> acls) {
     this.partitionCount = partitionCount;
     this.tables = tables;
     this.views = views;
     this.roles = roles == null ? List.of() : roles;
-    this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC)) : schemas;
+    this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC, null)) : schemas;
+    this.acls = acls == null ? Acl.createClusterLists(listRelationNames(Schema.PUBLIC)) : acls;
   }
 
   public Catalog(int partitionCount, List<Table> tables, List<View> views) {
-    this(partitionCount, tables, views, null, null);
+    this(partitionCount, tables, views, null, null, null);
   }
 
   /** Returns this catalog with no foreign keys but the parent keys of colocated tables. */
@@ -54,7 +60,7 @@ public record Catalog(
                         table.splitThreshold(),
                         table.onParentDelete()))
             .toList();
-    return new Catalog(partitionCount, reducedTables, views, roles, schemas);
+    return new Catalog(partitionCount, reducedTables, views, roles, schemas, acls);
   }
 
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */
@@ -103,10 +109,12 @@ public record Catalog(
   }
 
   /** Fails with 3F000 if there is no such schema. */
+  public Schema getSchema(String name) {
+    return findSchema(name).orElseThrow(() -> Schema.createUndefinedError(name));
+  }
+
   public void checkSchema(String name) {
-    if (findSchema(name).isEmpty()) {
-      throw Schema.createUndefinedError(name);
-    }
+    Schema _ = getSchema(name);
   }
 
   /** Returns the top of the hierarchy that contains {@code table}. */

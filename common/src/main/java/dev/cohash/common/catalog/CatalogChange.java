@@ -7,11 +7,25 @@ import org.jspecify.annotations.Nullable;
 /** A bound DDL statement. The metadata state machine checks it again against the latest catalog. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface CatalogChange {
+  /**
+   * Who creates a relation. It is null in formats 1 to 3, in which the role admin owned everything.
+   *
+   * @param isConfidential whether the relation derives from data that not every role can read, so
+   *     that only its owner's default privileges apply to it
+   */
+  record Creator(long ownerId, boolean isConfidential) {}
+
   /** The id of {@code table} is ignored; the state machine assigns one. */
-  record CreateTable(Table table, boolean ifNotExists) implements CatalogChange {}
+  record CreateTable(Table table, boolean ifNotExists, @Nullable Creator creator)
+      implements CatalogChange {
+    public CreateTable(Table table, boolean ifNotExists) {
+      this(table, ifNotExists, null);
+    }
+  }
 
   /** The id of {@code table} was reserved, so that its rows can be staged before it exists. */
-  record CreateReservedTable(Table table, boolean ifNotExists) implements CatalogChange {}
+  record CreateReservedTable(Table table, boolean ifNotExists, @Nullable Creator creator)
+      implements CatalogChange {}
 
   /**
    * Changes nothing, and fails with 40001 if a relation has the id or name of one of these, but
@@ -30,7 +44,14 @@ public sealed interface CatalogChange {
 
   record RenameView(RelationName name, RelationName newName) implements CatalogChange {}
 
-  record CreateSchema(String name, boolean ifNotExists) implements CatalogChange {}
+  record CreateSchema(String name, boolean ifNotExists, long ownerId) implements CatalogChange {}
+
+  /** Creates an empty schema with the owner, privileges and quota of the schema {@code name}. */
+  record CopySchema(String name, String newName) implements CatalogChange {}
+
+  record SetQuota(String schemaName, @Nullable Long maxRowCount) implements CatalogChange {}
+
+  record ChangeAcls(AclChange change) implements CatalogChange {}
 
   /** Fails with 2BP01 unless the schema is empty. */
   record DropSchema(String name, boolean ifExists) implements CatalogChange {}
@@ -47,7 +68,8 @@ public sealed interface CatalogChange {
 
   record ChangeRoles(RoleChange change) implements CatalogChange {}
 
-  record CreateView(View view, boolean orReplace) implements CatalogChange {}
+  record CreateView(View view, boolean orReplace, @Nullable Creator creator)
+      implements CatalogChange {}
 
   record DropViews(List<RelationName> names, boolean ifExists, boolean cascade)
       implements CatalogChange {}

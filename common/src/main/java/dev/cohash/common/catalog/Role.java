@@ -37,6 +37,9 @@ public record Role(
   /** Its members can change the rows of every table. */
   public static final Role WRITE_ALL_DATA = createGroup(-3, "pg_write_all_data");
 
+  /** The grantee that stands for every role. It is not a role of any catalog. */
+  public static final Role PUBLIC = createGroup(-4, "public");
+
   /** The superuser that always exists. Its password is in a file of each coordinator. */
   public static final Role BOOTSTRAP =
       createGroup(0, "admin")

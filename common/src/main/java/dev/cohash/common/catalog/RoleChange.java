@@ -38,18 +38,6 @@ public sealed interface RoleChange {
    * Applies {@code action} to the membership of each of {@code memberIds} in each of {@code
    * roleIds}. Fails with 42501 unless the role {@code grantorId} administers those.
    */
-  record ChangeMembers(
-      MemberAction action, List<Long> roleIds, List<Long> memberIds, long grantorId)
+  record ChangeMembers(GrantAction action, List<Long> roleIds, List<Long> memberIds, long grantorId)
       implements RoleChange {}
-
-  enum MemberAction {
-    GRANT,
-    GRANT_WITH_ADMIN_OPTION,
-    REVOKE,
-    REVOKE_ADMIN_OPTION;
-
-    public boolean isGrant() {
-      return this == GRANT || this == GRANT_WITH_ADMIN_OPTION;
-    }
-  }
 }

@@ -94,14 +94,16 @@ public final class RoleGraph {
             .anyMatch(Role.Membership::hasAdminOption);
   }
 
-  /** Returns the highest level whose privileges {@code role} has, and at least READ_ONLY. */
-  public AccessLevel getAccessLevel(Role role) {
+  /** Returns the highest level whose privileges {@code role} has. */
+  public Optional<AccessLevel> findAccessLevel(Role role) {
     if (role.isSuperuser()) {
-      return AccessLevel.ADMIN;
+      return Optional.of(AccessLevel.ADMIN);
     }
-    return hasPrivilegesOf(role, Role.WRITE_ALL_DATA.id())
-        ? AccessLevel.LOADER
-        : AccessLevel.READ_ONLY;
+    AccessLevel level =
+        hasPrivilegesOf(role, Role.WRITE_ALL_DATA.id())
+            ? AccessLevel.LOADER
+            : AccessLevel.READ_ONLY;
+    return Optional.of(level).filter(_ -> hasPrivilegesOf(role, Role.READ_ALL_DATA.id()));
   }
 
   private Set<Long> listReachableIds(Role start, Predicate<Role> followsMemberships) {

@@ -2,9 +2,14 @@ package dev.cohash.common.catalog;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import org.jspecify.annotations.Nullable;
 
-/** A namespace of tables and views. */
-public record Schema(String name) {
+/**
+ * A namespace of tables and views.
+ *
+ * @param maxRowCount the quota on the rows of all its tables, or null
+ */
+public record Schema(String name, @Nullable Long maxRowCount) {
   /** The schema with which a cluster starts. */
   public static final String PUBLIC = "public";
 

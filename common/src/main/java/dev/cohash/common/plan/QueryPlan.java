@@ -11,6 +11,7 @@ import java.util.Set;
  * @param readsUserTable whether the query text names a user table, so that its answer has a label
  * @param sharedDependences those of subplans that other queries of the statement evaluate too
  * @param keyIndexes after planning, outputs on which no two rows agree; empty if none are known
+ * @param disclosure what the role that runs the query may learn
  */
 public record QueryPlan(
     PlanNode root,
@@ -18,7 +19,18 @@ public record QueryPlan(
     boolean readsUserTable,
     VariableAllocator variables,
     Set<OrderDependence> sharedDependences,
-    List<Integer> keyIndexes) {
+    List<Integer> keyIndexes,
+    Disclosure disclosure) {
+  public QueryPlan(
+      PlanNode root,
+      List<OutputColumn> columns,
+      boolean readsUserTable,
+      VariableAllocator variables,
+      Set<OrderDependence> sharedDependences,
+      List<Integer> keyIndexes) {
+    this(root, columns, readsUserTable, variables, sharedDependences, keyIndexes, Disclosure.FULL);
+  }
+
   public QueryPlan(
       PlanNode root,
       List<OutputColumn> columns,
@@ -34,6 +46,11 @@ public record QueryPlan(
       boolean readsUserTable,
       VariableAllocator variables) {
     this(root, columns, readsUserTable, variables, Set.of());
+  }
+
+  public QueryPlan withDisclosure(Disclosure newDisclosure) {
+    return new QueryPlan(
+        root, columns, readsUserTable, variables, sharedDependences, keyIndexes, newDisclosure);
   }
 
   /**

@@ -18,8 +18,8 @@ final class RoleGraphTest {
     RoleGraph roles = new RoleGraph(List.of(namesake, reader));
 
     assertThat(roles.getRole("analysts")).isEqualTo(namesake);
-    assertThat(roles.getAccessLevel(namesake)).isEqualTo(AccessLevel.LOADER);
-    assertThat(roles.getAccessLevel(reader)).isEqualTo(AccessLevel.READ_ONLY);
+    assertThat(roles.findAccessLevel(namesake)).contains(AccessLevel.LOADER);
+    assertThat(roles.findAccessLevel(reader)).contains(AccessLevel.READ_ONLY);
     assertThat(roles.canActAs(reader, roles.getRole("pg_analysts"))).isTrue();
   }
 

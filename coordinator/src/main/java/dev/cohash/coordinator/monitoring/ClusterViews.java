@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,12 +112,7 @@ final class ClusterViews {
             createCount("partition_index"),
             new Column("state", DataType.TEXT, false),
             createCount("row_count"),
-            createCount("load_version")),
-        createView(
-            "split_keys",
-            views::listSplitKeys,
-            new Column("table_name", DataType.TEXT, false),
-            new Column("key", DataType.TEXT, false)));
+            createCount("load_version")));
   }
 
   private List<List<?>> listCluster() {
@@ -193,13 +189,21 @@ final class ClusterViews {
     return rows;
   }
 
-  private List<List<?>> listSplitKeys() {
-    ClusterState state = metadata.getLastKnownState();
+  static SystemTable createSplitKeyView(MetadataService metadata, Predicate<Table> canReadKey) {
+    return createView(
+        "split_keys",
+        () -> listSplitKeys(metadata.getLastKnownState(), canReadKey),
+        new Column("table_name", DataType.TEXT, false),
+        new Column("key", DataType.TEXT, false));
+  }
+
+  private static List<List<?>> listSplitKeys(ClusterState state, Predicate<Table> canReadKey) {
     List<List<?>> rows = new ArrayList<>();
     for (Table table : state.catalog().tables()) {
       state
           .manifest()
           .findSplitKeys(table)
+          .filter(_ -> canReadKey.test(table))
           .ifPresent(
               keys ->
                   keys.getRowsByKey()

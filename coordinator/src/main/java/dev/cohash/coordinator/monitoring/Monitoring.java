@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.monitoring;
 
 import com.google.common.collect.ImmutableList;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.MessageTraffic;
 import dev.cohash.rpc.Transport;
@@ -9,10 +10,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The logs, views and metrics of one coordinator. Thread-safe. */
 public final class Monitoring implements AutoCloseable {
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final MetadataService metadata;
   private final LogFile logFile;
   private final QueryLog queryLog;
   private final BatchLog batchLog;
@@ -26,6 +29,7 @@ public final class Monitoring implements AutoCloseable {
       MessageTraffic traffic,
       Path logDirectory)
       throws IOException {
+    this.metadata = metadata;
     QueryTotals totals = new QueryTotals(traffic);
     Metrics metrics = new Metrics(registry, totals);
     nodeMetrics = new NodeMetricsPoller(metadata, transport);
@@ -50,9 +54,10 @@ public final class Monitoring implements AutoCloseable {
   }
 
   /** Returns the views of schema {@code cohash} as {@code viewer} sees them. */
-  public List<SystemTable> listViews(Viewer viewer) {
+  public List<SystemTable> listViews(Viewer viewer, Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
         .addAll(clusterViews)
+        .add(ClusterViews.createSplitKeyView(metadata, canReadKey))
         .add(nodeMetrics.createView(), queryLog.createView(viewer), batchLog.createView(viewer))
         .build();
   }

@@ -152,7 +152,9 @@ public final class QueryRunner {
             "a recursive query of a partitioned table cannot be estimated",
             "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
       }
-      return dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, null, deadlineNanos).rows();
+      return new DisclosureGuard(plan)
+          .runQuery(() -> dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, null, deadlineNanos))
+          .rows();
     };
   }
 
@@ -161,6 +163,7 @@ public final class QueryRunner {
     StateRead pinned = pinVersion(read);
     ClusterState state = pinned.state();
     QueryPlan plan = planQuery(query, read, state, getDeadlineNanos(receiptNanos));
+    new DisclosureGuard(plan).checkExplain(state);
     long plannedNanos = System.nanoTime();
     List<String> lines =
         new ArrayList<>(
@@ -281,8 +284,10 @@ public final class QueryRunner {
             () ->
                 writeOverlay.applyWrites(query, state.catalog(), latest.state().getLoadVersion()));
     return runPlanningStep(
-        check,
-        () -> Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check));
+            check,
+            () ->
+                Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check))
+        .withDisclosure(query.disclosure());
   }
 
   private static <T> T runPlanningStep(Runnable check, Supplier<T> step) {
@@ -356,7 +361,7 @@ public final class QueryRunner {
                         () -> estimateResultBytes(plan, read.state(), samplePercent, deadlineNanos),
                         deadlineNanos,
                         this::checkCancellation,
-                        execution))
+                        () -> new DisclosureGuard(plan).runQuery(execution)))
         : execution.get();
   }
 
@@ -387,7 +392,10 @@ public final class QueryRunner {
                     query,
                     deadlineNanos,
                     mode,
-                    Math.min(maxMissingGroups, settings.getMaxMissingGroups()),
+                    Math.min(
+                        maxMissingGroups,
+                        new DisclosureGuard(plan)
+                            .limitMissingGroups(settings.getMaxMissingGroups())),
                     new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
                     query.getExecutionContext()));
     double smallestPercent = Math.min(samplePercent, QueryAlternatives.SMALLEST_SAMPLE_PERCENT);

@@ -1,6 +1,6 @@
 package dev.cohash.coordinator.role;
 
-import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
@@ -22,9 +22,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The role of a session as of one catalog: what it may do, and the role changes that it asks for.
+ * The roles of a session as of one catalog, and the role changes that it asks for.
+ *
+ * @param role the one whose privileges apply, which SET ROLE selects
+ * @param sessionRole the one that logged in
  */
-public record RoleManager(Role role, RoleGraph roles) {
+public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
   private static final int MAX_NAME_LENGTH = 63;
   private static final int MAX_VALUE_LENGTH = 1024;
   private static final Pattern MD5_HASH = Pattern.compile("md5\\p{XDigit}{32}");
@@ -40,33 +43,35 @@ public record RoleManager(Role role, RoleGraph roles) {
                     new SqlException(
                         SqlState.INSUFFICIENT_PRIVILEGE,
                         "role \"%s\" was dropped".formatted(loginRole.name())));
-    return new RoleManager(role, roles);
+    return new RoleManager(role, role, roles);
   }
 
-  boolean isAdmin() {
-    return role.isSuperuser();
+  /** Applies SET ROLE. Unlike PostgreSQL, a session checks the membership at each statement. */
+  public RoleManager assumeRole(String name) {
+    Role assumed =
+        roles
+            .findRole(name)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "role \"%s\" does not exist".formatted(name),
+                        "RESET ROLE returns to the role that logged in."));
+    if (!roles.canActAs(sessionRole, assumed)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set role \"%s\"".formatted(name),
+          "Role \"%s\" is not a member of it.".formatted(sessionRole.name()));
+    }
+    return new RoleManager(assumed, sessionRole, roles);
   }
 
   public boolean isAnalyst() {
-    return roles.listGroupIds(role).contains(Role.ANALYSTS.id());
+    return roles.listGroupIds(sessionRole).contains(Role.ANALYSTS.id());
   }
 
   public Viewer createViewer() {
-    return new Viewer(role.name(), isAdmin());
-  }
-
-  public void checkAccess(AccessLevel requiredLevel, String commandName) {
-    if (!roles.getAccessLevel(role).includesLevel(requiredLevel)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: %s requires %s access, and role \"%s\" has %s access"
-              .formatted(
-                  commandName,
-                  requiredLevel.getSqlName(),
-                  role.name(),
-                  roles.getAccessLevel(role).getSqlName()),
-          "Every role can use temporary tables. An admin can change its access with ALTER ROLE.");
-    }
+    return new Viewer(sessionRole.name(), role.isSuperuser());
   }
 
   public static String getCommandName(RoleStatement statement) {
@@ -80,19 +85,21 @@ public record RoleManager(Role role, RoleGraph roles) {
   }
 
   /** A change of members checks its grantor itself, whenever it is applied. */
-  public AccessLevel getRequiredLevel(RoleStatement statement) {
+  public List<Requirement> listRequirements(RoleStatement statement) {
     boolean isUnrestricted =
         switch (statement) {
           case RoleStatement.Alter alter ->
-              resolveName(alter.name()).equals(role.name())
+              isOwnRole(alter.name())
                   && alter.options().accessLevel() == null
                   && alter.options().attributes().equals(Role.Attributes.NONE);
           case RoleStatement.SetDefault setDefault ->
-              resolveName(setDefault.name()).equals(role.name()) && !changesLimit(setDefault);
+              isOwnRole(setDefault.name()) && !changesLimit(setDefault);
           case RoleStatement.ChangeMembers _ -> true;
           case RoleStatement.Create _, RoleStatement.Drop _ -> false;
         };
-    return isUnrestricted ? AccessLevel.READ_ONLY : AccessLevel.ADMIN;
+    return isUnrestricted
+        ? List.of()
+        : List.of(new Requirement.Superuser(getCommandName(statement)));
   }
 
   /** Checks {@code statement}, and replaces its password by a verifier. */
@@ -129,7 +136,7 @@ public record RoleManager(Role role, RoleGraph roles) {
           new RoleChange.DropRoles(
               names.stream()
                   .filter(name -> !ifExists || roles.findRole(name).isPresent())
-                  .map(this::getRoleId)
+                  .map(this::getDroppedId)
                   .toList());
     };
   }
@@ -157,7 +164,21 @@ public record RoleManager(Role role, RoleGraph roles) {
   }
 
   private String resolveName(RoleReference reference) {
-    return reference.resolveName(role.name(), role.name());
+    return reference.resolveName(role.name(), sessionRole.name());
+  }
+
+  /** A member cannot give its group a password, which would be a login that outlasts a REVOKE. */
+  private boolean isOwnRole(RoleReference reference) {
+    return role.equals(sessionRole) && resolveName(reference).equals(role.name());
+  }
+
+  private long getDroppedId(String name) {
+    long roleId = getRoleId(name);
+    if (roleId == role.id() || roleId == sessionRole.id()) {
+      throw new SqlException(
+          SqlState.OBJECT_IN_USE, "a session cannot drop its own role \"%s\"".formatted(name));
+    }
+    return roleId;
   }
 
   private static RoleChange.AlterRole createAlteration(long roleId, RoleStatement.Options options) {
@@ -222,8 +243,8 @@ public record RoleManager(Role role, RoleGraph roles) {
     if (!(statement instanceof RoleStatement.Create create)) {
       return List.of();
     }
-    RoleGraph roles = changedCatalog.createRoleGraph();
-    RoleManager created = new RoleManager(roles.getRole(create.name()), roles);
+    RoleManager created =
+        resolveRole(changedCatalog.createRoleGraph().getRole(create.name()), changedCatalog);
     return created.isAnalyst() || !created.role().canLogin()
         ? List.of()
         : List.of(

@@ -1,8 +1,12 @@
 package dev.cohash.coordinator.session;
 
 import com.google.common.base.Suppliers;
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
@@ -55,6 +59,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -93,12 +98,10 @@ public final class Session implements ClientSession {
           "database \"%s\" does not exist".formatted(database),
           "The only database is " + BindContext.DATABASE_NAME + ".");
     }
+    Authorizer authorizer = new Authorizer(services.metadata().getLastKnownState().catalog());
     loginRole =
-        services
-            .metadata()
-            .getLastKnownState()
-            .catalog()
-            .createRoleGraph()
+        authorizer
+            .getRoles()
             .findRole(user)
             .orElseThrow(
                 () ->
@@ -110,6 +113,8 @@ public final class Session implements ClientSession {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "role \"%s\" is not permitted to log in".formatted(user));
     }
+    authorizer.checkRequirement(
+        loginRole, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
     settings = new SessionSettings(loginRole.settings(), startupParameters, client.hasLabelField());
     temporaryTables = new TemporaryTables(client.memory());
     Consumer<Notice> filteredListener =
@@ -240,12 +245,21 @@ public final class Session implements ClientSession {
 
   private StatementScope createScope(StateRead committedRead) {
     Catalog catalog = transaction.applySchemaChanges(committedRead.state()).catalog();
+    Role role = resolveCurrentRole(catalog).role();
     return new StatementScope(
         catalog,
-        SearchPath.parseText(settings.getValue(Setting.SEARCH_PATH)).resolveNames(catalog, user));
+        role,
+        SearchPath.parseText(settings.getValue(Setting.SEARCH_PATH))
+            .resolveNames(catalog, role.name()));
   }
 
-  private RoleManager resolveRole(StateRead read) {
+  /** {@code catalog} has the transaction's own changes. */
+  private RoleManager resolveCurrentRole(Catalog catalog) {
+    RoleManager login = RoleManager.resolveRole(loginRole, catalog);
+    return settings.findRoleName().map(login::assumeRole).orElse(login);
+  }
+
+  private RoleManager resolveLoginRole(StateRead read) {
     if (!read.linearizable()) {
       RoleLookup.checkConfirmed(loginRole, services.metadata().getUnconfirmedTime());
     }
@@ -274,18 +288,22 @@ public final class Session implements ClientSession {
         : queryRunner.readStateForWrite();
   }
 
-  private BindContext createBindContext(ParsedStatement parsed, long receiptNanos) {
-    List<SystemTable> systemTables = new ArrayList<>();
-    Catalog catalog = readState(parsed, receiptNanos).state().catalog();
+  private BindContext createBindContext(
+      ParsedStatement parsed, long receiptNanos, Consumer<Requirement> requirementListener) {
+    List<SystemTable> systemTables = List.of();
+    StateRead read = readState(parsed, receiptNanos);
+    Catalog catalog = read.state().catalog();
+    String currentUser = user;
     if (parsed.category() != ParsedStatement.Category.TRANSACTION_END) {
       transaction.checkNotFailed();
-      RoleManager role = resolveRole(readState(parsed, receiptNanos));
-      settings.applyRole(role.role().settings(), role.isAnalyst());
-      systemTables.addAll(services.monitoring().listViews(role.createViewer()));
-      systemTables.add(services.sessions().createView(role.createViewer()));
-      systemTables.replaceAll(Session::makeCancelable);
-      systemTables.addAll(temporaryTables.listTables());
-      catalog = transaction.applySchemaChanges(readState(parsed, receiptNanos).state()).catalog();
+      RoleManager login = resolveLoginRole(read);
+      settings.applyRole(login.role().settings(), login.isAnalyst());
+      catalog = transaction.applySchemaChanges(read.state()).catalog();
+    }
+    if (parsed.usesTables()) {
+      RoleManager current = resolveCurrentRole(catalog);
+      currentUser = current.role().name();
+      systemTables = listSystemTables(current, catalog);
     }
     return new BindContext(
         catalog,
@@ -293,10 +311,26 @@ public final class Session implements ClientSession {
         ResendGuard.isTransactionalWrite(parsed)
             ? transaction.getWriteTime()
             : transaction.getStartTime(),
+        currentUser,
         user,
         SessionRegistry.getProcessId(cancelKey),
         settings.getAllValues(),
-        systemTables);
+        systemTables,
+        requirementListener);
+  }
+
+  private List<SystemTable> listSystemTables(RoleManager current, Catalog catalog) {
+    Predicate<Table> canReadKey =
+        table ->
+            catalog.tables().contains(table)
+                && new Authorizer(catalog)
+                    .canReadColumns(current.role(), table.name(), table.primaryKey());
+    List<SystemTable> tables =
+        new ArrayList<>(services.monitoring().listViews(current.createViewer(), canReadKey));
+    tables.add(services.sessions().createView(current.createViewer()));
+    tables.replaceAll(Session::makeCancelable);
+    tables.addAll(temporaryTables.listTables());
+    return tables;
   }
 
   /** A view that waits for other processes must not keep the statement past its deadline. */
@@ -320,6 +354,9 @@ public final class Session implements ClientSession {
     private final boolean inStatementList;
     private final Supplier<Long> statementHash;
     private @Nullable List<DataType> parameterTypes;
+
+    /** What the last binding required of the current role. */
+    private List<Requirement> requirements = List.of();
 
     /** Whether {@code parameterTypes} were chosen for a resend, and not from the tables. */
     private boolean hasResendTypes;
@@ -563,11 +600,11 @@ public final class Session implements ClientSession {
 
     private StatementResult bindAndExecute(
         List<@Nullable Object> parameters, long receiptNanos, StateRead committedRead) {
-      if (usesTables()) {
+      if (parsed.usesTables()) {
         transaction.fixAccessMode();
       }
       StateRead read =
-          usesTables()
+          parsed.usesTables()
               ? new StateRead(
                   transaction.applySchemaChanges(committedRead.state()),
                   committedRead.linearizable(),
@@ -601,9 +638,17 @@ public final class Session implements ClientSession {
               () ->
                   ResendGuard.formatStatement(parsed, describeParameters(parameters, receiptNanos)),
               read,
-              () -> resolveRole(committedRead).role(),
+              () -> resolveCurrentRole(readRoleState(read, receiptNanos).catalog()),
+              requirements,
               receiptNanos,
               inStatementList));
+    }
+
+    /** SET ROLE is not bound against the latest state, but must know an acknowledged GRANT. */
+    private ClusterState readRoleState(StateRead read, long receiptNanos) {
+      return parsed.usesTables()
+          ? read.state()
+          : transaction.applySchemaChanges(queryRunner.readState(receiptNanos).state());
     }
 
     /** Returns {@code parameters} as the digests cover them. */
@@ -640,7 +685,8 @@ public final class Session implements ClientSession {
 
     private <T> T runBinder(long receiptNanos, Function<BindContext, T> binder) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
-      BindContext context = createBindContext(parsed, receiptNanos);
+      requirements = new ArrayList<>();
+      BindContext context = createBindContext(parsed, receiptNanos, requirements::add);
       StateRead read = readState(parsed, receiptNanos);
       try {
         return queryRunner.runBindingStep(
@@ -656,18 +702,13 @@ public final class Session implements ClientSession {
           error.getSqlState() == SqlState.UNDEFINED_TABLE
               || error.getSqlState() == SqlState.UNDEFINED_COLUMN
               || error.getSqlState() == SqlState.INVALID_SCHEMA_NAME;
-      return isAbsence && usesTables() && !read.linearizable()
+      return isAbsence && parsed.usesTables() && !read.linearizable()
           ? new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
               "no quorum of coordinators has confirmed this coordinator's catalog, in which: "
                   + error.getMessage(),
               "Retry, or connect to another coordinator.")
           : error;
-    }
-
-    private boolean usesTables() {
-      return parsed.category() == ParsedStatement.Category.QUERY
-          || parsed.category() == ParsedStatement.Category.WRITE;
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
-import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -63,17 +63,19 @@ final class StatementExecutor {
    * @param text the statement and its parameter values
    * @param read the state that the statement was bound against, with the transaction's schema
    *     changes
-   * @param committedRole the session's role, which its own uncommitted changes do not affect
+   * @param roles returns the session's roles in that state
+   * @param requirements those that the binder has checked for a write
    * @param inStatementList whether further statements of the same message share its transaction
    */
   record Execution(
       Supplier<StatementText> text,
       StateRead read,
-      Supplier<Role> committedRole,
+      Supplier<RoleManager> roles,
+      List<Requirement> requirements,
       long receiptNanos,
       boolean inStatementList) {
     RoleManager resolveRole() {
-      return new RoleManager(committedRole.get(), read.state().catalog().createRoleGraph());
+      return roles.get();
     }
   }
 
@@ -176,7 +178,7 @@ final class StatementExecutor {
       case Statement.Update update -> updateRows(update, execution);
       case Statement.CreateTableAs create -> createTableAs(create, execution);
       case Statement.Truncate truncate -> {
-        beginWrite(AccessLevel.LOADER, "TRUNCATE", execution);
+        beginWrite("TRUNCATE", execution);
         transaction.truncateTables(truncate.tables(), execution.read().state().getLoadVersion());
         sendNotices(truncate.notices(), List.of());
         yield new Command("TRUNCATE TABLE");
@@ -218,18 +220,18 @@ final class StatementExecutor {
       case Statement.Deallocate(String name) ->
           new StatementResult.Deallocate(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", name);
       case Statement.DecommissionNode(int nodeId) -> {
-        checkWritable(AccessLevel.ADMIN, "DECOMMISSION NODE", execution);
+        checkAdministration("DECOMMISSION NODE", execution);
         sendNotices(metadata.decommissionNode(nodeId), List.of());
         yield new Command("DECOMMISSION NODE");
       }
       case Statement.AcceptMetadata _ -> {
-        checkWritable(AccessLevel.ADMIN, "ACCEPT METADATA", execution);
+        checkAdministration("ACCEPT METADATA", execution);
         transaction.checkNoBlock("ACCEPT METADATA");
         sendNotices(metadata.acceptMetadata(), List.of());
         yield new Command("ACCEPT METADATA");
       }
       case Statement.DiscardPartitions(List<Integer> partitionIndexes) -> {
-        checkWritable(AccessLevel.ADMIN, "DISCARD LOST PARTITIONS", execution);
+        checkAdministration("DISCARD LOST PARTITIONS", execution);
         transaction.checkNoBlock("DISCARD LOST PARTITIONS");
         sendNotices(
             loader.discardPartitions(partitionIndexes, queryRunner::isCancelled), List.of());
@@ -244,7 +246,7 @@ final class StatementExecutor {
       case Statement.Purge _ ->
           runMaintenance("PURGE", execution, context -> new PurgeRunner(context).purgeRows());
       case Statement.AcceptPartitions(List<Integer> partitionIndexes) -> {
-        checkWritable(AccessLevel.ADMIN, "ACCEPT PARTITIONS", execution);
+        checkAdministration("ACCEPT PARTITIONS", execution);
         transaction.checkNoBlock("ACCEPT PARTITIONS");
         sendNotices(loader.acceptPartitions(partitionIndexes, queryRunner::isCancelled), List.of());
         yield new Command("ACCEPT PARTITIONS");
@@ -256,6 +258,7 @@ final class StatementExecutor {
               SqlState.ACTIVE_SQL_TRANSACTION,
               "DISCARD ALL cannot run with other statements in one transaction");
         }
+        settings.setValue(Setting.ROLE, null, false);
         settings.resetValues();
         temporaryWriter.tables().dropAllTables();
         yield new StatementResult.Discard();
@@ -298,7 +301,7 @@ final class StatementExecutor {
   }
 
   private StatementResult copyFromClient(Statement.CopyFrom copy, Execution execution) {
-    beginWrite(AccessLevel.LOADER, "COPY FROM", execution);
+    beginWrite("COPY FROM", execution);
     LoadBatch batch = transaction.getBatchFor(copy.table(), copy.onConflict());
     return new StatementResult.CopyIn(
         copy.columnIndexes().size(),
@@ -317,12 +320,12 @@ final class StatementExecutor {
   }
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
-    beginWrite(AccessLevel.LOADER, "INSERT", execution);
+    beginWrite("INSERT", execution);
     return new Command("INSERT 0 " + writeRows(insert, execution));
   }
 
   private StatementResult updateRows(Statement.Update update, Execution execution) {
-    beginWrite(AccessLevel.LOADER, "UPDATE", execution);
+    beginWrite("UPDATE", execution);
     checkPinnedTarget(update.table(), execution);
     Statement.Insert upsert =
         new Statement.Insert(
@@ -345,7 +348,7 @@ final class StatementExecutor {
   }
 
   private StatementResult createTableAs(Statement.CreateTableAs create, Execution execution) {
-    beginWrite(AccessLevel.ADMIN, "CREATE TABLE AS", execution);
+    beginWrite("CREATE TABLE AS", execution);
     RelationName name = create.table().table().name();
     ClusterState state = execution.read().state();
     // A resend finds the table that its first attempt created.
@@ -413,7 +416,7 @@ final class StatementExecutor {
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
-    beginWrite(AccessLevel.LOADER, "DELETE", execution);
+    beginWrite("DELETE", execution);
     checkPinnedTarget(delete.table(), execution);
     transaction.checkDeletion(delete.table(), execution.read().state().catalog());
     LoadBatch batch = transaction.getBatch();
@@ -434,29 +437,37 @@ final class StatementExecutor {
 
   private StatementResult runMaintenance(
       String tag, Execution execution, Function<MaintenanceContext, String> task) {
-    checkWritable(AccessLevel.ADMIN, tag, execution);
+    checkAdministration(tag, execution);
     transaction.checkNoBlock(tag);
     noticeListener.accept(
         Notice.createNotice(task.apply(metadata.openMaintenance(queryRunner::isCancelled))));
     return new Command(tag);
   }
 
-  private void checkWritable(AccessLevel requiredLevel, String commandName, Execution execution) {
-    execution.resolveRole().checkAccess(requiredLevel, commandName);
+  private void checkAdministration(String commandName, Execution execution) {
+    checkRequirement(new Requirement.Superuser(commandName), execution);
     transaction.checkWritable(commandName);
   }
 
+  private static void checkRequirement(Requirement requirement, Execution execution) {
+    new Authorizer(execution.read().state().catalog())
+        .checkRequirement(execution.resolveRole().role(), requirement);
+  }
+
   /** Precedes a write that the transaction commits, which a stale state could make wrong. */
-  private void beginWrite(AccessLevel requiredLevel, String commandName, Execution execution) {
-    checkWritable(requiredLevel, commandName, execution);
+  private void beginWrite(String commandName, Execution execution) {
+    transaction.checkWritable(commandName);
     metadata.checkLinearizable(execution.read());
-    transaction.requireAccess(requiredLevel);
+    transaction.requireAccess(execution.resolveRole().role(), execution.requirements());
   }
 
   private StatementResult changeRoles(RoleStatement statement, Execution execution) {
     String tag = RoleManager.getCommandName(statement);
     RoleManager roles = execution.resolveRole();
-    beginWrite(roles.getRequiredLevel(statement), tag, execution);
+    List<Requirement> requirements = roles.listRequirements(statement);
+    requirements.forEach(requirement -> checkRequirement(requirement, execution));
+    beginWrite(tag, execution);
+    transaction.requireAccess(roles.role(), requirements);
     ClusterState state = execution.read().state();
     CatalogChange change = roles.createChange(statement);
     sendNotices(
@@ -468,7 +479,7 @@ final class StatementExecutor {
 
   private StatementResult changeCatalog(Statement.ChangeCatalog statement, Execution execution) {
     String tag = statement.tag();
-    beginWrite(AccessLevel.ADMIN, tag, execution);
+    beginWrite(tag, execution);
     sendNotices(
         statement.notices(),
         transaction.changeCatalog(statement.change(), execution.read().state()));
@@ -494,6 +505,9 @@ final class StatementExecutor {
               "SET LOCAL can only be used in transaction blocks"));
     }
     settings.setValue(setting, set.value(), set.local());
+    if (setting == Setting.ROLE) {
+      RoleManager _ = execution.resolveRole(); // A failure undoes the assignment.
+    }
     return new Command("SET");
   }
 

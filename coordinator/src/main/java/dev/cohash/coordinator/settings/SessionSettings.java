@@ -97,6 +97,12 @@ public final class SessionSettings {
         });
   }
 
+  /** Returns the name that SET ROLE gave. */
+  public Optional<String> findRoleName() {
+    return Optional.of(getValue(Setting.ROLE))
+        .filter(name -> !name.equals(Setting.ROLE.getDefaultValue()));
+  }
+
   /** Returns whether a commit only checks the keys of its batch. */
   public boolean isCheckOnly() {
     return getValue(Setting.CHECK_ONLY).equals("on");
@@ -135,10 +141,12 @@ public final class SessionSettings {
         .put(setting, normalized);
   }
 
-  /** RESET ALL. The transaction keeps its batch id and access mode. */
+  /** RESET ALL. The transaction keeps its batch id and access mode, and the session its role. */
   public void resetValues() {
     for (Setting setting : Setting.values()) {
-      if (!setting.isBatchScoped() && setting != Setting.TRANSACTION_READ_ONLY) {
+      if (!setting.isBatchScoped()
+          && setting != Setting.TRANSACTION_READ_ONLY
+          && setting != Setting.ROLE) {
         setValue(setting, null, false);
       }
     }

@@ -34,6 +34,7 @@ public enum Setting {
           "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
   DEFAULT_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", SettingValues::normalizeBoolean),
+  ROLE("role", "none", UnaryOperator.identity()),
   SEARCH_PATH("search_path", SearchPath.DEFAULT_TEXT, SettingValues::normalizeSearchPath),
   APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
 

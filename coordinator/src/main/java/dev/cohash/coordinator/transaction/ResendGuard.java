@@ -1,6 +1,6 @@
 package dev.cohash.coordinator.transaction;
 
-import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.role.RoleManager;
@@ -119,7 +119,7 @@ public record ResendGuard(
       transaction.getAttempt().requireSameSchema();
     }
     transaction.recordWrite();
-    transaction.requireAccess(AccessLevel.LOADER);
+    transaction.requireAccess(scopeSupplier.get().role(), List.of(new Requirement.AnyWrite()));
     LoadBatch batch = transaction.getBatch();
     QualifiedName tableName = findWrittenTable();
     if (tableName != null && transaction.getDigestedStatementCount() == digestedCount) {

@@ -1,14 +1,19 @@
 package dev.cohash.coordinator.transaction;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
-import dev.cohash.common.catalog.AccessLevel;
+import com.google.common.collect.Sets;
+import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.commit.AccessCheck;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.commit.WrittenTable;
@@ -53,12 +58,39 @@ final class SchemaChanges {
 
   private ReadTables readTables = ReadTables.EMPTY;
 
+  /** Immutable, and in ascending order of change count. */
+  private Set<AccessCheck> accessChecks = Set.of();
+
+  /** The committed catalog in which {@code accessChecks} last held. */
+  private @Nullable Catalog checkedCatalog;
+
   SchemaChanges(MetadataService metadata) {
     this.metadata = metadata;
   }
 
   CatalogOverlay getOverlay() {
     return overlay;
+  }
+
+  /** Records that the role {@code roleId} must still satisfy {@code requirement} at the commit. */
+  void addRequirement(long roleId, Requirement requirement) {
+    AccessCheck check = new AccessCheck(overlay.getChanges().size(), roleId, requirement);
+    if (roleId != Role.BOOTSTRAP.id() && !accessChecks.contains(check)) {
+      accessChecks = ImmutableSet.<AccessCheck>builder().addAll(accessChecks).add(check).build();
+    }
+  }
+
+  /**
+   * Returns {@code committed} with these changes. Fails with 42501 if their role has lost the
+   * access to make them, so that an uncommitted GRANT does not outlast a REVOKE.
+   */
+  @SuppressWarnings("ReferenceEquality") // An unchanged catalog is the same instance.
+  ClusterState applyChanges(ClusterState committed) {
+    if (!overlay.getChanges().isEmpty() && committed.catalog() != checkedCatalog) {
+      overlay.checkAccess(accessChecks, committed.catalog());
+      checkedCatalog = committed.catalog();
+    }
+    return overlay.applyChanges(committed);
   }
 
   /**
@@ -178,8 +210,7 @@ final class SchemaChanges {
    * @param hasObservedState whether the client or a statement may have acted on a version before
    *     the commit; if not, a removal takes effect at the commit, and includes the latest rows
    */
-  TransactionChanges createCommit(
-      long roleId, AccessLevel requiredLevel, boolean hasObservedState, boolean hasBatch) {
+  TransactionChanges createCommit(boolean hasObservedState, boolean hasBatch) {
     List<CatalogChange> changes = new ArrayList<>(overlay.getChanges());
     List<WrittenTable> extendedTables = List.of();
     if (!hasBatch && !changes.isEmpty() && changes.getLast() instanceof CatalogChange.AddColumn) {
@@ -191,8 +222,7 @@ final class SchemaChanges {
                   .toList();
     }
     return new TransactionChanges(
-        roleId,
-        requiredLevel,
+        List.copyOf(accessChecks),
         List.copyOf(changes),
         hasObservedState
             ? ImmutableMap.<Integer, Long>builder()
@@ -223,6 +253,8 @@ final class SchemaChanges {
 
   /** Only for a resend, which is never stored. */
   void discardOverlay() {
+    accessChecks =
+        ImmutableSet.copyOf(Sets.filter(accessChecks, check -> check.changeCount() == 0));
     overlay = CatalogOverlay.EMPTY;
   }
 
@@ -232,8 +264,10 @@ final class SchemaChanges {
     Map<Integer, Long> savedVersions = removalVersions;
     Map<Integer, Long> savedColumnVersions = columnRemovalVersions;
     ReadTables savedReadTables = readTables;
+    Set<AccessCheck> savedChecks = accessChecks;
     return () -> {
       readTables = savedReadTables;
+      accessChecks = savedChecks;
       columnRemovalVersions = savedColumnVersions;
       overlay = savedOverlay;
       removalVersions = savedVersions;
@@ -246,6 +280,8 @@ final class SchemaChanges {
   }
 
   void endTransaction() {
+    accessChecks = Set.of();
+    checkedCatalog = null;
     overlay = CatalogOverlay.EMPTY;
     removalVersions = Map.of();
     columnRemovalVersions = Map.of();
@@ -304,11 +340,11 @@ final class SchemaChanges {
   /** Returns changes that mean the same as {@code change} in a later catalog, or fail there. */
   private List<CatalogChange> resolveChange(CatalogChange change, Catalog catalog) {
     return switch (change) {
-      case CatalogChange.CreateTable(Table table, boolean ifNotExists) -> {
+      case CatalogChange.CreateTable(Table table, boolean ifNotExists, var creator) -> {
         reservedTableIds.add(metadata.reserveTableId());
         yield List.of(
             new CatalogChange.CreateReservedTable(
-                table.withId(reservedTableIds.getLast()), ifNotExists));
+                table.withId(reservedTableIds.getLast()), ifNotExists, creator));
       }
       case CatalogChange.DropTables(List<RelationName> names, boolean ifExists, boolean cascade) ->
           List.of(
@@ -324,6 +360,8 @@ final class SchemaChanges {
                   names.stream().filter(name -> catalog.findView(name).isPresent()).toList(),
                   ifExists,
                   cascade));
+      case CatalogChange.ChangeAcls(AclChange acls) ->
+          List.of(findRelations(acls.listRelationNames(), catalog), change);
       case CatalogChange.RenameView rename ->
           List.of(findRelations(List.of(rename.name()), catalog), change);
       case CatalogChange.CreateView create -> {

@@ -2,6 +2,7 @@ package dev.cohash.coordinator.transaction;
 
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.sql.syntax.QualifiedName;
@@ -13,9 +14,10 @@ import java.util.stream.Stream;
  * The meaning of the table names in a write, for its digests. A resend may not be bindable.
  *
  * @param catalog as the transaction sees it before the statement
+ * @param role the current one
  * @param schemaNames those of the search path, existing or not
  */
-public record StatementScope(Catalog catalog, List<String> schemaNames) {
+public record StatementScope(Catalog catalog, Role role, List<String> schemaNames) {
   Optional<Table> findTable(QualifiedName name) {
     return streamCandidates(name).flatMap(item -> catalog.findTable(item).stream()).findFirst();
   }

@@ -1,6 +1,6 @@
 package dev.cohash.coordinator.transaction;
 
-import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
@@ -75,8 +75,8 @@ public final class Transaction {
   /** Changes whenever the uncommitted writes may. */
   private long writeRevision;
 
-  /** The highest level that a write of anything but temporary tables needed, if there was one. */
-  private @Nullable AccessLevel requiredLevel;
+  /** The current role of the last write of anything but temporary tables, if there was one. */
+  private @Nullable Role writerRole;
 
   /** The load version that the running write statement reads, if there is one. */
   private @Nullable Long activeWriteVersion;
@@ -194,12 +194,12 @@ public final class Transaction {
     }
   }
 
-  /** Records that the session's role must still have {@code level} at the commit. */
-  public void requireAccess(AccessLevel level) {
+  /** Records a write, whose {@code requirements} {@code role} must still satisfy at the commit. */
+  public void requireAccess(Role role, List<Requirement> requirements) {
     writeListener.recordWrite();
-    if (requiredLevel == null || level.includesLevel(requiredLevel)) {
-      requiredLevel = level;
-    }
+    writerRole = role;
+    schemaChanges.addRequirement(loginRole.id(), new Requirement.MemberOf(role.id()));
+    requirements.forEach(requirement -> schemaChanges.addRequirement(role.id(), requirement));
   }
 
   public void checkNotFailed() {
@@ -221,7 +221,7 @@ public final class Transaction {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "%s cannot run inside a transaction block".formatted(commandName));
     }
-    if (requiredLevel != null) {
+    if (writerRole != null) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "%s cannot run after uncommitted writes of the same message or pipeline"
@@ -313,7 +313,7 @@ public final class Transaction {
   /** Returns {@code committed} with the transaction's schema changes. */
   public ClusterState applySchemaChanges(ClusterState committed) {
     try {
-      return schemaChanges.getOverlay().applyChanges(committed);
+      return schemaChanges.applyChanges(committed);
     } catch (SqlException e) {
       if (attempt.findFirstAttempt().isEmpty()) {
         throw e;
@@ -377,7 +377,7 @@ public final class Transaction {
     }
     fixAccessMode();
     Instant savedStartTime = getStartTime();
-    AccessLevel savedLevel = requiredLevel;
+    Role savedWriter = writerRole;
     Runnable restoreAttempt = attempt.saveState();
     List<Runnable> restorations =
         List.of(
@@ -389,7 +389,7 @@ public final class Transaction {
             name,
             () -> {
               startTime = savedStartTime;
-              requiredLevel = savedLevel;
+              writerRole = savedWriter;
               restorations.forEach(Runnable::run);
               // A resend may skip a statement that failed here, and then does not roll it back.
               if (status != TransactionStatus.FAILED) {
@@ -482,20 +482,20 @@ public final class Transaction {
     if (status != TransactionStatus.IDLE) {
       return;
     }
-    if (requiredLevel != null) {
+    if (writerRole != null) {
       if (settings.getBatchId() != null) {
-        requireAccess(AccessLevel.LOADER); // The commit takes the id and a load version.
+        // The commit takes the id and a load version.
+        requireAccess(writerRole, List.of(new Requirement.AnyWrite()));
       }
-      commitWrites(requiredLevel);
+      commitWrites();
     }
     releaseResources(true);
   }
 
-  private void commitWrites(AccessLevel level) {
+  private void commitWrites() {
     String batchId = settings.getBatchId();
     boolean hasBatch = batchId != null || (batch != null && !batch.isEmpty());
-    TransactionChanges changes =
-        schemaChanges.createCommit(loginRole.id(), level, hasObservedState, hasBatch);
+    TransactionChanges changes = schemaChanges.createCommit(hasObservedState, hasBatch);
     CommitRequest request =
         new CommitRequest(
             batchId,
@@ -563,7 +563,7 @@ public final class Transaction {
     memory.releaseBytes(savepointBytes);
     savepointBytes = 0;
     startTime = null;
-    requiredLevel = null;
+    writerRole = null;
     hasObservedState = false;
     readTableIds.clear();
     lastReadVersion = 0;

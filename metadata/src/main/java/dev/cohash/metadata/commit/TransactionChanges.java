@@ -1,24 +1,25 @@
 package dev.cohash.metadata.commit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.catalog.RoleGraph;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction commits besides rows, and the conditions that its log entry checks.
  *
- * @param roleId the session's role, which must still have {@code requiredLevel}
+ * @param accessChecks in ascending order of their change count
  * @param catalogChanges applied in order, before the rows
  * @param removalVersions by the id of each table that a DROP TABLE, DROP COLUMN or TRUNCATE named,
  *     or that was altered and read, the load version after which no other batch may have written
@@ -29,46 +30,58 @@ import java.util.stream.Stream;
  *     first read; null if not recorded
  */
 public record TransactionChanges(
-    long roleId,
-    AccessLevel requiredLevel,
+    List<AccessCheck> accessChecks,
     List<CatalogChange> catalogChanges,
     Map<Integer, Long> removalVersions,
     List<WrittenTable> writtenTables,
     Map<Integer, Long> readVersions) {
   /** Those of a transaction of {@link Role#BOOTSTRAP} that only writes rows. */
   public static final TransactionChanges NONE =
-      new TransactionChanges(Role.BOOTSTRAP.id(), AccessLevel.LOADER, List.of(), Map.of());
-
-  @JsonCreator
-  public TransactionChanges {
-    readVersions = Objects.requireNonNullElse(readVersions, Map.of());
-  }
+      new TransactionChanges(List.of(), List.of(), Map.of());
 
   public TransactionChanges(
-      long roleId,
-      AccessLevel requiredLevel,
+      List<AccessCheck> accessChecks,
       List<CatalogChange> catalogChanges,
       Map<Integer, Long> removalVersions) {
-    this(roleId, requiredLevel, catalogChanges, removalVersions, List.of(), Map.of());
+    this(accessChecks, catalogChanges, removalVersions, List.of(), Map.of());
+  }
+
+  /** Format 3 stores {@code roleId} and {@code requiredLevel} instead of {@code accessChecks}. */
+  @JsonCreator
+  static TransactionChanges decodeChanges(
+      @JsonProperty("accessChecks") List<AccessCheck> accessChecks,
+      @JsonProperty("catalogChanges") List<CatalogChange> catalogChanges,
+      @JsonProperty("removalVersions") Map<Integer, Long> removalVersions,
+      @JsonProperty("writtenTables") List<WrittenTable> writtenTables,
+      @JsonProperty("readVersions") @Nullable Map<Integer, Long> readVersions,
+      @JsonProperty("roleId") Long roleId,
+      @JsonProperty("requiredLevel") @Nullable AccessLevel requiredLevel) {
+    List<AccessCheck> checks =
+        switch (requiredLevel) {
+          case null -> accessChecks;
+          case READ_ONLY -> List.of(new AccessCheck(0, roleId, new Requirement.MemberOf(roleId)));
+          case LOADER -> List.of(new AccessCheck(0, roleId, new Requirement.AnyWrite()));
+          case ADMIN -> List.of(new AccessCheck(0, roleId, new Requirement.Superuser("COMMIT")));
+        };
+    return new TransactionChanges(
+        checks,
+        catalogChanges,
+        removalVersions,
+        writtenTables,
+        Objects.requireNonNullElse(readVersions, Map.of()));
   }
 
   public TransactionChanges withWrittenTables(List<WrittenTable> tables) {
     return new TransactionChanges(
-        roleId, requiredLevel, catalogChanges, removalVersions, tables, readVersions);
+        accessChecks, catalogChanges, removalVersions, tables, readVersions);
   }
 
-  /** Fails with 42501 if the role has lost the access that the transaction's statements used. */
+  /** Runs the access checks that precede every catalog change, and so also apply to a resend. */
   public void checkAccess(Catalog catalog) {
-    RoleGraph roles = catalog.createRoleGraph();
-    if (roles
-        .findRole(roleId)
-        .filter(role -> roles.getAccessLevel(role).includesLevel(requiredLevel))
-        .isEmpty()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: COMMIT of this transaction requires %s access, and the session's role was demoted or dropped"
-              .formatted(requiredLevel.getSqlName()));
-    }
+    Authorizer authorizer = new Authorizer(catalog);
+    accessChecks.stream()
+        .filter(check -> check.changeCount() == 0)
+        .forEach(check -> check.checkAccess(authorizer));
   }
 
   /** Returns the ids of the tables that are written, dropped or renamed, or lose a column. */

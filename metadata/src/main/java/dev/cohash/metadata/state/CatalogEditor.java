@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Validates one catalog change and applies it to a copy of the catalog. */
 public final class CatalogEditor {
@@ -35,6 +37,7 @@ public final class CatalogEditor {
   private final List<View> views;
   private final List<Schema> schemas;
   private final List<String> notices = new ArrayList<>();
+  private final AclEditor acls;
   private int lastTableId;
 
   CatalogEditor(Catalog catalog, int lastTableId, IntPredicate tableHasRows) {
@@ -44,6 +47,7 @@ public final class CatalogEditor {
     tables = new ArrayList<>(catalog.tables());
     views = new ArrayList<>(catalog.views());
     schemas = new ArrayList<>(catalog.schemas());
+    acls = new AclEditor(catalog, notices::add);
   }
 
   /** The effect that a change would have. */
@@ -60,16 +64,31 @@ public final class CatalogEditor {
   Catalog applyChange(CatalogChange change) {
     List<Role> roles = catalog.roles();
     switch (change) {
-      case CatalogChange.ChangeRoles(RoleChange roleChange) ->
-          roles = RoleEditor.applyChange(roles, roleChange, notices::add);
-      case CatalogChange.CreateTable(Table table, boolean ifNotExists) ->
-          lastTableId += createTable(table.withId(lastTableId + 1), ifNotExists) ? 1 : 0;
-      case CatalogChange.CreateReservedTable(Table table, boolean ifNotExists) ->
-          createTable(table, ifNotExists);
+      case CatalogChange.ChangeRoles(RoleChange roleChange) -> {
+        if (roleChange instanceof RoleChange.DropRoles drop) {
+          drop.roleIds().forEach(acls::checkRoleUnused);
+        }
+        roles = RoleEditor.applyChange(roles, roleChange, notices::add);
+      }
+      case CatalogChange.ChangeAcls(AclChange aclChange) -> acls.applyChange(aclChange);
+      case CatalogChange.CreateTable(Table table, boolean ifNotExists, var creator) ->
+          lastTableId += createTable(table.withId(lastTableId + 1), ifNotExists, creator) ? 1 : 0;
+      case CatalogChange.CreateReservedTable(Table table, boolean ifNotExists, var creator) ->
+          createTable(table, ifNotExists, creator);
       case CatalogChange.CheckRelations expected -> checkRelations(expected);
       case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
           addColumn(getTable(tableId), column, ifNotExists);
-      case CatalogChange.CreateSchema create -> createSchema(create);
+      case CatalogChange.CreateSchema create -> {
+        if (addSchema(new Schema(create.name(), null), create.ifNotExists())) {
+          acls.createSchema(create.name(), create.ownerId());
+        }
+      }
+      case CatalogChange.CopySchema(String name, String newName) -> {
+        addSchema(new Schema(newName, catalog.getSchema(name).maxRowCount()), false);
+        acls.copySchema(name, newName);
+      }
+      case CatalogChange.SetQuota(String name, var maxRowCount) ->
+          schemas.set(schemas.indexOf(catalog.getSchema(name)), new Schema(name, maxRowCount));
       case CatalogChange.DropSchema drop -> dropSchema(drop);
       case CatalogChange.RenameView rename -> renameView(rename);
       case CatalogChange.RenameTable(int tableId, RelationName name) ->
@@ -86,7 +105,7 @@ public final class CatalogEditor {
       case CatalogChange.Sequence(List<CatalogChange> changes) -> {
         return applyChanges(changes);
       }
-      case CatalogChange.CreateView(View view, boolean orReplace) -> createView(view, orReplace);
+      case CatalogChange.CreateView create -> createView(create);
       case CatalogChange.DropTables(List<RelationName> names, boolean ifExists, boolean cascade) ->
           dropRelations(resolveNames("table", names, ifExists), cascade);
       case CatalogChange.DropViews(List<RelationName> names, boolean ifExists, boolean cascade) ->
@@ -102,7 +121,8 @@ public final class CatalogEditor {
         List.copyOf(tables),
         List.copyOf(views),
         roles,
-        List.copyOf(schemas));
+        List.copyOf(schemas),
+        acls.listAcls());
   }
 
   int getLastTableId() {
@@ -126,7 +146,8 @@ public final class CatalogEditor {
 
   /** Returns false if the table is skipped. */
   @CanIgnoreReturnValue
-  private boolean createTable(Table table, boolean ifNotExists) {
+  private boolean createTable(
+      Table table, boolean ifNotExists, CatalogChange.@Nullable Creator creator) {
     if (findKind(table.name()).isPresent()) {
       skipOrFail(ifNotExists, SqlState.DUPLICATE_TABLE, describeDuplicate(table.name()));
       return false;
@@ -135,6 +156,7 @@ public final class CatalogEditor {
     checkColumnCount(table.columns().size());
     table.foreignKeys().forEach(foreignKey -> getTable(foreignKey.referencedTableId()));
     tables.add(table);
+    acls.createRelation(table.name(), creator);
     return true;
   }
 
@@ -176,19 +198,23 @@ public final class CatalogEditor {
     tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
   }
 
-  private void createSchema(CatalogChange.CreateSchema create) {
-    if (catalog.findSchema(create.name()).isPresent()) {
+  /** Returns false if the schema is skipped. */
+  @CanIgnoreReturnValue
+  private boolean addSchema(Schema schema, boolean ifNotExists) {
+    if (catalog.findSchema(schema.name()).isPresent()) {
       skipOrFail(
-          create.ifNotExists(),
+          ifNotExists,
           SqlState.DUPLICATE_SCHEMA,
-          "schema \"%s\" already exists".formatted(create.name()));
-    } else if (schemas.size() >= MAX_SCHEMA_COUNT) {
+          "schema \"%s\" already exists".formatted(schema.name()));
+      return false;
+    }
+    if (schemas.size() >= MAX_SCHEMA_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a cluster can have at most %d schemas".formatted(MAX_SCHEMA_COUNT));
-    } else {
-      schemas.add(new Schema(create.name()));
     }
+    schemas.add(schema);
+    return true;
   }
 
   private void dropSchema(CatalogChange.DropSchema drop) {
@@ -198,6 +224,7 @@ public final class CatalogEditor {
           SqlState.INVALID_SCHEMA_NAME,
           "schema \"%s\" does not exist".formatted(drop.name()));
     }
+    acls.dropSchema(drop.name());
     Optional<RelationName> member = catalog.listRelationNames(drop.name()).stream().findFirst();
     if (member.isPresent()) {
       throw new SqlException(
@@ -228,6 +255,7 @@ public final class CatalogEditor {
       checkNoViews(name, "rename");
     }
     views.replaceAll(view -> view.followRename(name, newName));
+    acls.renameRelation(name, newName);
   }
 
   private void renameColumn(Table table, int columnIndex, String name) {
@@ -269,6 +297,7 @@ public final class CatalogEditor {
                 .toList());
     tables.set(tables.indexOf(table), unconstrained);
     changeColumn(unconstrained, columnIndex, Column::asDropped);
+    acls.dropColumn(table.name(), columnIndex);
   }
 
   private void changeColumn(Table table, int columnIndex, UnaryOperator<Column> change) {
@@ -299,8 +328,9 @@ public final class CatalogEditor {
     }
   }
 
-  private void createView(View view, boolean orReplace) {
-    if (!orReplace && findKind(view.name()).isPresent()) {
+  private void createView(CatalogChange.CreateView create) {
+    View view = create.view();
+    if (!create.orReplace() && findKind(view.name()).isPresent()) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(view.name()));
     }
     checkKind("view", view.name());
@@ -320,6 +350,7 @@ public final class CatalogEditor {
     Optional<View> replacedView = catalog.findView(view.name());
     if (replacedView.isEmpty()) {
       views.add(view);
+      acls.createRelation(view.name(), create.creator());
       return;
     }
     List<String> oldNames = replacedView.get().columnNames();
@@ -354,6 +385,7 @@ public final class CatalogEditor {
       droppedNames.add(name);
       dependents.add(findKind(name).orElseThrow() + " " + name);
     }
+    droppedNames.forEach(acls::dropRelation);
     views.removeIf(view -> droppedNames.contains(view.name()));
     tables.removeIf(table -> droppedNames.contains(table.name()));
     for (int index = 0; index < tables.size(); index++) {

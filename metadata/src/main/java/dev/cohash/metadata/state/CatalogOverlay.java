@@ -1,12 +1,15 @@
 package dev.cohash.metadata.state;
 
 import com.google.common.collect.ImmutableList;
+import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.commit.AccessCheck;
 import dev.cohash.rpc.cluster.ClusterState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -55,6 +58,24 @@ public final class CatalogOverlay {
     Catalog catalog = CatalogEditor.previewChange(start.catalog(), remainder).catalog();
     cachedResult = new CachedResult(committed, changes.size(), catalog);
     return catalog;
+  }
+
+  /** Runs each of {@code checks}, which are in order, after the changes that preceded it. */
+  public void checkAccess(Collection<AccessCheck> checks, Catalog committed) {
+    Catalog catalog = committed;
+    Authorizer authorizer = new Authorizer(catalog);
+    int appliedCount = 0;
+    for (AccessCheck check : checks) {
+      // A commit may omit a last change that only checks a table.
+      int changeCount = Math.min(check.changeCount(), changes.size());
+      if (changeCount > appliedCount) {
+        catalog =
+            new CatalogOverlay(changes.subList(appliedCount, changeCount)).applyChanges(catalog);
+        authorizer = new Authorizer(catalog);
+        appliedCount = changeCount;
+      }
+      check.checkAccess(authorizer);
+    }
   }
 
   public ClusterState applyChanges(ClusterState committed) {

@@ -1,6 +1,8 @@
 package dev.cohash.metadata.state;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.GrantAction;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.catalog.RoleGraph;
@@ -53,10 +55,12 @@ final class RoleEditor {
   }
 
   /**
-   * Returns {@code currentRoles} and the roles of a backup. A current role prevails over a restored
-   * one of the same name, since it may be the one that restores, and gets that one's members.
+   * Returns the catalog of a backup with {@code currentRoles} added. A current role prevails over a
+   * restored one of the same name, since it may be the one that restores. It gets that one's
+   * members, objects and privileges.
    */
-  static List<Role> mergeRoles(List<Role> currentRoles, List<Role> restoredRoles) {
+  static Catalog mergeRoles(List<Role> currentRoles, Catalog backup) {
+    List<Role> restoredRoles = backup.roles();
     Map<String, Role> currentByName = Maps.uniqueIndex(currentRoles, Role::name);
     Map<Long, Long> newIds = new HashMap<>();
     restoredRoles.forEach(
@@ -76,7 +80,15 @@ final class RoleEditor {
                     .toList()));
       }
     }
-    return List.copyOf(roles);
+    return new Catalog(
+        backup.partitionCount(),
+        backup.tables(),
+        backup.views(),
+        List.copyOf(roles),
+        backup.schemas(),
+        backup.acls().stream()
+            .map(acl -> acl.replaceRoles(id -> newIds.getOrDefault(id, id)))
+            .toList());
   }
 
   /**
@@ -108,7 +120,7 @@ final class RoleEditor {
   private static Role changeMembership(
       Role member, Role group, RoleChange.ChangeMembers change, Consumer<String> noticeListener) {
     Role.Membership current = member.findMembership(group.id()).orElse(null);
-    boolean grantsOption = change.action() == RoleChange.MemberAction.GRANT_WITH_ADMIN_OPTION;
+    boolean grantsOption = change.action() == GrantAction.GRANT_WITH_OPTION;
     boolean isRedundant =
         change.action().isGrant()
             ? current != null && (current.hasAdminOption() || !grantsOption)
@@ -119,7 +131,7 @@ final class RoleEditor {
               .formatted(member.name(), current == null ? "not" : "already", group.name()));
       return member;
     }
-    return change.action() == RoleChange.MemberAction.REVOKE
+    return change.action() == GrantAction.REVOKE
         ? member.removeMemberships(List.of(group.id()))
         : member.addMembership(new Role.Membership(group.id(), change.grantorId(), grantsOption));
   }

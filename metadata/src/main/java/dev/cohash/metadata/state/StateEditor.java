@@ -431,13 +431,7 @@ final class StateEditor {
   void restoreBackup(MetadataState backup, String indexFile) {
     original.checkRestorable(backup.catalog().partitionCount());
 
-    catalog =
-        new Catalog(
-            catalog.partitionCount(),
-            backup.catalog().tables(),
-            backup.catalog().views(),
-            RoleEditor.mergeRoles(catalog.roles(), backup.catalog().roles()),
-            backup.catalog().schemas());
+    catalog = RoleEditor.mergeRoles(catalog.roles(), backup.catalog());
     catalogVersion++;
     lastTableId = backup.lastTableId();
     manifest = backup.manifest();

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
@@ -84,6 +85,7 @@ public record StateLimits(long heapByteCount) {
 
   @SuppressWarnings("ReferenceEquality") // A state shares the unchanged parts of its predecessor.
   void checkGrowth(MetadataState previous, MetadataState next) {
+    SchemaQuotas.checkGrowth(previous, next);
     if (next.catalog() != previous.catalog()) {
       checkGrowth(
           "the definitions of tables, views and roles",
@@ -172,6 +174,11 @@ public record StateLimits(long heapByteCount) {
               .map(RelationName::toString)
               .mapToLong(StateLimits::estimateBytes)
               .sum();
+    }
+    for (Acl acl : catalog.acls()) {
+      // Formats 1 to 3 did not count the grants that their relations now have.
+      byteCount +=
+          STRING_BYTES * acl.grants().stream().filter(grant -> grant.granteeId() > 0).count();
     }
     for (Role role : catalog.roles()) {
       byteCount += 2 * OBJECT_BYTES + estimateBytes(role.name());

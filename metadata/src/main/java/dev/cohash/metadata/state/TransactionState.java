@@ -118,7 +118,7 @@ public record TransactionState(
 
   /** Returns {@code catalog} after {@code changes}, or fails if one of their conditions does. */
   Catalog checkChanges(TransactionChanges changes, Catalog catalog, IntPredicate tableHasRows) {
-    changes.checkAccess(catalog);
+    new CatalogOverlay(changes.catalogChanges()).checkAccess(changes.accessChecks(), catalog);
     if (!reservedTableIds.containsAll(changes.listCreatedTableIds())) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,

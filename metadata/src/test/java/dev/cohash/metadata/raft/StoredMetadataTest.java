@@ -100,7 +100,8 @@ class StoredMetadataTest {
                   name,
                   List.of(new View.Dependency(table, true, table, 1)),
                   null),
-              false));
+              false,
+              null));
       changeCatalog(
           new CatalogChange.ChangeRoles(
               new RoleChange.CreateRole(

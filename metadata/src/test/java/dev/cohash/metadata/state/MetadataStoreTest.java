@@ -476,7 +476,8 @@ class MetadataStoreTest {
             "TABLE " + dependency,
             List.of(new View.Dependency(source, true, source, 1)),
             null),
-        true);
+        true,
+        null);
   }
 
   private static TableWrite createInsert(long key) {

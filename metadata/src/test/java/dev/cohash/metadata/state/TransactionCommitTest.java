@@ -5,14 +5,14 @@ import static dev.cohash.metadata.Fixtures.assertSqlState;
 import static dev.cohash.metadata.Fixtures.createRootTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
-import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.Fixtures;
+import dev.cohash.metadata.commit.AccessCheck;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
@@ -90,7 +90,8 @@ class TransactionCommitTest {
   @Test
   void rejectsTheCommitOfADroppedRole() {
     TransactionChanges changes =
-        new TransactionChanges(99, AccessLevel.LOADER, List.of(), Map.of());
+        new TransactionChanges(
+            List.of(new AccessCheck(0, 99, new Requirement.AnyWrite())), List.of(), Map.of());
 
     assertSqlState(SqlState.INSUFFICIENT_PRIVILEGE, () -> commitRow(TABLE_ID, changes, false));
   }
@@ -117,12 +118,11 @@ class TransactionCommitTest {
   private TransactionChanges createReplacement() {
     Table table = store.getState().catalog().getTable(TABLE_ID);
     return new TransactionChanges(
-        Role.BOOTSTRAP.id(),
-        AccessLevel.ADMIN,
+        List.of(),
         List.of(
             new CatalogChange.CheckRelations(List.of(table), List.of()),
             new CatalogChange.DropTables(List.of(table.name()), false, false),
-            new CatalogChange.CreateReservedTable(table.withId(newTableId), false)),
+            new CatalogChange.CreateReservedTable(table.withId(newTableId), false, null)),
         Map.of(TABLE_ID, 0L));
   }
 

@@ -22,8 +22,9 @@ statement
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query
       distribution?                                                                # createTableAs
     | ALTER (TABLE | VIEW) (IF EXISTS)? qualifiedName alteration                   # alterTable
-    | CREATE SCHEMA (IF NOT EXISTS)? name                                          # createSchema
-    | ALTER SCHEMA name RENAME TO name                                             # renameSchema
+    | CREATE SCHEMA (IF NOT EXISTS)? (name | name? AUTHORIZATION role)             # createSchema
+    | ALTER SCHEMA name
+      (RENAME TO name | OWNER TO role | SET '(' name '=' optionValue ')')          # alterSchema
     | DROP SCHEMA (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)?              # dropSchema
     | CREATE (OR REPLACE)? temporary? VIEW qualifiedName nameList? AS query        # createView
     | CREATE INDEX ((IF NOT EXISTS)? name)? ON qualifiedName nameList              # createIndex
@@ -37,8 +38,18 @@ statement
     | ( GRANT groups=roleList TO members=roleList (WITH ADMIN OPTION)?
       | REVOKE (ADMIN OPTION FOR)? groups=roleList FROM members=roleList
         (CASCADE | RESTRICT)?)                                                     # changeMembers
+    | ( GRANT privileges ON privilegeTarget TO roleList (WITH GRANT OPTION)?
+      | REVOKE (GRANT OPTION FOR)? privileges ON privilegeTarget FROM roleList
+        (CASCADE | RESTRICT)?)                                                     # changePrivileges
+    | ALTER DEFAULT PRIVILEGES defaultsScope*
+      ( GRANT privileges ON (TABLES | SCHEMAS) TO roleList (WITH GRANT OPTION)?
+      | REVOKE (GRANT OPTION FOR)? privileges ON (TABLES | SCHEMAS) FROM roleList
+        (CASCADE | RESTRICT)?)                                                     # changeDefaults
+    | REASSIGN OWNED BY roleList TO role                                           # reassignOwned
+    | DROP OWNED BY roleList (CASCADE | RESTRICT)?                                 # dropOwned
     | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes               # setTransaction
-    | SET (SESSION | LOCAL)? (TIME ZONE | settingName (TO | '=')) settingValue     # set
+    | SET (SESSION | LOCAL)? (TIME ZONE | ROLE | settingName (TO | '='))
+      settingValue                                                                 # set
     | SHOW (ALL | settingName)                                                     # show
     | RESET (ALL | settingName)                                                    # reset
     | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionModes?          # begin
@@ -84,6 +95,7 @@ alteration
     | ALTER COLUMN? name (SET DEFAULT operand | DROP DEFAULT)                      # setDefault
     | RENAME TO name                                                               # renameTable
     | SET SCHEMA name                                                              # setSchema
+    | OWNER TO role                                                                # setOwner
     | RENAME COLUMN? name TO name                                                  # renameColumn
     ;
 
@@ -104,6 +116,15 @@ roleOption : ENCRYPTED? PASSWORD string | ACCESS name | IDENTIFIER;
 memberOption : (IN (ROLE | GROUP) | ROLE | USER | ADMIN) roleList;
 roleList : role (',' role)*;
 role : name | CURRENT_USER | CURRENT_ROLE | SESSION_USER;
+
+privileges : privilege (',' privilege)*;
+privilege : (ALL PRIVILEGES? | SELECT | REFERENCES | CREATE | name) nameList?;
+privilegeTarget
+    : (ALL TABLES IN)? SCHEMA name (',' name)*
+    | DATABASE name
+    | TABLE? qualifiedName (',' qualifiedName)*
+    ;
+defaultsScope : FOR (ROLE | USER) roleList | IN SCHEMA name (',' name)*;
 
 settingName : TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATION | name ('.' name)*;
 settingValue : DEFAULT | optionValue (',' optionValue)*;
@@ -270,7 +291,8 @@ unreservedKeyword
     | ZONE | ACCEPT | METADATA | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
-    | ADMIN | OPTION | REVOKE | SCHEMA
+    | ADMIN | OPTION | REVOKE | SCHEMA | DATABASE | OWNED | OWNER | PRIVILEGES | REASSIGN
+    | SCHEMAS | TABLES
     ;
 
 reservedKeyword

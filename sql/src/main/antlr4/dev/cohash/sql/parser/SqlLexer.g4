@@ -72,7 +72,9 @@ ACTION: 'action'; NO: 'no'; RENAME: 'rename'; TRUNCATE: 'truncate';
 ABSOLUTE: 'absolute'; BACKWARD: 'backward'; CLOSE: 'close'; CURSOR: 'cursor'; DECLARE: 'declare';
 FORWARD: 'forward'; HOLD: 'hold'; INDEX: 'index'; INSENSITIVE: 'insensitive'; MOVE: 'move';
 PRIOR: 'prior'; RELATIVE: 'relative'; SCROLL: 'scroll'; UNLISTEN: 'unlisten';
-ADMIN: 'admin'; OPTION: 'option'; REVOKE: 'revoke'; SCHEMA: 'schema';
+ADMIN: 'admin'; OPTION: 'option'; REVOKE: 'revoke'; SCHEMA: 'schema'; DATABASE: 'database';
+OWNED: 'owned'; OWNER: 'owner'; PRIVILEGES: 'privileges'; REASSIGN: 'reassign';
+SCHEMAS: 'schemas'; TABLES: 'tables';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';

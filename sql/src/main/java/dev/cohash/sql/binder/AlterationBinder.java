@@ -6,8 +6,10 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
@@ -23,6 +25,7 @@ record AlterationBinder(StatementContext context) {
       return skipChange(tag, "relation \"%s\" does not exist".formatted(alter.table()));
     }
     RelationName relation = resolver.resolveRelation(alter.table());
+    context.getAccess().checkOwnership(relation);
     if (context.getCatalog().findView(relation).isPresent()) {
       return new Statement.ChangeCatalog(
           tag, bindRelationChange(relation, alter.alteration()), List.of());
@@ -42,7 +45,7 @@ record AlterationBinder(StatementContext context) {
           case Command.AddColumn add -> bindAddColumn(table, add);
           case Command.DropColumn drop ->
               new CatalogChange.DropColumn(table.id(), resolveColumn(table, drop.name()));
-          case Command.RenameTable _, Command.SetSchema _ ->
+          case Command.RenameTable _, Command.SetSchema _, Command.SetOwner _ ->
               bindRelationChange(relation, alter.alteration());
           case Command.RenameColumn(String name, String newName) ->
               new CatalogChange.RenameColumn(table.id(), resolveColumn(table, name), newName);
@@ -61,7 +64,9 @@ record AlterationBinder(StatementContext context) {
   private CatalogChange bindRelationChange(RelationName name, Command.Alteration alteration) {
     return switch (alteration) {
       case Command.RenameTable(String newName) ->
-          createRename(name, new RelationName(name.schemaName(), newName));
+          createRename(
+              name,
+              context.getResolver().resolveNewName(new QualifiedName(name.schemaName(), newName)));
       case Command.SetSchema(String schemaName) -> {
         RelationName newName =
             context.getResolver().resolveNewName(new QualifiedName(schemaName, name.localName()));
@@ -69,6 +74,9 @@ record AlterationBinder(StatementContext context) {
             ? new CatalogChange.Sequence(List.of())
             : createRename(name, newName);
       }
+      case Command.SetOwner(RoleReference owner) ->
+          new OwnershipBinder(context)
+              .bindOwnerChange(List.of(new Securable.OfRelation(name)), owner);
       default ->
           throw createUnsupportedError(
               "changing a column of view \"%s\"".formatted(name),

@@ -194,6 +194,7 @@ final class CallBinder {
     }
     // A key identifies its row, and is NULL only where an outer join found none.
     List<? extends Expression> key = scope.resolveRelation(qualifier).primaryKey();
+    key.forEach(context.getAccess()::checkValue);
     if (key.isEmpty()) {
       throw createUnsupportedError(
           "counting the rows of \"%s\", which has no primary key,".formatted(qualifier.getLast()),

@@ -4,10 +4,10 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
-import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -30,17 +30,27 @@ import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Binds one statement of any kind. */
 public final class CommandBinder {
   private final StatementContext context;
 
-  public CommandBinder(BindContext session, Parameters parameters, QueryEvaluator evaluator) {
-    this.context = new StatementContext(session, parameters, evaluator);
+  private CommandBinder(StatementContext context) {
+    this.context = context;
   }
 
-  public Statement bindCommand(Command command) {
+  public static Statement bindCommand(
+      Command command, BindContext session, Parameters parameters, QueryEvaluator evaluator) {
+    boolean definesView = command instanceof Command.CreateView;
+    return new CommandBinder(
+            new StatementContext(
+                session, parameters, definesView ? QueryEvaluator.NO_ROWS : evaluator, definesView))
+        .bindCommand(command);
+  }
+
+  private Statement bindCommand(Command command) {
     return switch (command) {
       case Command.Utility utility -> utility.statement();
       case Command.Query query ->
@@ -67,7 +77,7 @@ public final class CommandBinder {
                       ? context.getResolver().resolvePermanentTarget(copy.table(), "ON_CONFLICT")
                       : context.getResolver().resolveTarget(copy.table()),
                   copy.columnNames(),
-                  new DefaultBinder(context));
+                  context);
       case Command.CopyTo copy ->
           new CopyBinder(copy.options()).bindCopyTo(bindResult(copy.query()), copy.copiesTable());
       case Command.CreateTable create -> new TableBinder(context).bindCreateTable(create);
@@ -77,20 +87,31 @@ public final class CommandBinder {
       case Command.CreateTableAs create -> bindCreateTableAs(create);
       case Command.CreateView create -> bindCreateView(create);
       case Command.Drop drop -> bindDrop(drop);
-      case Command.Administration statement ->
-          new Statement.ChangeCatalog(
-              statement.getTag(),
-              new CatalogChange.Sequence(bindAdministration(statement)),
-              List.of());
+      case Command.Administration statement -> bindAdministration(statement);
     };
   }
 
-  private List<CatalogChange> bindAdministration(Command.Administration statement) {
-    return switch (statement) {
-      case Command.CreateSchema create -> new SchemaBinder(context).bindCreation(create);
-      case Command.RenameSchema rename -> new SchemaBinder(context).bindRename(rename);
-      case Command.DropSchemas drop -> new SchemaBinder(context).bindDrop(drop);
-    };
+  private Statement bindAdministration(Command.Administration statement) {
+    SchemaBinder schemas = new SchemaBinder(context);
+    PrivilegeBinder privileges = new PrivilegeBinder(context, new ArrayList<>());
+    List<CatalogChange> changes =
+        switch (statement) {
+          case Command.CreateSchema create -> schemas.bindCreation(create);
+          case Command.RenameSchema rename -> schemas.bindRename(rename);
+          case Command.DropSchemas drop -> schemas.bindDrop(drop);
+          case Command.SetSchemaQuota set -> List.of(schemas.bindQuota(set));
+          case Command.SetSchemaOwner set ->
+              List.of(
+                  new OwnershipBinder(context)
+                      .bindOwnerChange(
+                          List.of(schemas.resolveOwnedSchema(set.name())), set.owner()));
+          case Command.ReassignOwned reassign ->
+              List.of(new OwnershipBinder(context).bindReassignment(reassign));
+          case Command.DropOwned drop -> new OwnershipBinder(context).bindDrop(drop);
+          case Command.ChangePrivileges change -> privileges.bindChange(change);
+        };
+    return new Statement.ChangeCatalog(
+        statement.getTag(), new CatalogChange.Sequence(changes), privileges.notices());
   }
 
   /** An index that is not unique changes no result, and pandas creates one by default. */
@@ -113,13 +134,7 @@ public final class CommandBinder {
           "dropping temporary and permanent tables together", "Use two statements.");
     }
     // Scripts begin with DROP TABLE IF EXISTS, which must not need admin access to do nothing.
-    boolean isAdmin =
-        context
-            .getSystemCatalog()
-            .getRoleGraph()
-            .findRole(context.getFunctionContext().session().userName())
-            .filter(Role::isSuperuser)
-            .isPresent();
+    boolean isAdmin = context.getAccess().getCurrentRole().isSuperuser();
     if (namesTemporaryTable || !(namesPermanentTable || isAdmin)) {
       return new Statement.DropTemporaryTables(
           drop.views(),
@@ -129,6 +144,7 @@ public final class CommandBinder {
           drop.ifExists(),
           drop.cascade());
     }
+    names.forEach(name -> context.getAccess().checkWrite(new Requirement.MayDrop(name)));
     return new Statement.ChangeCatalog(
         drop.views() ? "DROP VIEW" : "DROP TABLE",
         drop.views()
@@ -241,7 +257,7 @@ public final class CommandBinder {
   private Statement bindCreateView(Command.CreateView create) {
     RelationName name =
         create.temporary()
-            ? RelationResolver.getTemporaryName(create.name())
+            ? context.getResolver().resolveTemporaryName(create.name())
             : context.getResolver().resolveNewName(create.name());
     if (!context.getParameters().getTypes().isEmpty()) {
       throw createUnsupportedError("a parameter in a view", "Write the value in the query.");
@@ -272,10 +288,14 @@ public final class CommandBinder {
           new TemporaryView(view, context.getDependencyColumnNames()), create.orReplace());
     }
     if (create.orReplace()) {
+      context.getAccess().checkOwnership(name);
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }
     return new Statement.ChangeCatalog(
-        "CREATE VIEW", new CatalogChange.CreateView(view, create.orReplace()), List.of());
+        "CREATE VIEW",
+        new CatalogChange.CreateView(
+            view, create.orReplace(), context.getAccess().describeCreator()),
+        List.of());
   }
 
   /** Other views may read the existing columns, so a replacement can only add columns. */

@@ -5,6 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -33,7 +34,7 @@ final class CopyBinder {
     this.options = new TreeMap<>(options);
   }
 
-  Statement bindCopyFrom(Table table, List<String> columnNames, DefaultBinder defaults) {
+  Statement bindCopyFrom(Table table, List<String> columnNames, StatementContext context) {
     ConflictAction onConflict =
         switch (takeKeyword("on_conflict", "error")) {
           case "error" -> ConflictAction.ERROR;
@@ -48,6 +49,10 @@ final class CopyBinder {
           "ON_CONFLICT update with only some columns",
           "It replaces whole rows. Supply every column, or use INSERT ... ON CONFLICT.");
     }
+    context.getAccess().checkColumns(table, Privilege.INSERT, columnIndexes);
+    if (onConflict == ConflictAction.REPLACE) {
+      context.getAccess().checkColumns(table, Privilege.UPDATE, columnIndexes);
+    }
     CopyOptions copyOptions = takeOptions();
     SchemaNames.resolveColumns(
         table,
@@ -55,7 +60,7 @@ final class CopyBinder {
     return new Statement.CopyFrom(
         table,
         columnIndexes,
-        defaults.evaluateOmittedColumns(table, columnIndexes),
+        new DefaultBinder(context).evaluateOmittedColumns(table, columnIndexes),
         copyOptions,
         onConflict);
   }

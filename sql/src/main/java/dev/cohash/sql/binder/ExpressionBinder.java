@@ -124,7 +124,8 @@ final class ExpressionBinder {
 
   private Expression bindNode(ParsedExpression expression) {
     return switch (expression) {
-      case ColumnReference column -> scope.resolveColumn(column.names());
+      case ColumnReference column ->
+          context.getAccess().checkValue(scope.resolveColumn(column.names()));
       case NumberLiteral number -> parseNumber(number.text());
       case UntypedLiteral literal -> new Literal(PseudoTypes.UNKNOWN, literal.text());
       case BooleanLiteral literal -> new Literal(DataType.BOOLEAN, literal.value());

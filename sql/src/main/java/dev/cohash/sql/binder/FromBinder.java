@@ -64,8 +64,25 @@ final class FromBinder {
   }
 
   Source bindFromClause(List<TableReference> references) {
+    return appendItems(new Source(SINGLE_ROW, Namespace.EMPTY), references);
+  }
+
+  /** Binds the table that a statement changes, which needs SELECT only on the columns it reads. */
+  Source bindTarget(Table table, String alias) {
+    Source source = bindTable(table, table.columns().size());
+    Namespace.Relation relation = source.namespace().relations().getFirst();
+    context.recordFromItem(source.plan());
+    context.getAccess().registerColumns(table.name(), relation.fields(), null);
+    String schemaName = alias.equals(relation.name()) ? table.name().schemaName() : null;
+    return new Source(
+        source.plan(),
+        Namespace.fromRelation(
+            new Namespace.Relation(schemaName, alias, relation.fields(), relation.primaryKey())));
+  }
+
+  Source appendItems(Source first, List<TableReference> references) {
     Limits.NESTING_DEPTH.checkCount(references.size());
-    Source source = new Source(SINGLE_ROW, Namespace.EMPTY);
+    Source source = first;
     for (TableReference reference : references) {
       Source next = bindReference(reference, source.namespace());
       source =
@@ -127,6 +144,8 @@ final class FromBinder {
             dependency.name(),
             originalNames.isPresent() ? Integer.MAX_VALUE : dependency.columnCount());
     Namespace.Relation relation = source.namespace().relations().getFirst();
+    context.getAccess().checkRelation(dependency.name(), outer.view());
+    context.getAccess().registerColumns(dependency.name(), relation.fields(), outer.view());
     if (outer.view() == null) {
       context.recordDependency(dependency);
       if (!dependency.name().isTemporary()) {
@@ -218,7 +237,8 @@ final class FromBinder {
         Namespace.fromRelation(table.name(), Field.fromColumns(outputs), List.of()));
   }
 
-  Source bindTable(Table table, int maxColumnCount) {
+  private Source bindTable(Table table, int maxColumnCount) {
+    context.getAccess().recordScan(table);
     context.recordUserTable();
     int columnCount = Math.min(maxColumnCount, table.columns().size());
     List<Integer> columnIndexes =
@@ -269,8 +289,10 @@ final class FromBinder {
             .mapToObj(
                 index -> restoreStoredType(fields.get(index), view.columns().get(index).type()))
             .toList();
+    Source source = projectQuery(new BoundQuery(query.plan(), typedFields));
     return nameSource(
-        view.name().localName(), projectQuery(new BoundQuery(query.plan(), typedFields)));
+        view.name().localName(),
+        new Source(context.getAccess().protectView(view, source.plan()), source.namespace()));
   }
 
   /**
@@ -351,6 +373,7 @@ final class FromBinder {
     for (String name : names) {
       List<Expression> pair =
           List.of(getUsingColumn(left, name, "left"), getUsingColumn(right, name, "right"));
+      pair.forEach(context.getAccess()::checkValue);
       List<Expression> unified = context.getCoercer().unifyTypes("JOIN/USING", pair);
       equalities.add(context.getOperators().applyOperator("=", pair));
       mergedValues.add(

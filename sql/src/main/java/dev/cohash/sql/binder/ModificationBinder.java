@@ -5,7 +5,10 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -29,7 +32,6 @@ import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
 import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
-import dev.cohash.sql.syntax.TableReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -65,10 +67,15 @@ final class ModificationBinder {
     List<Integer> targets = SchemaNames.resolveColumns(table, insert.columnNames());
     BoundQuery source = bindSource(insert, table, targets);
     List<Integer> givenIndexes = targets.subList(0, source.fields().size());
+    context.getAccess().checkColumns(table, Privilege.INSERT, givenIndexes);
     Command.OnConflict onConflict = insert.onConflict();
     ConflictAction action = ConflictAction.ERROR;
     if (onConflict != null) {
       checkConflictTarget(table, onConflict);
+      if (!onConflict.keyNames().isEmpty()) {
+        context.getAccess().checkColumns(table, Privilege.SELECT, table.primaryKey());
+      }
+      checkAssignedColumns(table, onConflict.assignments().keySet());
       action = onConflict.assignments().isEmpty() ? ConflictAction.IGNORE : ConflictAction.REPLACE;
       if (action == ConflictAction.REPLACE
           && !replacesWholeRow(table, table.columns().size(), onConflict)) {
@@ -127,9 +134,13 @@ final class ModificationBinder {
   Statement bindUpdate(Command.Update update) {
     Table table = resolveKeyedTarget(update.table(), "UPDATE");
     checkKeyUnchanged(table, update.assignments(), update.alias());
-    List<TableReference> references = new ArrayList<>(List.of(createTarget(table, update.alias())));
-    references.addAll(update.from());
-    FromBinder.Source source = new FromBinder(context, rootScope).bindFromClause(references);
+    checkAssignedColumns(table, update.assignments().keySet());
+    if (!update.from().isEmpty()) {
+      checkKeyReadable(table);
+    }
+    FromBinder fromBinder = new FromBinder(context, rootScope);
+    FromBinder.Source source =
+        fromBinder.appendItems(fromBinder.bindTarget(table, update.alias()), update.from());
     ExpressionBinder binder =
         new ExpressionBinder(
             context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
@@ -155,9 +166,12 @@ final class ModificationBinder {
 
   Statement bindDelete(Command.Delete delete) {
     Table table = resolveKeyedTarget(delete.table(), "DELETE");
+    context.getAccess().checkWrite(Requirement.createGranted(table.name(), Privilege.DELETE, null));
+    if (isReferenced(table)) {
+      checkKeyReadable(table);
+    }
     FromBinder fromBinder = new FromBinder(context, rootScope);
-    FromBinder.Source target =
-        fromBinder.bindFromClause(List.of(createTarget(table, delete.alias())));
+    FromBinder.Source target = fromBinder.bindTarget(table, delete.alias());
     FromBinder.Source using = fromBinder.bindFromClause(delete.using());
     // The target and USING share one scope, so a name that both define is ambiguous.
     Namespace namespace = target.namespace().appendNamespace(using.namespace());
@@ -200,6 +214,11 @@ final class ModificationBinder {
         notices.add("truncate cascades to table \"%s\"".formatted(table.name()));
       }
     }
+    for (Table table : tablesById.values()) {
+      context
+          .getAccess()
+          .checkWrite(Requirement.createGranted(table.name(), Privilege.TRUNCATE, null));
+    }
     return new Statement.Truncate(List.copyOf(tablesById.values()), notices);
   }
 
@@ -213,13 +232,34 @@ final class ModificationBinder {
     return table;
   }
 
-  private static TableReference createTarget(Table table, String alias) {
-    TableReference target =
-        new TableReference.Named(
-            new QualifiedName(table.name().schemaName(), table.name().localName()));
-    return alias.equals(table.name().localName())
-        ? target
-        : new TableReference.Aliased(target, alias, List.of());
+  /** The error for a foreign key quotes its other columns, and one for moved children their key. */
+  private void checkAssignedColumns(Table table, Set<String> columnNames) {
+    List<Integer> assigned =
+        columnNames.stream().map(name -> table.findColumnIndex(name).orElseThrow()).toList();
+    context.getAccess().checkColumns(table, Privilege.UPDATE, assigned);
+    for (ForeignKey key : table.foreignKeys()) {
+      if (!Collections.disjoint(key.columnIndexes(), assigned)) {
+        context
+            .getAccess()
+            .checkColumns(
+                table,
+                Privilege.SELECT,
+                key.columnIndexes().stream().filter(index -> !assigned.contains(index)).toList());
+        if (isReferenced(table)) {
+          checkKeyReadable(table);
+        }
+      }
+    }
+  }
+
+  /** Precedes a statement whose errors can quote the primary key of a stored row. */
+  private void checkKeyReadable(Table table) {
+    context.getAccess().checkColumns(table, Privilege.SELECT, table.primaryKey());
+  }
+
+  private boolean isReferenced(Table table) {
+    return context.getCatalog().tables().stream()
+        .anyMatch(other -> other.referencesAny(Set.of(table.id())));
   }
 
   /**
@@ -378,9 +418,9 @@ final class ModificationBinder {
   private BoundQuery mergeStoredRows(
       Table table, String alias, BoundQuery rows, Command.OnConflict onConflict) {
     PlanNode proposedPlan = context.projectFields(rows.plan(), rows.fields());
-    PlanNode storedPlan =
-        new FromBinder(context, rootScope).bindTable(table, table.columns().size()).plan();
+    PlanNode storedPlan = new FromBinder(context, rootScope).bindTarget(table, alias).plan();
     List<Variable> proposed = proposedPlan.getOutputs();
+    context.getAccess().registerColumns(table.name(), listFields(table, proposed), null);
     // The scan omits dropped columns, which are NULL in the proposed row.
     List<Variable> stored = new ArrayList<>(proposed);
     Iterator<Variable> scanned = storedPlan.getOutputs().iterator();

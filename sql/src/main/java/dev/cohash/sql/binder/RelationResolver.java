@@ -4,9 +4,12 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -16,8 +19,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** Resolves the names of tables and views by the search path of one statement. */
-record RelationResolver(SystemCatalog systemCatalog, Catalog catalog) {
+record RelationResolver(SystemCatalog systemCatalog, Catalog catalog, AccessControl access) {
   Optional<RelationName> findRelation(QualifiedName name) {
+    if (name.schemaName() != null) {
+      access
+          .getAuthorizer()
+          .checkRequirement(access.getCurrentRole(), Requirement.createUsage(name.schemaName()));
+    }
     return systemCatalog.findRelation(name);
   }
 
@@ -55,9 +63,15 @@ record RelationResolver(SystemCatalog systemCatalog, Catalog catalog) {
                         SqlState.INVALID_SCHEMA_NAME,
                         "no schema has been selected to create in",
                         "Qualify the name, or SET search_path to a schema that exists."));
-    checkUserSchema(schemaName);
-    catalog.checkSchema(schemaName);
+
+    access.checkWrite(Requirement.createGranted(resolveSchema(schemaName), Privilege.CREATE));
     return new RelationName(schemaName, name.name());
+  }
+
+  Securable resolveSchema(String name) {
+    checkUserSchema(name);
+    catalog.checkSchema(name);
+    return new Securable.OfSchema(name);
   }
 
   /** Returns the schema of {@code name}, or else the first of the search path. */
@@ -66,7 +80,8 @@ record RelationResolver(SystemCatalog systemCatalog, Catalog catalog) {
         .or(() -> systemCatalog.listSchemas(false).stream().findFirst());
   }
 
-  static RelationName getTemporaryName(QualifiedName name) {
+  RelationName resolveTemporaryName(QualifiedName name) {
+    access.checkWrite(Requirement.createGranted(new Securable.OfDatabase(), Privilege.TEMPORARY));
     if (name.schemaName() != null && !name.schemaName().equals(Schema.TEMPORARY)) {
       throw createError(
           SqlState.INVALID_TABLE_DEFINITION,

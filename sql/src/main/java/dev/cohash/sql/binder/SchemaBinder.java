@@ -1,10 +1,18 @@
 package dev.cohash.sql.binder;
 
 import static dev.cohash.sql.syntax.Errors.createError;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Command;
 import java.util.ArrayList;
@@ -19,16 +27,41 @@ record SchemaBinder(StatementContext context) {
   private static final int MAX_NAME_LENGTH = 63;
 
   List<CatalogChange> bindCreation(Command.CreateSchema create) {
-    checkNewName(create.name());
-    return List.of(new CatalogChange.CreateSchema(create.name(), create.ifNotExists()));
+    Role owner =
+        create.owner() == null
+            ? context.getAccess().getCurrentRole()
+            : context.getAccess().resolveRole(create.owner());
+    String name = requireNonNullElse(create.name(), owner.name());
+    checkNewName(name);
+    context.getAccess().checkWrite(new Requirement.MemberOf(owner.id()));
+    return List.of(new CatalogChange.CreateSchema(name, create.ifNotExists(), owner.id()));
+  }
+
+  CatalogChange bindQuota(Command.SetSchemaQuota set) {
+    context.getAccess().checkWrite(new Requirement.Superuser("changing a quota"));
+    Long maxRowCount = Longs.tryParse(set.value());
+    if (!set.optionName().equals("max_rows")
+        || (maxRowCount == null ? !set.value().equals("off") : maxRowCount < 0)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid schema option %s = %s".formatted(set.optionName(), set.value()),
+          "The only option is max_rows, which is off or a row count.");
+    }
+    return new CatalogChange.SetQuota(set.name(), maxRowCount);
+  }
+
+  @CanIgnoreReturnValue
+  Securable resolveOwnedSchema(String name) {
+    Securable schema = context.getResolver().resolveSchema(name);
+    context.getAccess().checkWrite(new Requirement.OwnerOf(schema));
+    return schema;
   }
 
   List<CatalogChange> bindRename(Command.RenameSchema rename) {
-    context.getResolver().checkUserSchema(rename.name());
-    context.getCatalog().checkSchema(rename.name());
+    resolveOwnedSchema(rename.name());
     checkNewName(rename.newName());
     List<CatalogChange> changes = new ArrayList<>();
-    changes.add(new CatalogChange.CreateSchema(rename.newName(), false));
+    changes.add(new CatalogChange.CopySchema(rename.name(), rename.newName()));
     for (RelationName name : context.getCatalog().listRelationNames(rename.name())) {
       changes.add(
           new AlterationBinder(context)
@@ -39,7 +72,10 @@ record SchemaBinder(StatementContext context) {
   }
 
   List<CatalogChange> bindDrop(Command.DropSchemas drop) {
-    drop.names().forEach(context.getResolver()::checkUserSchema);
+    for (String name : drop.names()) {
+      context.getResolver().checkUserSchema(name);
+      context.getAccess().checkWrite(new Requirement.OwnerOf(new Securable.OfSchema(name)));
+    }
     List<CatalogChange> changes = new ArrayList<>();
     if (drop.cascade()) {
       changes.addAll(
@@ -54,7 +90,7 @@ record SchemaBinder(StatementContext context) {
   }
 
   /** Drops the views first, since no table depends on one. */
-  private List<CatalogChange> dropRelations(List<RelationName> names, boolean cascade) {
+  List<CatalogChange> dropRelations(List<RelationName> names, boolean cascade) {
     Predicate<RelationName> isView = name -> context.getCatalog().findView(name).isPresent();
     return List.of(
         new CatalogChange.DropViews(names.stream().filter(isView).toList(), false, cascade),
@@ -62,7 +98,10 @@ record SchemaBinder(StatementContext context) {
             names.stream().filter(isView.negate()).toList(), false, cascade));
   }
 
-  private static void checkNewName(String name) {
+  private void checkNewName(String name) {
+    context
+        .getAccess()
+        .checkWrite(Requirement.createGranted(new Securable.OfDatabase(), Privilege.CREATE));
     if (Schema.isReservedName(name)) {
       throw createError(SqlState.RESERVED_NAME, "schema name \"%s\" is reserved", name);
     }

@@ -187,12 +187,17 @@ final class SelectBinder {
               item.expression(), createBinder(Clause.SELECT)::bindExpression);
       fields.add(new Field(ColumnNames.getColumnName(item), value));
     } else if (!qualifier.isEmpty()) {
-      fields.addAll(scope.resolveRelation(qualifier).fields());
+      addColumns(scope.resolveRelation(qualifier).fields());
     } else if (select.from().isEmpty()) {
       throw createError(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     } else {
-      fields.addAll(source.namespace().fields());
+      addColumns(source.namespace().fields());
     }
+  }
+
+  private void addColumns(List<Field> columns) {
+    Field.getValues(columns).forEach(context.getAccess()::checkValue);
+    fields.addAll(columns);
   }
 
   private static ColumnRole getRole(ParsedExpression expression) {

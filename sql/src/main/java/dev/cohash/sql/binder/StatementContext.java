@@ -44,6 +44,7 @@ import java.util.function.Supplier;
 final class StatementContext {
   private final FunctionContext functionContext;
   private final Parameters parameters;
+  private final AccessControl access;
   private final QueryEvaluator evaluator;
   private final List<PlanNode> fromItems = new ArrayList<>();
   private final VariableAllocator variables = new VariableAllocator();
@@ -60,10 +61,15 @@ final class StatementContext {
   private int expressionCount;
   private int relationCount;
 
-  StatementContext(BindContext session, Parameters parameters, QueryEvaluator evaluator) {
+  StatementContext(
+      BindContext session,
+      Parameters parameters,
+      QueryEvaluator evaluator,
+      boolean isViewDefinition) {
     this.evaluator = evaluator;
     SystemCatalog systemCatalog = new SystemCatalog(session);
     this.parameters = parameters;
+    access = new AccessControl(session, systemCatalog, isViewDefinition);
     this.functionContext =
         new FunctionContext(
             session,
@@ -130,7 +136,11 @@ final class StatementContext {
   }
 
   RelationResolver getResolver() {
-    return new RelationResolver(getSystemCatalog(), getCatalog());
+    return new RelationResolver(getSystemCatalog(), getCatalog(), access);
+  }
+
+  AccessControl getAccess() {
+    return access;
   }
 
   void recordTemporaryTable() {
@@ -256,16 +266,17 @@ final class StatementContext {
         projectFields(
             input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList());
     return new QueryPlan(
-        PseudoTypeEraser.erasePlan(root),
-        outputs.stream()
-            .map(
-                field ->
-                    new QueryPlan.OutputColumn(
-                        field.name(), dependsOnAggregate(field.value()), field.role()))
-            .toList(),
-        readsUserTable,
-        variables,
-        sharedDependences.findDependences(root));
+            PseudoTypeEraser.erasePlan(access.getBarriers().removeIfLeakproof(root)),
+            outputs.stream()
+                .map(
+                    field ->
+                        new QueryPlan.OutputColumn(
+                            field.name(), dependsOnAggregate(field.value()), field.role()))
+                .toList(),
+            readsUserTable,
+            variables,
+            sharedDependences.findDependences(root))
+        .withDisclosure(access.getDisclosure());
   }
 
   boolean hasSharedDependences(PlanNode plan) {

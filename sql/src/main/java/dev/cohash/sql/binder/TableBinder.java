@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -52,7 +53,8 @@ final class TableBinder {
             create);
     return new Statement.ChangeCatalog(
         "CREATE TABLE",
-        new CatalogChange.CreateTable(table, create.ifNotExists()),
+        new CatalogChange.CreateTable(
+            table, create.ifNotExists(), context.getAccess().describeCreator()),
         listNotices(table, create));
   }
 
@@ -66,7 +68,7 @@ final class TableBinder {
       checkTemporaryLayout(create);
       return new Statement.CreateTemporaryTable(
           createTemporaryTable(
-              RelationResolver.getTemporaryName(create.name()), columns, List.of()),
+              context.getResolver().resolveTemporaryName(create.name()), columns, List.of()),
           create.ifNotExists(),
           source);
     }
@@ -77,7 +79,8 @@ final class TableBinder {
                 context.getResolver().resolveNewName(create.name()), columns, List.of()),
             create);
     return new Statement.CreateTableAs(
-        new CatalogChange.CreateTable(table, create.ifNotExists()),
+        new CatalogChange.CreateTable(
+            table, create.ifNotExists(), context.getAccess().describeCreator()),
         listNotices(table, create),
         source);
   }
@@ -137,7 +140,7 @@ final class TableBinder {
   Statement bindTemporaryTable(Command.CreateTable create) {
     checkTemporaryLayout(create);
     return new Statement.CreateTemporaryTable(
-        bindColumnsAndKey(RelationResolver.getTemporaryName(create.name()), create, true),
+        bindColumnsAndKey(context.getResolver().resolveTemporaryName(create.name()), create, true),
         create.ifNotExists(),
         null);
   }
@@ -243,6 +246,7 @@ final class TableBinder {
               ? "which has none"
               : "which is " + Definitions.listColumns(referenced, referenced.primaryKey()));
     }
+    context.getAccess().checkColumns(referenced, Privilege.REFERENCES, referenced.primaryKey());
     List<Integer> orderedIndexes = new ArrayList<>();
     for (int keyIndex : referenced.primaryKey()) {
       int index = columnIndexes.get(referencedIndexes.indexOf(keyIndex));

@@ -1,5 +1,6 @@
 package dev.cohash.sql.context;
 
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.InputSettings;
@@ -7,25 +8,31 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The session state that a statement is bound against.
  *
  * @param transactionTime the value of {@code now()}
+ * @param userName the current role, whose privileges apply
+ * @param sessionUserName the role that logged in
  * @param processId the value of {@code pg_backend_pid()}
  * @param settings current values by lower-case name, for {@code current_setting} and {@code
  *     pg_settings}
  * @param systemTables tables that the server adds to pg_catalog and information_schema, which the
  *     binder derives from {@code catalog}
+ * @param requirementListener gets what a write requires of the current role, once that is checked
  */
 public record BindContext(
     Catalog catalog,
     ZoneId timeZone,
     Instant transactionTime,
     String userName,
+    String sessionUserName,
     int processId,
     Map<String, String> settings,
-    List<SystemTable> systemTables) {
+    List<SystemTable> systemTables,
+    Consumer<Requirement> requirementListener) {
   /** The name of the only database. */
   public static final String DATABASE_NAME = "cohash";
 
@@ -40,7 +47,8 @@ public record BindContext(
       String userName,
       Map<String, String> settings,
       List<SystemTable> systemTables) {
-    this(catalog, timeZone, transactionTime, userName, 0, settings, systemTables);
+    this(
+        catalog, timeZone, transactionTime, userName, userName, 0, settings, systemTables, _ -> {});
   }
 
   public InputSettings getInputSettings() {

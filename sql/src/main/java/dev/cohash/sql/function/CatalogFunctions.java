@@ -13,6 +13,7 @@ import static dev.cohash.sql.type.Constants.createText;
 import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
@@ -79,12 +80,7 @@ final class CatalogFunctions {
                   .findReference(arguments.getFirst(), Types.findType(name).orElseThrow()),
           TEXT);
     }
-    String privilegeNames =
-        "has_table_privilege has_schema_privilege has_database_privilege has_any_column_privilege";
-    for (DataType object : List.of(TEXT, BIGINT)) {
-      table.addOverload(privilegeNames, CatalogFunctions::checkPrivilege, object, TEXT);
-      table.addOverload(privilegeNames, CatalogFunctions::checkPrivilege, TEXT, object, TEXT);
-    }
+
     addConstant(table, "pg_type_is_visible pg_collation_is_visible", Literal.TRUE, BIGINT);
   }
 
@@ -119,8 +115,9 @@ final class CatalogFunctions {
         TEXT,
         BOOLEAN);
     table.addOverload(
-        "current_user session_user current_role user",
-        (_, context) -> createText(context.session().userName()));
+        "session_user", (_, context) -> createText(context.session().sessionUserName()));
+    table.addOverload(
+        "current_user current_role user", (_, context) -> createText(context.session().userName()));
     table.addOverload(
         "pg_backend_pid", (_, context) -> createInteger(context.session().processId()));
     for (SessionSignal signal : SessionSignal.values()) {
@@ -151,7 +148,12 @@ final class CatalogFunctions {
                 Maps.transformValues(
                     context.systemCatalog().getRoles(),
                     role ->
-                        context.systemCatalog().getRoleGraph().getAccessLevel(role).getSqlName())),
+                        context
+                            .systemCatalog()
+                            .getRoleGraph()
+                            .findAccessLevel(role)
+                            .map(AccessLevel::getSqlName)
+                            .orElse(""))),
         BIGINT,
         TEXT);
     DataType names = DataType.createArray(TEXT);
@@ -233,28 +235,6 @@ final class CatalogFunctions {
     table.addOverload("pg_size_pretty", (arguments, _) -> formatSize(arguments.getFirst()), BIGINT);
   }
 
-  /** A privilege depends only on the role's access level, never on the object. */
-  private static Expression checkPrivilege(List<Expression> arguments, FunctionContext context) {
-    Map<String, String> patterns = new HashMap<>();
-    for (Role role : context.systemCatalog().getRoles().values()) {
-      patterns.put(
-          role.name(),
-          switch (context.systemCatalog().getRoleGraph().getAccessLevel(role)) {
-            case READ_ONLY -> "select|usage|connect|temp";
-            case LOADER -> "select|usage|connect|temp|insert|update|delete|truncate";
-            case ADMIN -> ".";
-          });
-    }
-    Expression roleName =
-        arguments.size() == 3 ? arguments.getFirst() : createText(context.session().userName());
-    return createCall(
-        BOOLEAN,
-        ScalarFunction.REGEXP_LIKE,
-        arguments.getLast(),
-        createLookup(roleName, TEXT, patterns),
-        createText("i"));
-  }
-
   private static Expression formatSize(Expression byteCount) {
     List<String> units = List.of(" bytes", " kB", " MB", " GB", " TB", " PB");
     Expression text = createText(null);
@@ -332,7 +312,7 @@ final class CatalogFunctions {
             createText("")));
   }
 
-  private static Expression concatenateParts(Expression... parts) {
+  static Expression concatenateParts(Expression... parts) {
     return new Call(
         TEXT,
         ScalarFunction.CONCAT_STRICT,

@@ -107,9 +107,32 @@ final class CommandBuilder {
               drop.qualifiedName().stream().map(Tokens::readQualifiedName).toList(),
               drop.EXISTS() != null,
               drop.CASCADE() != null);
+      default -> buildAdministration(context);
+    };
+  }
+
+  private static Command buildAdministration(SqlGrammar.StatementContext context) {
+    return switch (context) {
+      case SqlGrammar.ChangePrivilegesContext change -> PrivilegeBuilder.buildChange(change);
+      case SqlGrammar.ChangeDefaultsContext change -> PrivilegeBuilder.buildDefaults(change);
+      case SqlGrammar.ReassignOwnedContext reassign ->
+          new Command.ReassignOwned(
+              RoleBuilder.readRoles(reassign.roleList()), RoleBuilder.readRole(reassign.role()));
+      case SqlGrammar.DropOwnedContext drop ->
+          new Command.DropOwned(RoleBuilder.readRoles(drop.roleList()), drop.CASCADE() != null);
       case SqlGrammar.CreateSchemaContext create ->
-          new Command.CreateSchema(readName(create.name()), create.EXISTS() != null);
-      case SqlGrammar.RenameSchemaContext rename ->
+          new Command.CreateSchema(
+              create.name() == null ? null : readName(create.name()),
+              create.EXISTS() != null,
+              create.role() == null ? null : RoleBuilder.readRole(create.role()));
+      case SqlGrammar.AlterSchemaContext alter when alter.role() != null ->
+          new Command.SetSchemaOwner(readName(alter.name(0)), RoleBuilder.readRole(alter.role()));
+      case SqlGrammar.AlterSchemaContext alter when alter.SET() != null ->
+          new Command.SetSchemaQuota(
+              readName(alter.name(0)),
+              readName(alter.name(1)),
+              readOptionValue(alter.optionValue()));
+      case SqlGrammar.AlterSchemaContext rename ->
           new Command.RenameSchema(readName(rename.name(0)), readName(rename.name(1)));
       case SqlGrammar.DropSchemaContext drop ->
           new Command.DropSchemas(
@@ -251,6 +274,9 @@ final class CommandBuilder {
 
   private static Statement buildSet(SqlGrammar.SetContext set) {
     String value = readSettingValue(set.settingName(), set.settingValue());
+    if (set.ROLE() != null) {
+      return new Statement.Set("role", value, set.LOCAL() != null);
+    }
     return set.ZONE() != null
         ? new Statement.Set("timezone", "local".equals(value) ? null : value, set.LOCAL() != null)
         : new Statement.Set(readSettingName(set.settingName()), value, set.LOCAL() != null);

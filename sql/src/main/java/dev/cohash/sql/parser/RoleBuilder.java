@@ -5,8 +5,8 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.catalog.GrantAction;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.catalog.RoleChange.MemberAction;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.statement.RoleStatement;
@@ -32,8 +32,8 @@ final class RoleBuilder {
     List<RoleReference> created = List.of(RoleReference.fromName(name));
     List<RoleStatement.ChangeMembers> grants = new ArrayList<>();
     for (SqlGrammar.MemberOptionContext option : context.memberOption()) {
-      MemberAction action =
-          option.ADMIN() == null ? MemberAction.GRANT : MemberAction.GRANT_WITH_ADMIN_OPTION;
+      GrantAction action =
+          option.ADMIN() == null ? GrantAction.GRANT : GrantAction.GRANT_WITH_OPTION;
       List<RoleReference> listed = readRoles(option.roleList());
       grants.add(
           option.IN() == null
@@ -44,11 +44,9 @@ final class RoleBuilder {
   }
 
   static RoleStatement buildMemberChange(SqlGrammar.ChangeMembersContext context) {
-    boolean hasOption = context.OPTION() != null;
-    MemberAction grant = hasOption ? MemberAction.GRANT_WITH_ADMIN_OPTION : MemberAction.GRANT;
-    MemberAction revoke = hasOption ? MemberAction.REVOKE_ADMIN_OPTION : MemberAction.REVOKE;
+
     return new RoleStatement.ChangeMembers(
-        context.GRANT() != null ? grant : revoke,
+        GrantAction.fromClauses(context.GRANT() != null, context.OPTION() != null),
         readRoles(context.groups),
         readRoles(context.members));
   }

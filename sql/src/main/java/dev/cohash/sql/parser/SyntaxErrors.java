@@ -26,8 +26,8 @@ final class SyntaxErrors {
   /** The statements of which the grammar has no form. */
   private static final Set<String> STATEMENT_WORDS =
       splitWords(
-          "analyze call checkpoint cluster comment do execute grant import listen load lock"
-              + " merge notify prepare reassign refresh reindex revoke security vacuum");
+          "analyze call checkpoint cluster comment do execute import listen load lock"
+              + " merge notify prepare refresh reindex security vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
@@ -67,6 +67,10 @@ final class SyntaxErrors {
           .put("FROM STDIN( .*)? WHERE", "WHERE in COPY")
           .put("DEFAULT [^,]* (<|>|=|<=|>=|<>|!=|IS)", "a predicate without parentheses in DEFAULT")
           .put("SET( .*)? TIME ZONE INTERVAL( \\S+)?", "an interval as a time zone")
+          .put(
+              "(GRANT|REVOKE) .* ON (ALL|SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE|LARGE|TABLESPACE|PARAMETER) \\S+",
+              "a privilege on this kind of object")
+          .put("(GRANT|REVOKE) .* (GRANTED|GROUP|FOREIGN)", "this form of GRANT or REVOKE")
           .put("ROWS FROM", "ROWS FROM")
           .put("DECLARE .* (BINARY|ASENSITIVE)", "this cursor option")
           .put("CREATE INDEX .*", "CREATE INDEX with more than a list of columns")

@@ -62,6 +62,8 @@ final class TableBuilder {
           case SqlGrammar.RenameTableContext rename ->
               new Command.RenameTable(readName(rename.name()));
           case SqlGrammar.SetSchemaContext set -> new Command.SetSchema(readName(set.name()));
+          case SqlGrammar.SetOwnerContext set ->
+              new Command.SetOwner(RoleBuilder.readRole(set.role()));
           case SqlGrammar.RenameColumnContext rename ->
               new Command.RenameColumn(readName(rename.name(0)), readName(rename.name(1)));
           default ->

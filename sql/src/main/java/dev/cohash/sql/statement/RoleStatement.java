@@ -1,8 +1,8 @@
 package dev.cohash.sql.statement;
 
 import dev.cohash.common.catalog.AccessLevel;
+import dev.cohash.common.catalog.GrantAction;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.catalog.RoleChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,7 @@ public sealed interface RoleStatement {
   }
 
   /** GRANT or REVOKE of roles. */
-  record ChangeMembers(
-      RoleChange.MemberAction action, List<RoleReference> groups, List<RoleReference> members)
+  record ChangeMembers(GrantAction action, List<RoleReference> groups, List<RoleReference> members)
       implements RoleStatement {}
 
   /** ALTER ROLE with SET, or with RESET if {@code value} is null. A null setting means ALL. */

@@ -1,6 +1,9 @@
 package dev.cohash.sql.syntax;
 
 import dev.cohash.common.catalog.DeleteAction;
+import dev.cohash.common.catalog.GrantAction;
+import dev.cohash.common.catalog.Privilege;
+import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.statement.SessionSignal;
 import dev.cohash.sql.statement.Statement;
 import java.util.List;
@@ -121,6 +124,8 @@ public sealed interface Command {
 
   record SetSchema(String schemaName) implements Alteration {}
 
+  record SetOwner(RoleReference owner) implements Alteration {}
+
   record RenameColumn(String name, String newName) implements Alteration {}
 
   record CreateView(
@@ -140,7 +145,9 @@ public sealed interface Command {
     String getTag();
   }
 
-  record CreateSchema(String name, boolean ifNotExists) implements Administration {
+  /** A schema without a {@code name} is named after {@code owner}. */
+  record CreateSchema(@Nullable String name, boolean ifNotExists, @Nullable RoleReference owner)
+      implements Administration {
     @Override
     public String getTag() {
       return "CREATE SCHEMA";
@@ -161,4 +168,65 @@ public sealed interface Command {
       return "DROP SCHEMA";
     }
   }
+
+  record SetSchemaOwner(String name, RoleReference owner) implements Administration {
+    @Override
+    public String getTag() {
+      return "ALTER SCHEMA";
+    }
+  }
+
+  record SetSchemaQuota(String name, String optionName, String value) implements Administration {
+    @Override
+    public String getTag() {
+      return "ALTER SCHEMA";
+    }
+  }
+
+  record ReassignOwned(List<RoleReference> owners, RoleReference newOwner)
+      implements Administration {
+    @Override
+    public String getTag() {
+      return "REASSIGN OWNED";
+    }
+  }
+
+  record DropOwned(List<RoleReference> owners, boolean cascade) implements Administration {
+    @Override
+    public String getTag() {
+      return "DROP OWNED";
+    }
+  }
+
+  record ChangePrivileges(
+      GrantAction action,
+      List<PrivilegeItem> privileges,
+      PrivilegeTarget target,
+      List<RoleReference> grantees,
+      boolean cascade)
+      implements Administration {
+    @Override
+    public String getTag() {
+      if (target instanceof OnDefaults) {
+        return "ALTER DEFAULT PRIVILEGES";
+      }
+      return action.isGrant() ? "GRANT" : "REVOKE";
+    }
+  }
+
+  /** A null {@code privilege} means ALL. */
+  record PrivilegeItem(@Nullable Privilege privilege, List<String> columnNames) {}
+
+  sealed interface PrivilegeTarget {}
+
+  record OnDatabase(String name) implements PrivilegeTarget {}
+
+  record OnSchemas(List<String> names) implements PrivilegeTarget {}
+
+  record OnRelations(List<QualifiedName> names) implements PrivilegeTarget {}
+
+  record OnAllRelations(List<String> schemaNames) implements PrivilegeTarget {}
+
+  record OnDefaults(List<RoleReference> creators, List<String> schemaNames, boolean isForSchemas)
+      implements PrivilegeTarget {}
 }

@@ -14,6 +14,7 @@ public enum Limits {
   COLUMN_COUNT(1_600, "columns"),
   KEY_COLUMN_COUNT(32, "columns in a key"),
   PARAMETER_COUNT(65_535, "parameters"),
+  GRANT_COUNT(100_000, "combinations of a privilege, an object or column, and a grantee"),
   RECURSIVE_ROW_COUNT(100_000, "rows from a recursive query"),
   RECURSIVE_BYTE_COUNT(16 << 20, "bytes from a recursive query"),
   CONSTANT_SERIES_LENGTH(100_000, "rows from a set-returning function"),

@@ -25,6 +25,10 @@ public record ParsedStatement(String sql, int parameterCount, Command command) {
     return command instanceof Command.Utility(Statement.ChangeRoles _);
   }
 
+  public boolean usesTables() {
+    return category() == Category.QUERY || category() == Category.WRITE;
+  }
+
   public boolean isPurge() {
     return command instanceof Command.Utility(Statement.Purge _);
   }

@@ -2,7 +2,7 @@ package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
-import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
@@ -13,12 +13,14 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Computes the rows of information_schema. */
+/** Computes the rows of information_schema, which omits what the current role has no access to. */
 final class InformationSchemaRows {
   private final SystemCatalog catalog;
+  private final AclRows acls;
 
   InformationSchemaRows(SystemCatalog catalog) {
     this.catalog = catalog;
+    acls = new AclRows(catalog);
   }
 
   Stream<Row> streamRows(String tableName) {
@@ -26,30 +28,36 @@ final class InformationSchemaRows {
         switch (tableName) {
           case "schemata" ->
               catalog.getSchemaOids().keySet().stream()
+                  .map(Securable.OfSchema::new)
+                  .filter(acls::isListed)
                   .map(
-                      name ->
+                      schema ->
                           new Row()
-                              .setValue("schema_name", name)
-                              .setValue("schema_owner", Role.BOOTSTRAP.name()));
+                              .setValue("schema_name", schema.name())
+                              .setValue("schema_owner", acls.getOwnerName(schema)));
           case "tables" -> streamRelations().map(InformationSchemaRows::describeRelation);
-          case "columns" -> streamRelations().flatMap(InformationSchemaRows::describeColumns);
+          case "columns" -> streamRelations().flatMap(this::describeColumns);
+          case "table_privileges" -> acls.describeGrants(false, true);
+          case "role_table_grants" -> acls.describeGrants(false, false);
+          case "column_privileges" -> acls.describeGrants(true, true);
           case "views" ->
               catalog.getSession().catalog().views().stream()
+                  .filter(view -> acls.isListed(new Securable.OfRelation(view.name())))
                   .map(
                       view ->
                           setName(new Row(), view.name())
                               .setValue("view_definition", view.querySql()));
           case "table_constraints" ->
-              catalog.getConstraints().stream().map(InformationSchemaRows::describeConstraint);
+              streamConstraints().map(InformationSchemaRows::describeConstraint);
           case "referential_constraints" ->
-              catalog.getConstraints().stream()
+              streamConstraints()
                   .filter(constraint -> constraint.referencedTable() != null)
                   .map(InformationSchemaRows::describeConstraint);
           case "key_column_usage" ->
-              catalog.getConstraints().stream()
+              streamConstraints()
                   .flatMap(item -> describeKeyColumns(item, item.table(), item.columnIndexes()));
           case "constraint_column_usage" ->
-              catalog.getConstraints().stream()
+              streamConstraints()
                   .flatMap(
                       item -> {
                         Table table =
@@ -66,7 +74,13 @@ final class InformationSchemaRows {
   }
 
   private Stream<Relation> streamRelations() {
-    return catalog.getRelations().stream().filter(relation -> !relation.kind().equals("i"));
+    return catalog.getRelations().stream()
+        .filter(relation -> !relation.kind().equals("i") && acls.isListed(relation.getSecurable()));
+  }
+
+  private Stream<Constraint> streamConstraints() {
+    return catalog.getConstraints().stream()
+        .filter(item -> acls.isListed(new Securable.OfRelation(item.table().name())));
   }
 
   private static Row describeRelation(Relation relation) {
@@ -79,9 +93,10 @@ final class InformationSchemaRows {
         .setValue("is_insertable_into is_updatable", formatFlag(relation.table() != null));
   }
 
-  private static Stream<Row> describeColumns(Relation relation) {
+  private Stream<Row> describeColumns(Relation relation) {
     return relation
         .streamColumnIndexes()
+        .filter(index -> acls.isColumnListed(relation.name(), index))
         .mapToObj(
             index -> {
               Column column = relation.columns().get(index);
@@ -146,11 +161,11 @@ final class InformationSchemaRows {
                         constraint.referencedTable() == null ? null : index + 1));
   }
 
-  private static String formatFlag(boolean value) {
+  static String formatFlag(boolean value) {
     return value ? "YES" : "NO";
   }
 
-  private static Row setName(Row row, RelationName name) {
+  static Row setName(Row row, RelationName name) {
     return row.setValue("table_schema", name.schemaName()).setValue("table_name", name.localName());
   }
 }

@@ -2,6 +2,7 @@ package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.type.DataType;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the rows of pg_catalog. A table for a feature that Cohash lacks has none. */
 final class PgCatalogRows {
@@ -22,10 +24,12 @@ final class PgCatalogRows {
 
   private final SystemCatalog catalog;
   private final BindContext session;
+  private final AclRows acls;
   private final Map<String, Long> schemaOids;
 
   PgCatalogRows(SystemCatalog catalog) {
     this.catalog = catalog;
+    this.acls = new AclRows(catalog);
     this.session = catalog.getSession();
     this.schemaOids = catalog.getSchemaOids();
   }
@@ -34,10 +38,9 @@ final class PgCatalogRows {
     return switch (tableName) {
       case "pg_namespace" ->
           schemaOids.entrySet().stream()
-              .map(entry -> createNamedRow(entry.getValue(), "nspname", entry.getKey()));
+              .map(entry -> describeSchema(entry.getValue(), entry.getKey()));
       case "pg_class" -> catalog.getRelations().stream().map(this::describeRelation);
-      case "pg_attribute" ->
-          catalog.getRelations().stream().flatMap(PgCatalogRows::describeColumns);
+      case "pg_attribute" -> catalog.getRelations().stream().flatMap(this::describeColumns);
       case "pg_attrdef" -> catalog.getRelations().stream().flatMap(PgCatalogRows::describeDefaults);
       case "pg_type" -> Arrays.stream(PgType.values()).flatMap(PgCatalogRows::describeType);
       case "pg_constraint" -> catalog.getConstraints().stream().map(this::describeConstraint);
@@ -53,13 +56,18 @@ final class PgCatalogRows {
               createNamedRow(HEAP_OID, "amname", "columnar").setValue("amtype", "t"),
               createNamedRow(BTREE_OID, "amname", "btree").setValue("amtype", "i"));
 
-      case "pg_database" -> Stream.of(new Row().setValue("datname", BindContext.DATABASE_NAME));
+      case "pg_database" ->
+          Stream.of(
+              new Row()
+                  .setValue("datname", BindContext.DATABASE_NAME)
+                  .setValue("datacl", acls.formatItems(new Securable.OfDatabase(), null)));
       case "pg_tablespace" -> Stream.of(new Row());
       case "pg_roles", "pg_user" ->
           catalog.getRoles().entrySet().stream()
               .filter(entry -> tableName.equals("pg_roles") || entry.getValue().canLogin())
               .map(entry -> describeRole(entry.getKey(), entry.getValue()));
       case "pg_auth_members" -> describeMemberships();
+      case "pg_default_acl" -> acls.describeDefaults();
       case "pg_settings" -> describeSettings();
       case "pg_get_keywords" ->
           Tokens.getReservedWords().stream().map(word -> new Row().setValue("word", word));
@@ -71,11 +79,20 @@ final class PgCatalogRows {
     return new Row().setValue("oid", oid).setValue(nameColumn, name);
   }
 
+  private Row describeSchema(long oid, String name) {
+    Securable schema = new Securable.OfSchema(name);
+    return createNamedRow(oid, "nspname", name)
+        .setValue("nspowner", acls.getOwnerOid(schema))
+        .setValue("nspacl", acls.formatItems(schema, null));
+  }
+
   private Row describeRelation(Relation relation) {
     Table table = relation.kind().equals("r") ? relation.table() : null;
     return createNamedRow(relation.oid(), "relname", relation.name().localName())
         .setValue("relnamespace", schemaOids.get(relation.name().schemaName()))
         .setValue("relkind", relation.kind())
+        .setValue("relowner", acls.getOwnerOid(relation.getSecurable()))
+        .setValue("relacl", formatAcl(relation, null))
         .setValue("relpersistence", relation.name().isTemporary() ? "t" : "p")
         .setValue("relam", Map.of("r", HEAP_OID, "i", BTREE_OID).get(relation.kind()))
         .setValue("relnatts", relation.columns().size())
@@ -84,7 +101,13 @@ final class PgCatalogRows {
         .setValue("relhastriggers", table != null);
   }
 
-  private static Stream<Row> describeColumns(Relation relation) {
+  private @Nullable List<String> formatAcl(Relation relation, @Nullable Integer columnIndex) {
+    return relation.kind().equals("i")
+        ? null
+        : acls.formatItems(relation.getSecurable(), columnIndex);
+  }
+
+  private Stream<Row> describeColumns(Relation relation) {
     return relation
         .streamColumnIndexes()
         .mapToObj(
@@ -96,6 +119,7 @@ final class PgCatalogRows {
                   .setValue("attrelid", relation.oid())
                   .setValue("attname", column.name())
                   .setValue("attnum", index + 1)
+                  .setValue("attacl", formatAcl(relation, index))
                   .setValue("atttypid", PgType.getTypeOid(type))
                   .setValue("atttypmod", PgType.getTypeModifier(type))
                   .setValue("attlen", array ? -1 : PgType.fromDataType(type).getByteLength())
@@ -182,7 +206,7 @@ final class PgCatalogRows {
         .setValue("description", Definitions.describeDistribution(session.catalog(), table))
         .setValue("schemaname", table.name().schemaName())
         .setValue("tablename relname", table.name().localName())
-        .setValue("tableowner", Role.BOOTSTRAP.name())
+        .setValue("tableowner", acls.getOwnerName(new Securable.OfRelation(table.name())))
         .setValue("hasindexes", !table.primaryKey().isEmpty());
   }
 
@@ -190,7 +214,7 @@ final class PgCatalogRows {
     return new Row()
         .setValue("schemaname", view.name().schemaName())
         .setValue("viewname", view.name().localName())
-        .setValue("viewowner", Role.BOOTSTRAP.name())
+        .setValue("viewowner", acls.getOwnerName(new Securable.OfRelation(view.name())))
         .setValue("definition", view.querySql());
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.sql.system;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,8 +17,13 @@ import org.jspecify.annotations.Nullable;
 public record Relation(
     long oid, RelationName name, String kind, List<Column> columns, @Nullable Table table) {
 
+  /** Returns the object whose owner this relation has: for an index, its table. */
+  public Securable getSecurable() {
+    return new Securable.OfRelation(table == null ? name : table.name());
+  }
+
   /** Omits the dropped columns. */
-  IntStream streamColumnIndexes() {
+  public IntStream streamColumnIndexes() {
     return IntStream.range(0, columns.size()).filter(index -> !columns.get(index).isDropped());
   }
 

@@ -6,6 +6,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.RelationName;
@@ -43,12 +45,12 @@ public final class SystemCatalog {
   private static final long FIRST_CONSTRAINT_OID = 1_500_000_000;
 
   private final BindContext session;
-  private final Supplier<RoleGraph> roleGraph;
+  private final Supplier<Authorizer> authorizer;
   private final Supplier<List<String>> searchPath = Suppliers.memoize(() -> listSchemas(true));
 
   public SystemCatalog(BindContext session) {
     this.session = session;
-    roleGraph = Suppliers.memoize(session.catalog()::createRoleGraph);
+    authorizer = Suppliers.memoize(() -> new Authorizer(session.catalog()));
   }
 
   BindContext getSession() {
@@ -61,7 +63,7 @@ public final class SystemCatalog {
   }
 
   /**
-   * Returns the existing schemas of the search path.
+   * Returns the schemas of the search path that exist, and that the current role may use.
    *
    * @param includesImplicit whether pg_temp and pg_catalog come first, unless the path has them
    */
@@ -75,6 +77,8 @@ public final class SystemCatalog {
                 .filter(name -> includesImplicit && !names.contains(name)),
             names.stream())
         .filter(this::containsSchema)
+        .filter(
+            name -> getAuthorizer().isSatisfied(getCurrentRole(), Requirement.createUsage(name)))
         .toList();
   }
 
@@ -118,10 +122,18 @@ public final class SystemCatalog {
   }
 
   public RoleGraph getRoleGraph() {
-    return roleGraph.get();
+    return getAuthorizer().getRoles();
   }
 
-  /** Returns the roles by object id. {@link Role#BOOTSTRAP} owns every object. */
+  public Authorizer getAuthorizer() {
+    return authorizer.get();
+  }
+
+  public Role getCurrentRole() {
+    return getRoleGraph().getRole(session.userName());
+  }
+
+  /** Returns the roles by object id. */
   public Map<Long, Role> getRoles() {
     Map<Long, Role> roles = new LinkedHashMap<>();
     getRoleGraph()

@@ -197,6 +197,11 @@ class FormatCompatibilityTest {
               "nightly analysts",
               "nightly pg_write_all_data")
           .doesNotContain("maria pg_write_all_data");
+      assertThat(
+              queryColumn(
+                  connection,
+                  "SELECT DISTINCT relacl::text FROM pg_class WHERE relnamespace = 2200 AND relkind <> 'i'"))
+          .containsExactly("{admin=arwdDxt/admin,=r/admin}");
     }
   }
 

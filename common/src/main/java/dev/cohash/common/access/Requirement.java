@@ -1,0 +1,42 @@
+package dev.cohash.common.access;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.cohash.common.catalog.Permission;
+import dev.cohash.common.catalog.Privilege;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Securable;
+import org.jspecify.annotations.Nullable;
+
+/** A condition that a role must meet to run a statement. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Requirement {
+  record Superuser(String commandName) implements Requirement {}
+
+  /** The role is {@code roleId} or a member of it. */
+  record MemberOf(long roleId) implements Requirement {}
+
+  record Granted(Permission permission) implements Requirement {}
+
+  record AnyColumn(RelationName relation, Privilege privilege) implements Requirement {}
+
+  record OwnerOf(Securable object) implements Requirement {}
+
+  /** The role owns {@code relation} or its schema. */
+  record MayDrop(RelationName relation) implements Requirement {}
+
+  /** The role can write or create some table, and so may use a batch id and a load version. */
+  record AnyWrite() implements Requirement {}
+
+  static Requirement createUsage(String schemaName) {
+    return createGranted(new Securable.OfSchema(schemaName), Privilege.USAGE);
+  }
+
+  static Requirement createGranted(Securable object, Privilege privilege) {
+    return new Granted(new Permission(object, privilege, null));
+  }
+
+  static Requirement createGranted(
+      RelationName relation, Privilege privilege, @Nullable Integer columnIndex) {
+    return new Granted(new Permission(new Securable.OfRelation(relation), privilege, columnIndex));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.cohash.common.catalog;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The access control list of one object. As in PostgreSQL, the owner's privileges are ordinary
+ * grants, and the owner can grant any privilege.
+ */
+public record Acl(Securable object, long ownerId, List<Grant> grants) {
+  /** {@code columnIndex} is null for a privilege on the whole object. */
+  public record Grant(
+      long granteeId,
+      long grantorId,
+      Privilege privilege,
+      @Nullable Integer columnIndex,
+      boolean isGrantable) {
+    public boolean coversPrivilege(Privilege other, @Nullable Integer otherColumnIndex) {
+      return privilege == other && (columnIndex == null || columnIndex.equals(otherColumnIndex));
+    }
+
+    public Grant withOption(boolean hasOption) {
+      return new Grant(granteeId, grantorId, privilege, columnIndex, hasOption);
+    }
+  }
+
+  /** Returns the list that {@code object} has before any default privileges apply. */
+  public static Acl createInitial(Securable object, long ownerId) {
+    Acl empty = new Acl(object, ownerId, List.of());
+    return object instanceof Securable.OfDefaults defaults && defaults.schemaName() != null
+        ? empty
+        : empty.addOwnerGrants(ownerId, object.listPrivileges());
+  }
+
+  /**
+   * Returns the lists of a new cluster, or of one of format 1 to 3 with {@code relationNames}. The
+   * role admin owns everything, and every role can read the current and future relations of public.
+   */
+  static List<Acl> createClusterLists(List<RelationName> relationNames) {
+    List<Acl> acls = new ArrayList<>();
+    acls.add(createPublic(new Securable.OfDatabase(), Privilege.TEMPORARY, Privilege.CONNECT));
+    acls.add(createPublic(new Securable.OfSchema(Schema.PUBLIC), Privilege.USAGE));
+    acls.add(
+        createPublic(
+            new Securable.OfDefaults(Role.PUBLIC.id(), Schema.PUBLIC, false), Privilege.SELECT));
+    relationNames.forEach(
+        name -> acls.add(createPublic(new Securable.OfRelation(name), Privilege.SELECT)));
+    return List.copyOf(acls);
+  }
+
+  private static Acl createPublic(Securable object, Privilege... privileges) {
+    return createInitial(object, Role.BOOTSTRAP.id())
+        .addOwnerGrants(Role.PUBLIC.id(), List.of(privileges));
+  }
+
+  private Acl addOwnerGrants(long granteeId, List<Privilege> privileges) {
+    return addGrants(
+        Lists.transform(
+            privileges, privilege -> new Grant(granteeId, ownerId, privilege, null, false)));
+  }
+
+  /** Of two grants that differ only in the grant option, keeps the one that has it. */
+  public Acl addGrants(List<Grant> added) {
+    Map<Grant, Grant> merged = new LinkedHashMap<>();
+    for (Grant grant : Iterables.concat(grants, added)) {
+      merged.merge(
+          grant.withOption(false), grant, (first, second) -> first.isGrantable() ? first : second);
+    }
+    return new Acl(object, ownerId, List.copyOf(merged.values()));
+  }
+
+  public Acl removeGrants(Predicate<Grant> isRemoved) {
+    return new Acl(object, ownerId, grants.stream().filter(isRemoved.negate()).toList());
+  }
+
+  public Acl withObject(Securable newObject) {
+    return new Acl(newObject, ownerId, grants);
+  }
+
+  public boolean mentionsRole(long roleId) {
+    return ownerId == roleId
+        || grants.stream()
+            .anyMatch(grant -> grant.granteeId() == roleId || grant.grantorId() == roleId);
+  }
+
+  /** The new owner takes the place of the old one in every grant too. */
+  public Acl withOwner(long newOwnerId) {
+    return replaceRoles(id -> id == ownerId ? newOwnerId : id);
+  }
+
+  public Acl replaceRoles(LongUnaryOperator newIds) {
+    Securable newObject =
+        object instanceof Securable.OfDefaults(long creatorId, var schemaName, var isForSchemas)
+            ? new Securable.OfDefaults(newIds.applyAsLong(creatorId), schemaName, isForSchemas)
+            : object;
+    return new Acl(newObject, newIds.applyAsLong(ownerId), List.of())
+        .addGrants(
+            Lists.transform(
+                grants,
+                grant ->
+                    new Grant(
+                        newIds.applyAsLong(grant.granteeId()),
+                        newIds.applyAsLong(grant.grantorId()),
+                        grant.privilege(),
+                        grant.columnIndex(),
+                        grant.isGrantable())));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.cohash.coordinator.query;
+
+import com.google.common.base.Ascii;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.Disclosure;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.estimation.Answer;
+import dev.cohash.rpc.cluster.ClusterState;
+import java.util.function.Supplier;
+
+/** Withholds what the {@link Disclosure} of a query does not allow its role to learn. */
+record DisclosureGuard(QueryPlan plan) {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
+  /** Returns how many unseen groups an answer may name, of {@code requestedCount}. */
+  int limitMissingGroups(int requestedCount) {
+    return plan.disclosure() == Disclosure.FULL ? requestedCount : 0;
+  }
+
+  /** A plan contains the split keys of its tables, and EXPLAIN ANALYZE counts hidden rows. */
+  void checkExplain(ClusterState state) {
+    Catalog catalog = state.catalog();
+    boolean isRevealing =
+        switch (plan.disclosure()) {
+          case FULL -> false;
+          case NO_KEYS ->
+              ScannedTables.listTableIds(plan.root()).stream()
+                  .map(id -> catalog.getRootTable(catalog.getTable(id)))
+                  .anyMatch(root -> state.manifest().findSplitKeys(root).isPresent());
+          case RESULT_ONLY -> true;
+        };
+    if (isRevealing) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: EXPLAIN of this query would describe rows or keys that the role cannot read");
+    }
+  }
+
+  /** Runs {@code execution}. The caller logs the outcome, which the role can read, afterward. */
+  Answer runQuery(Supplier<Answer> execution) {
+    try {
+      return execution.get();
+    } catch (SqlException e) {
+      throw plan.disclosure() == Disclosure.RESULT_ONLY ? redactError(e) : e;
+    }
+  }
+
+  private static SqlException redactError(SqlException error) {
+    SqlState state = error.getSqlState();
+    if (state.getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+      return new SqlException(
+          state,
+          Ascii.toLowerCase(state.name()).replace('_', ' '),
+          "The value is not shown, because the query reads a view that hides rows from the role.");
+    }
+    return state == SqlState.INSUFFICIENT_RESOURCES
+        ? new SqlException(
+            state,
+            error.getMessage(),
+            "A view that hides rows from the role gives no estimates, whose bounds would describe them. Increase cohash.deadline, turn off sampling, or retry later.",
+            error)
+        : error;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.cohash.sql.binder;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.Privilege;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.plan.Disclosure;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.statement.RoleReference;
+import dev.cohash.sql.system.SystemCatalog;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the privileges of one statement. A column is checked when a name or {@code *} resolves to
+ * it, which is before any part of the statement runs. A permanent view reads as its owner.
+ */
+final class AccessControl {
+  private final BindContext session;
+  private final SystemCatalog systemCatalog;
+  private final boolean isViewDefinition;
+  private final Map<Variable, Read> readsByVariable = new HashMap<>();
+
+  /** The views that read something which the current role cannot. */
+  private final Set<RelationName> privilegedViews = new HashSet<>();
+
+  private final SecurityBarriers barriers = new SecurityBarriers();
+  private boolean isConfidential;
+  private Disclosure disclosure = Disclosure.FULL;
+
+  /** {@code view} is the permanent view whose text reads {@code relation}, if any. */
+  private record Read(
+      RelationName relation, Requirement requirement, @Nullable RelationName view) {}
+
+  /** As in PostgreSQL, the reads of a view are checked at each use, not at its definition. */
+  AccessControl(BindContext session, SystemCatalog systemCatalog, boolean isViewDefinition) {
+    this.session = session;
+    this.systemCatalog = systemCatalog;
+    this.isViewDefinition = isViewDefinition;
+  }
+
+  Authorizer getAuthorizer() {
+    return systemCatalog.getAuthorizer();
+  }
+
+  Role getCurrentRole() {
+    return systemCatalog.getCurrentRole();
+  }
+
+  Role resolveRole(RoleReference reference) {
+    return getAuthorizer()
+        .getRoles()
+        .getRole(reference.resolveName(session.userName(), session.sessionUserName()));
+  }
+
+  Disclosure getDisclosure() {
+    return disclosure;
+  }
+
+  /** Checks a requirement of a write, which its commit checks again. */
+  void checkWrite(Requirement requirement) {
+    getAuthorizer().checkRequirement(getCurrentRole(), requirement);
+    session.requirementListener().accept(requirement);
+  }
+
+  void checkColumns(Table table, Privilege privilege, Collection<Integer> columnIndexes) {
+    columnIndexes.forEach(
+        index -> checkWrite(Requirement.createGranted(table.name(), privilege, index)));
+  }
+
+  void checkOwnership(RelationName name) {
+    checkWrite(new Requirement.OwnerOf(new Securable.OfRelation(name)));
+  }
+
+  /** Describes the creation of a relation from the queries that have been bound. */
+  CatalogChange.Creator describeCreator() {
+    return new CatalogChange.Creator(getCurrentRole().id(), isConfidential);
+  }
+
+  /** Checks that the text of {@code view}, or else of the statement, may name {@code relation}. */
+  void checkRelation(RelationName relation, @Nullable View view) {
+    checkRead(createRead(relation, new Requirement.AnyColumn(relation, Privilege.SELECT), view));
+  }
+
+  /** Records that {@code fields} are the columns of the same names in {@code relation}. */
+  void registerColumns(RelationName relation, List<Field> fields, @Nullable View view) {
+    Map<String, Integer> indexesByName = new HashMap<>();
+    List<Column> columns = systemCatalog.getColumns(relation);
+    for (int index = 0; index < columns.size(); index++) {
+      indexesByName.put(columns.get(index).name(), index);
+    }
+    for (Field field : fields) {
+      Read read =
+          createRead(
+              relation,
+              Requirement.createGranted(
+                  relation, Privilege.SELECT, indexesByName.get(field.name())),
+              view);
+      Expressions.getVariables(field.value())
+          .forEach(variable -> readsByVariable.put(variable, read));
+    }
+  }
+
+  /** Returns {@code value}, after checking that the registered columns in it may be read. */
+  @CanIgnoreReturnValue
+  Expression checkValue(Expression value) {
+    for (Variable variable : Expressions.getVariables(value)) {
+      Optional.ofNullable(readsByVariable.get(variable)).ifPresent(this::checkRead);
+    }
+    return value;
+  }
+
+  /**
+   * An estimate lists the keys of referenced tables as unseen groups, and a plan has split keys.
+   */
+  void recordScan(Table table) {
+    Catalog catalog = session.catalog();
+    Table root = catalog.getRootTable(table);
+    boolean hidesKeys =
+        (root.distribution() instanceof Distribution.Hashed(List<Integer> hashKey)
+                && !canReadColumns(root, hashKey))
+            || table.foreignKeys().stream()
+                .map(key -> catalog.getTable(key.referencedTableId()))
+                .anyMatch(
+                    other -> other.isReplicated() && !canReadColumns(other, other.primaryKey()));
+    if (hidesKeys && disclosure == Disclosure.FULL) {
+      disclosure = Disclosure.NO_KEYS;
+    }
+  }
+
+  /**
+   * Returns the {@code plan} of {@code view}, behind a barrier if it may hide rows from the role.
+   */
+  PlanNode protectView(View view, PlanNode plan) {
+    if (!privilegedViews.contains(view.name()) || SecurityBarriers.selectsOnlyColumns(plan)) {
+      return plan;
+    }
+    disclosure = Disclosure.RESULT_ONLY;
+    return barriers.addBarrier(plan);
+  }
+
+  SecurityBarriers getBarriers() {
+    return barriers;
+  }
+
+  private static Read createRead(
+      RelationName relation, Requirement requirement, @Nullable View view) {
+    return new Read(
+        relation, requirement, view == null || view.name().isTemporary() ? null : view.name());
+  }
+
+  private void checkRead(Read read) {
+    RelationName view = read.view();
+    if (!isViewDefinition) {
+      getAuthorizer()
+          .checkRequirement(
+              view == null
+                  ? getCurrentRole()
+                  : getAuthorizer().getOwner(new Securable.OfRelation(view)),
+              read.requirement());
+    }
+    if (view == null) {
+      isConfidential = isConfidential || !canRead(Role.PUBLIC, read.relation(), read.requirement());
+    } else if (!canRead(getCurrentRole(), read.relation(), read.requirement())) {
+      privilegedViews.add(view);
+    }
+  }
+
+  private boolean canReadColumns(Table table, List<Integer> columnIndexes) {
+    return getAuthorizer().canReadColumns(getCurrentRole(), table.name(), columnIndexes);
+  }
+
+  private boolean canRead(Role role, RelationName relation, Requirement requirement) {
+    return getAuthorizer().isSatisfied(role, requirement)
+        && getAuthorizer().isSatisfied(role, Requirement.createUsage(relation.schemaName()));
+  }
+}

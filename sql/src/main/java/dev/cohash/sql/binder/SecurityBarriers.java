@@ -1,0 +1,70 @@
+package dev.cohash.sql.binder;
+
+import com.google.common.collect.Sets;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.CommonTypes;
+import java.util.Set;
+
+/**
+ * Keeps a statement's conditions from being evaluated on the rows that a view hides, where an error
+ * would reveal them. A barrier is {@code OFFSET 0}, through which the planner moves nothing.
+ */
+final class SecurityBarriers {
+  private final Set<PlanNode> barriers = Sets.newIdentityHashSet();
+
+  PlanNode addBarrier(PlanNode view) {
+    PlanNode barrier = new PlanNode.Limit(view, 0, null);
+    barriers.add(barrier);
+    return barrier;
+  }
+
+  /** Returns whether {@code plan} has every row of one table, and computes no value. */
+  static boolean selectsOnlyColumns(PlanNode plan) {
+    return plan instanceof PlanNode.Scan
+        || (plan instanceof PlanNode.Project project
+            && Plans.getExpressions(plan).stream().allMatch(Variable.class::isInstance)
+            && selectsOnlyColumns(project.input()));
+  }
+
+  /**
+   * Removes the outermost barriers if no condition above them can fail, so that the usual query
+   * keeps predicate pushdown and column pruning.
+   */
+  PlanNode removeIfLeakproof(PlanNode plan) {
+    return barriers.isEmpty() || !isLeakproof(plan, false) ? plan : removeOutermost(plan);
+  }
+
+  private PlanNode removeOutermost(PlanNode node) {
+    return barriers.contains(node)
+        ? node.getInputs().getFirst()
+        : Plans.mapInputs(node, input -> removeOutermost(input));
+  }
+
+  /** The planner inlines into a condition the projections below it. */
+  private boolean isLeakproof(PlanNode node, boolean isBelowCondition) {
+    boolean isMovable =
+        isBelowCondition || node instanceof PlanNode.Filter || node instanceof PlanNode.Join;
+    return barriers.contains(node)
+        || (Plans.getSubqueries(node).isEmpty()
+            && (!isMovable
+                || Plans.getExpressions(node).stream().allMatch(SecurityBarriers::isLeakproof))
+            && node.getInputs().stream().allMatch(input -> isLeakproof(input, isMovable)));
+  }
+
+  private static boolean isLeakproof(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return true;
+    }
+    boolean isTotal =
+        switch (call.function()) {
+          case AND, OR, NOT, IS_NULL, IS_NOT_DISTINCT, IN -> true;
+          case CAST -> CommonTypes.isLosslessCast(call.arguments().getFirst().type(), call.type());
+          default -> call.function().isComparison();
+        };
+    return isTotal && call.arguments().stream().allMatch(SecurityBarriers::isLeakproof);
+  }
+}

@@ -1,0 +1,265 @@
+package dev.cohash.system;
+
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.execute;
+import static dev.cohash.system.Sql.queryColumn;
+import static dev.cohash.system.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.launcher.SqlUrl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Privileges beside estimates, other sessions and backups. privileges.test has what PostgreSQL
+ * decides.
+ */
+final class PrivilegeTest {
+  /** Buyer 7 is split. The view hides the costs from 900,000 up. */
+  private static final String SETUP =
+      """
+      CREATE ROLE team IN ROLE analysts; CREATE ROLE maria PASSWORD 'test' IN ROLE team;
+      ALTER ROLE maria SET cohash.deadline = '2min';
+      CREATE SCHEMA AUTHORIZATION maria; ALTER SCHEMA maria SET (max_rows = 100);
+      CREATE SCHEMA finance; SET search_path = finance; GRANT USAGE ON SCHEMA finance TO team;
+      CREATE TABLE deals (deal text PRIMARY KEY, manager text) DISTRIBUTED REPLICATED;
+      CREATE TABLE buyers (buyer integer PRIMARY KEY) DISTRIBUTED BY (buyer) WITH (split_threshold = 100);
+      CREATE TABLE costs (id integer PRIMARY KEY, buyer integer, deal text REFERENCES deals, cost integer)
+        COLOCATE WITH buyers (buyer);
+      INSERT INTO deals VALUES ('open', 'maria'), ('closed', 'pablo'), ('unannounced', 'pablo');
+      INSERT INTO buyers SELECT * FROM generate_series(1, 1000);
+      INSERT INTO costs SELECT i, CASE WHEN i > 500 THEN 7 ELSE i END,
+        CASE i % 2 WHEN 0 THEN 'open' ELSE 'closed' END, i + i % 2 * 900000 FROM generate_series(1, 1000) i;
+      CREATE VIEW own AS SELECT id, cost FROM costs JOIN deals USING (deal) WHERE manager = current_user;
+      CREATE VIEW cheap AS SELECT id, cost FROM costs WHERE md5(deal) = md5('open');
+      CREATE VIEW ids AS SELECT id FROM costs;
+      GRANT SELECT ON own, cheap, ids TO team; GRANT SELECT (deal) ON costs TO team""";
+
+  private static TestCluster cluster;
+  private static Connection admin;
+  private Connection maria;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException, SQLException {
+    cluster = TestCluster.start(directory, 2, 8);
+    admin = cluster.openConnection();
+    execute(admin, SETUP);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException, SQLException {
+    admin.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void openSession() throws SQLException {
+    maria = connectAsMaria(cluster);
+  }
+
+  @AfterEach
+  void closeSession() throws SQLException {
+    maria.close();
+  }
+
+  @Test
+  void givesNoBoundsOfHiddenRows() throws SQLException {
+    String query = "SELECT max(cost) FROM finance.own";
+    assertThat(queryRows(maria, query).getFirst())
+        .containsEntry("max_high", "1000")
+        .containsEntry("_answer", "exact");
+    assertSqlState("42501", () -> execute(maria, "EXPLAIN " + query));
+
+    execute(maria, "SET cohash.sample_percent = 50");
+    assertSqlState("53000", () -> execute(maria, query)).hasMessageContaining("hides rows");
+    assertThat(queryRows(maria, "SELECT sum(id % 7) FROM finance.ids").getFirst())
+        .containsEntry("_answer", "approximate");
+    execute(maria, "SET cohash.answer_mode = explicit");
+    assertSqlState(
+        "53000",
+        () -> execute(maria, "SELECT cohash_answer(), cohash_high(max(cost)) FROM finance.own"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM %s WHERE 1 / (cost - 900001) = 0",
+        "SELECT count(*) FROM (SELECT 1 / (cost - 900001) AS ratio FROM %s) r WHERE ratio = 0",
+        "SELECT count(*) FROM %s JOIN (VALUES (0)) v (ratio) ON ratio = 1 / (cost - 900001)",
+        "SELECT count(*) FROM %s WHERE EXISTS (SELECT 1 WHERE cost::smallint > 0)",
+        "SELECT (SELECT count(*) FROM %s WHERE cost::smallint > 0)",
+        "SELECT count(cost::smallint) FROM %s WHERE id > 0"
+      })
+  void evaluatesNoExpressionOnHiddenRows(String query) throws SQLException {
+    for (String view : List.of("finance.own", "finance.cheap")) {
+      assertThat(queryColumn(maria, query.formatted(view))).containsExactly("500");
+    }
+  }
+
+  @Test
+  void quotesNoHiddenValueInAnErrorOrItsLog() throws SQLException {
+    execute(
+        admin,
+        "CREATE VIEW faulty AS SELECT sum((cost || 'x')::integer) FROM costs WHERE id = 1; GRANT SELECT ON faulty TO team");
+
+    assertSqlState("22P02", () -> execute(maria, "TABLE finance.faulty"))
+        .hasMessageNotContaining("900001");
+    assertThat(queryColumn(maria, "SELECT detail FROM cohash.queries WHERE sqlstate = '22P02'"))
+        .containsExactly("invalid text representation");
+  }
+
+  @Test
+  void namesNoKeyOfAnUnreadableTable() throws SQLException {
+    String query = "SELECT deal, count(*) FROM finance.costs GROUP BY deal";
+    try (Connection owner = cluster.openConnection()) {
+      execute(owner, "SET cohash.sample_percent = 50");
+      assertThat(queryColumn(owner, query)).contains("unannounced");
+      assertThat(queryColumn(owner, "SELECT key FROM cohash.split_keys")).containsExactly("7");
+    }
+    execute(maria, "SET cohash.sample_percent = 50");
+    assertThat(queryColumn(maria, query)).containsExactlyInAnyOrder("open", "closed");
+    assertThat(queryRows(maria, query).getFirst()).containsEntry("_groups_possibly_missing", "t");
+    assertThat(queryColumn(maria, "SELECT key FROM cohash.split_keys")).isEmpty();
+    assertSqlState("42501", () -> execute(maria, "EXPLAIN " + query));
+
+    execute(admin, "GRANT DELETE ON buyers TO team");
+    assertSqlState("42501", () -> execute(maria, "DELETE FROM finance.buyers"));
+  }
+
+  @Test
+  void keepsACopyOfRestrictedDataInPublicRestricted() throws SQLException {
+    execute(
+        admin,
+        """
+        CREATE VIEW public.margins AS SELECT cost FROM costs; CREATE TABLE public.copied AS TABLE deals;
+        CREATE TABLE public.days AS SELECT 1 AS id; CREATE VIEW public.today AS TABLE public.days""");
+    assertSqlState("42501", () -> execute(maria, "TABLE margins"));
+    assertSqlState("42501", () -> execute(maria, "TABLE copied"));
+    assertThat(queryColumn(maria, "TABLE today")).containsExactly("1");
+
+    execute(
+        admin,
+        "ALTER DEFAULT PRIVILEGES IN SCHEMA public REVOKE SELECT ON TABLES FROM PUBLIC; CREATE TABLE public.weeks (id integer)");
+    assertSqlState("42501", () -> execute(maria, "TABLE weeks"));
+  }
+
+  @Test
+  void checksAWriteAgainAtItsCommit() throws SQLException {
+    execute(admin, "CREATE TABLE notes (id integer); GRANT INSERT ON notes TO maria");
+    execute(maria, "BEGIN; INSERT INTO finance.notes VALUES (1)");
+    execute(admin, "GRANT SELECT ON notes TO maria");
+    execute(
+        maria, "COMMIT; BEGIN; CREATE VIEW one AS SELECT 1; INSERT INTO finance.notes VALUES (2)");
+    execute(admin, "REVOKE INSERT ON notes FROM maria");
+
+    assertSqlState("42501", () -> execute(maria, "COMMIT"));
+    assertThat(queryColumn(maria, "TABLE finance.notes")).containsExactly("1");
+  }
+
+  @Test
+  void endsTheAccessOfAnUncommittedGrantOrAnAssumedRole() throws SQLException {
+    execute(
+        admin,
+        "CREATE ROLE keeper ROLE maria; CREATE TABLE plans (id integer); ALTER TABLE plans OWNER TO keeper");
+    try (Connection other = connectAsMaria(cluster)) {
+      execute(maria, "BEGIN; GRANT SELECT ON finance.plans TO maria");
+      execute(other, "SET ROLE keeper; RESET ALL");
+      assertSqlState("42501", () -> execute(other, "ALTER ROLE keeper PASSWORD 'mine'"));
+      execute(admin, "REVOKE keeper FROM maria");
+
+      assertSqlState("42501", () -> execute(maria, "TABLE finance.plans"));
+      assertSqlState("42501", () -> execute(other, "SELECT 1"));
+      execute(other, "DISCARD ALL");
+      assertSqlState("42501", () -> execute(other, "SET ROLE admin"));
+      assertSqlState("42501", () -> execute(other, "SELECT set_config('role', 'admin', false)"));
+      assertThat(queryColumn(other, "SELECT current_user")).containsExactly("maria");
+    }
+  }
+
+  @Test
+  void letsNoMemberRemoveThePrivilegesOfItsGroup()
+      throws SQLException, IOException, InterruptedException {
+    execute(maria, "DROP OWNED BY team; REVOKE SELECT ON finance.own FROM team");
+
+    assertThat(
+            cluster.runClient(
+                "psql",
+                "-XAt",
+                "-vON_ERROR_STOP=1",
+                cluster.getSqlUrl(),
+                "-c",
+                "\\ddp",
+                "-c",
+                "\\dp finance.*",
+                "-c",
+                "\\dn+",
+                "-c",
+                "\\du+"))
+        .contains("finance|own|view|admin=arwdDxt/admin\nteam=r/admin", "team=U/admin");
+  }
+
+  @Test
+  void enforcesTheQuotaOfASchema() throws SQLException {
+    execute(
+        maria,
+        "BEGIN; SET LOCAL cohash.batch_id = 'mine'; CREATE TABLE drafts AS SELECT * FROM generate_series(1, 100); COMMIT");
+    assertSqlState(
+        "53100",
+        () -> execute(maria, "CREATE TABLE extra AS SELECT 1 AS id DISTRIBUTED REPLICATED"));
+    assertSqlState("53100", () -> execute(maria, "INSERT INTO drafts VALUES (0)"));
+    assertSqlState("53100", () -> execute(admin, "ALTER TABLE deals SET SCHEMA maria"));
+
+    execute(maria, "TRUNCATE drafts; INSERT INTO drafts VALUES (0)");
+    assertThat(queryColumn(maria, "TABLE drafts")).containsExactly("0");
+  }
+
+  @Test
+  void keepsPrivilegesAcrossARestartAndARestore(@TempDir Path directory)
+      throws IOException, SQLException {
+    try (TestCluster source = TestCluster.start(directory.resolve("source"), 2, 8);
+        Connection connection = source.openConnection()) {
+      execute(connection, SETUP);
+    }
+    try (TestCluster source = TestCluster.start(directory.resolve("source"), 2, 8);
+        Connection connection = source.openConnection()) {
+      assertAccessOfMaria(source);
+      execute(connection, "BACKUP TO '%s'".formatted(directory.resolve("backup")));
+    }
+    try (TestCluster target = TestCluster.start(directory.resolve("target"), 2, 8);
+        Connection connection = target.openConnection()) {
+      execute(connection, "CREATE ROLE team");
+      execute(connection, "RESTORE FROM '%s'".formatted(directory.resolve("backup")));
+      assertAccessOfMaria(target);
+
+      execute(connection, "REVOKE CONNECT ON DATABASE cohash FROM PUBLIC");
+      assertSqlState("42501", () -> connectAsMaria(target));
+    }
+  }
+
+  private static void assertAccessOfMaria(TestCluster target) throws SQLException {
+    try (Connection connection = connectAsMaria(target)) {
+      assertThat(queryColumn(connection, "SELECT count(*) FROM finance.own"))
+          .containsExactly("500");
+      assertThat(queryColumn(connection, "SELECT count(deal) FROM finance.costs"))
+          .containsExactly("1000");
+      assertSqlState("42501", () -> execute(connection, "SELECT cost FROM finance.costs"));
+      assertSqlState(
+          "53100", () -> execute(connection, "CREATE TABLE copied AS TABLE finance.own"));
+    }
+  }
+
+  private static Connection connectAsMaria(TestCluster target) throws SQLException {
+    return SqlUrl.openConnection(target.getSqlUrl().replace("admin:", "maria:"));
+  }
+}
