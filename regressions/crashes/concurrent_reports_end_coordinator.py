@@ -12,10 +12,9 @@ import os
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
-from harness import IS_CONTROL, report_result, start_cluster
+from harness import IS_CONTROL, is_running, report_result, start_cluster
 
 os.environ["COHASH_JAVA_OPTIONS"] = "-Dcohash.maxHeapMib=1024"
 CLIENT_COUNT = 1 if IS_CONTROL else 14
@@ -32,13 +31,6 @@ QUERIES = [
 
 def list_exited_ids(processes):
     return [process["id"] for process in processes if not is_running(process)]
-
-
-def is_running(process):
-    try:
-        return Path(f"/proc/{process['pid']}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def run_client(cluster, query_index, deadline):

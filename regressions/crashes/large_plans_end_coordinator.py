@@ -12,23 +12,15 @@ import os
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
-from harness import IS_CONTROL, report_result, start_cluster
+from harness import IS_CONTROL, is_running, report_result, start_cluster
 
 os.environ["COHASH_JAVA_OPTIONS"] = "-Dcohash.maxHeapMib=1024"
 CLIENT_COUNT = 16
 QUERY_COUNT = 32
 TEST_SECONDS = 40
 CONSTANT_LENGTH = 1_000 if IS_CONTROL else 1_000_000
-
-
-def is_running(process):
-    try:
-        return Path(f"/proc/{process['pid']}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def run_query(cluster, query_index):

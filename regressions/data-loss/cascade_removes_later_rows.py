@@ -12,8 +12,7 @@ waits and goes to the new table. --control inserts the order before the transact
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import psycopg
-from harness import IS_CONTROL, report_result, start_cluster
+from harness import IS_CONTROL, execute_statement, report_result, start_cluster
 
 TRANSACTION = (
     "CREATE TABLE new_orders AS SELECT * FROM orders; DROP TABLE orders; ALTER TABLE new_orders RENAME TO orders"
@@ -21,15 +20,6 @@ TRANSACTION = (
     else "INSERT INTO archived_orders SELECT * FROM orders WHERE customer_id = 1; "
     "DELETE FROM customers WHERE customer_id = 1"
 )
-
-
-def execute_statement(connection, sql):
-    try:
-        connection.execute(sql)
-        return "committed"
-    except psycopg.Error as error:
-        return error.sqlstate
-
 
 with start_cluster() as cluster, ThreadPoolExecutor() as executor:
     connection, producer = cluster.open_connection(), cluster.open_connection()

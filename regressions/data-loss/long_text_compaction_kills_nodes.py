@@ -11,19 +11,13 @@ With the bug, compaction copies up to 1,024 of these rows at once, and the nodes
 import os
 import threading
 import time
-from pathlib import Path
 
 import psycopg
-from harness import IS_CONTROL, copy_rows, report_result, start_cluster
+from harness import IS_CONTROL, copy_rows, is_running, report_result, start_cluster
 
 os.environ["COHASH_JAVA_OPTIONS"] = "-Dcohash.maxHeapMib=256"
 BATCH_COUNT = 80
 BATCH_ROW_COUNT, CHARACTER_COUNT = (400, 10_000) if IS_CONTROL else (16, 250_000)
-
-
-def is_running(process):
-    status_path = Path(f"/proc/{process['pid']}/stat")
-    return status_path.exists() and status_path.read_text().rsplit(")", 1)[1].split()[0] != "Z"
 
 
 def list_exited_nodes(cluster):

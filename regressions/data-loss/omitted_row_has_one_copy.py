@@ -13,14 +13,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import IS_CONTROL, pause_processes, report_inconclusive, report_result, start_cluster
+from harness import IS_CONTROL, list_staged_files, pause_processes, report_inconclusive, report_result, start_cluster
 
 INSERT_SQL = "INSERT INTO sales VALUES (100)"
 RETRY_SQL = "INSERT INTO sales SELECT 100 WHERE NOT EXISTS (SELECT 1 FROM sales WHERE id = 100)"
-
-
-def list_staged_files(node):
-    return {name for name in os.listdir(f"{node['data_directory']}/staged") if name.endswith(".deltas")}
 
 
 def is_row_visible(cluster):

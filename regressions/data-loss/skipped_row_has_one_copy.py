@@ -13,14 +13,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import IS_CONTROL, pause_processes, report_result, start_cluster
+from harness import IS_CONTROL, list_staged_files, pause_processes, report_result, start_cluster
 
 INSERT_SQL = "INSERT INTO sales VALUES (100) ON CONFLICT DO NOTHING"
-
-
-def list_staged_files(node):
-    return {name for name in os.listdir(f"{node['data_directory']}/staged") if name.endswith(".deltas")}
-
 
 with ThreadPoolExecutor(2) as executor, start_cluster(2, 4) as cluster:
     connection = cluster.open_connection()

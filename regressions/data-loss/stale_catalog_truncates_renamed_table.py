@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
-from harness import IS_CONTROL, pause_processes, report_inconclusive, report_result, start_cluster
+from harness import IS_CONTROL, execute_statement, pause_processes, report_inconclusive, report_result, start_cluster
 
 PAUSE_SECONDS = 14
 STATEMENT, EXPECTED_SALES_COUNT = (
@@ -33,14 +33,6 @@ def open_exact_connection(cluster, coordinator_index):
         except psycopg.OperationalError:
             time.sleep(0.3)
     return report_inconclusive(f"coordinator {coordinator_index} accepts no connection")
-
-
-def execute_statement(connection, sql):
-    try:
-        connection.execute(sql)
-        return "committed"
-    except psycopg.Error as error:
-        return error.sqlstate
 
 
 with start_cluster(2, 16, 3) as cluster, ThreadPoolExecutor() as executor:

@@ -9,55 +9,10 @@ and its driver.
 Expected: the file has the status of each such row.
 """
 
-import json
 import shutil
-import socket
-import subprocess
-import time
-import urllib.parse
-import urllib.request
 
-from harness import IS_CONTROL, report_inconclusive, report_result, start_cluster
-
-PRELUDE = """
-const done = arguments[arguments.length - 1];
-const getElement = (id) => document.getElementById(id);
-const waitUntil = async (test) => { while (!test()) await new Promise((resolve) => setTimeout(resolve, 50)); };
-[getElement("user").value, getElement("password").value] = arguments;
-getElement("login").requestSubmit();
-await waitUntil(() => !getElement("application").hidden);
-"""
-
-
-def run_in_console(cluster, script):
-    """Logs in with Chromium, and returns the value that `script` passes to `done`."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-
-    def send_command(path, body, method="POST"):
-        request = urllib.request.Request(
-            f"http://127.0.0.1:{port}/session{path}", json.dumps(body).encode(), method=method
-        )
-        with urllib.request.urlopen(request, timeout=60) as response:
-            return json.load(response)["value"]
-
-    with subprocess.Popen(["chromedriver", f"--port={port}"], stdout=subprocess.PIPE, text=True) as driver:
-        try:
-            next(line for line in driver.stdout if "started successfully" in line)
-            time.sleep(0.2)
-            options = {"goog:chromeOptions": {"args": ["--headless", "--no-sandbox"]}}
-            session = "/" + send_command("", {"capabilities": {"alwaysMatch": options}})["sessionId"]
-            try:
-                send_command(session + "/url", {"url": cluster.list_processes("coordinator")[0]["http_url"]})
-                url = urllib.parse.urlsplit(cluster.get_url())
-                return send_command(
-                    session + "/execute/async",
-                    {"script": PRELUDE + script, "args": [url.username, url.password, IS_CONTROL]},
-                )
-            finally:
-                send_command(session, {}, "DELETE")
-        finally:
-            driver.terminate()
+from harness import report_inconclusive, report_result, start_cluster
+from interactive_clients import run_in_console
 
 
 if not shutil.which("chromedriver"):

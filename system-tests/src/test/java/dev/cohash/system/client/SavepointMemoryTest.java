@@ -45,11 +45,6 @@ class SavepointMemoryTest {
   }
 
   private static ProcessCluster startCluster(Path directory) throws IOException {
-    System.setProperty("cohash.maxHeapMib", "1024");
-    try {
-      return ProcessCluster.start(directory, new ClusterSpec(2, 4, 1));
-    } finally {
-      System.clearProperty("cohash.maxHeapMib");
-    }
+    return ProcessCluster.startWithSmallHeaps(directory, 4, 1024);
   }
 }

@@ -27,12 +27,7 @@ final class WideRowTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException, SQLException {
-    System.setProperty("cohash.maxHeapMib", "1024");
-    try {
-      cluster = ProcessCluster.start(directory, new ClusterSpec(2, 4, 1));
-    } finally {
-      System.clearProperty("cohash.maxHeapMib");
-    }
+    cluster = ProcessCluster.startWithSmallHeaps(directory, 4, 1024);
     connection = cluster.openConnection(0);
     execute(connection, "SET cohash.answer_mode = exact; SET cohash.deadline = '10min'");
     execute(

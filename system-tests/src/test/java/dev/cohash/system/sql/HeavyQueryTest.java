@@ -68,12 +68,7 @@ final class HeavyQueryTest {
 
   /** Nodes get 256 MiB, and the coordinator 1 GiB. */
   private static ProcessCluster startCluster(Path directory) throws IOException {
-    System.setProperty("cohash.maxHeapMib", "256");
-    try {
-      return ProcessCluster.start(directory, new ClusterSpec(2, 16, 1));
-    } finally {
-      System.clearProperty("cohash.maxHeapMib");
-    }
+    return ProcessCluster.startWithSmallHeaps(directory, 16, 256);
   }
 
   private static String runQuery(ProcessCluster cluster, int seed)

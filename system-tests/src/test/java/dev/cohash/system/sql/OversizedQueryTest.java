@@ -30,12 +30,7 @@ final class OversizedQueryTest {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException, SQLException {
-    System.setProperty("cohash.maxHeapMib", "256");
-    try {
-      cluster = ProcessCluster.start(directory, new ClusterSpec(2, 16, 1));
-    } finally {
-      System.clearProperty("cohash.maxHeapMib");
-    }
+    cluster = ProcessCluster.startWithSmallHeaps(directory, 16, 256);
     connection = cluster.openConnection(0);
     Sql.execute(connection, "SET cohash.deadline = '10min'");
     Sql.execute(connection, "CREATE TABLE facts (id bigint PRIMARY KEY) DISTRIBUTED BY (id)");
