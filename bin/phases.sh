@@ -65,18 +65,17 @@ finish_phases() {
 run_separate_build() {
   local log=$project_directory/target/$1-maven.log
   rm -rf "$project_directory"/*/target/"$1"
+  export COHASH_JAVA=$JAVA_HOME/bin/java
   run_maven --fail-never --threads "$(count_jobs 4 8)" -Dcohash.buildDirectory="target/$1" \
-    "${@:2}" | tee "$log"
+    -Djvm="$project_directory/bin/java-in-namespace" "${@:2}" | tee "$log"
   # With --fail-never, the exit code is always 0.
   grep -qx '\[INFO\] BUILD SUCCESS' "$log"
 }
 
 # Runs the system tests that match the pattern $2 as the build $1. ${@:3} go to Maven.
 run_system_tests() {
-  export COHASH_JAVA=$JAVA_HOME/bin/java
   run_separate_build "$1" -Dquick --projects system-tests --also-make -Dtest="$2" \
-    -Dsurefire.failIfNoSpecifiedTests=false -Djvm="$project_directory/bin/java-in-namespace" \
-    "${@:3}" verify
+    -Dsurefire.failIfNoSpecifiedTests=false "${@:3}" verify
 }
 
 # Maven 3.8 does not lock its local repository, so concurrent builds must not download the same
