@@ -41,7 +41,7 @@ start_phase() {
 
 # Waits for every phase, and prints the errors, test counts and time of each. Fails if one failed.
 finish_phases() {
-  local name exit_code seconds verdict summary="" status=0
+  local name line exit_code seconds verdict summary="" status=0
   wait "${phase_pids[@]}" || true
   echo
   for name in "${phase_names[@]}"; do
@@ -53,8 +53,11 @@ finish_phases() {
       status=1
       grep -aE '^(\[ERROR\] +[^ ]|failed: )' "$log" || tail -n 30 "$log"
     fi
-    grep -aE '^(\[(INFO|WARNING)\] Tests run: .*Skipped: [0-9]+|[a-z]+: [0-9]+ passed, .*)$' "$log" || true
+    grep -aE -e '^\[(INFO|WARNING)\] Tests run: .*Skipped: [0-9]+$' -e '^skipped: ' \
+      -e '^[a-z]+: [0-9]+ passed, ' "$log" || true
     summary+=$(printf '%-14s %5d s  %s' "$name" "$seconds" "$verdict")$'\n'
+    # The phases of a nested run, as those of bin/test.
+    while read -r line; do summary+="  $line"$'\n'; done < <(grep -aE '^[a-z-]+ +[0-9]+ s  ' "$log")
   done
   printf '\n%s%-14s %5d s\n' "$summary" total "$SECONDS"
   return $status

@@ -22,8 +22,10 @@ public record ProcessCluster(LocalCluster processes) implements AutoCloseable {
   }
 
   /** Starts two nodes and one coordinator, whose heap is at least 1 GiB. */
-  public static ProcessCluster startWithSmallHeaps(Path directory, int partitionCount, int maxHeapMib) throws IOException {
-    return start(directory, new ClusterSpec(2, partitionCount, 1, 2, false, null, null, maxHeapMib));
+  public static ProcessCluster startWithSmallHeaps(
+      Path directory, int partitionCount, int maxHeapMib) throws IOException {
+    return start(
+        directory, new ClusterSpec(2, partitionCount, 1, 2, false, null, null, maxHeapMib));
   }
 
   public Connection openConnection(int coordinatorIndex) throws IOException, SQLException {

@@ -5,7 +5,6 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.system.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Ascii;
-import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.system.ProcessCluster;
 import dev.cohash.system.Sql;
 import java.io.IOException;

@@ -3,7 +3,6 @@ package dev.cohash.system.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.system.ProcessCluster;
 import dev.cohash.system.Sql;
 import java.io.IOException;
