@@ -64,3 +64,7 @@ The author of the change wrote this section.
 | `DivergedLogTest`: the two restarts with half or all of the disks wiped | They assert that the log is not confirmed, and then recover with `acceptMetadata` | The recovery that they required is the bug of `rolled_back_disk_is_exact_after_wipe.py`. The final assertions remain. |
 | `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Only the case of the undetected copy remains | Every copy is now undetected. |
 | `ReplacedDirectoryTest`, `CopyDetectorTest` | Replaced by `WitnessTest` and `RestoredLogSimulationTest` | One node of two no longer confirms any log. Three of four now confirm a copy, which the simulation shows to be safe. |
+
+## Scripts that became scenario files
+
+40 scripts that only send SQL, and inject no fault, are now files of `SqlScenarioTest`. Eleven functions that 33 scripts had copied moved to shared modules; three scripts now use the other copy of `is_running`, which tolerates a process that exits while it is read. [continuous-integration.md](continuous-integration.md) lists the differences. No second model has reviewed this yet.

@@ -39,6 +39,8 @@ thread.
 
 ## AOT cache: measured, not adopted
 
+It was [adopted later](continuous-integration.md), for the coordinator's gain.
+
 A cache from a training run cut start-up CPU per node from 3.9 to 2.9 s, and did not lower memory (113 against
 110 MiB proportional). It needs a training cluster after each build. With `jdk.incubator.vector` in the module
 graph, JDK 25 also disables the cache's class linking, so nodes with C2 would gain less.

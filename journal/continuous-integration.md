@@ -1,0 +1,78 @@
+# Making CI faster
+
+## The problem
+
+`.ci/run` took 36 minutes on 32 cores, ran its phases one after another, and stopped at the first failure. The first guess was that
+it mostly waits, so that better packing would be enough. That was wrong: **CI is bound by CPU time.**
+
+| Part, at 095798ba | CPU time |
+|---|---:|
+| `bin/test` | 10,970 s |
+| The first 212 of about 300 regression scripts | 13,210 s |
+| Starting and stopping one coordinator and two nodes, which each script does at least once | 34 s |
+
+That extrapolates to about 28,000 s, or 15 minutes of all 32 cores. A third of a server's start is the C2 compiler, and a sixth is C1.
+
+All figures here come from a shared machine with 60 to 240 runnable threads, so only CPU times can be compared. No whole run on an
+idle machine was measured.
+
+## Changes that save CPU time
+
+| Change | Before | After |
+|---|---|---|
+| The ahead-of-time (AOT) cache: start and stop of that cluster on 3 cores, alternating | 34.8, 31.7, 30.1 s | 22.9, 26.0, 24.4 s |
+| `cohash cluster` uses only C1, measured likewise | 35.0, 33.7, 31.7 s | 34.8, 31.7, 30.1 s |
+| Both, over the same 119 scripts; the later commit has other changes too | 8,310 s | 6,390 s |
+| 40 scripts that only send SQL became files of `SqlScenarioTest` | 40 cluster starts, about 1,350 s | One JVM, for 160 s of wall time |
+
+The scenario files were generated. A wrapper around psycopg recorded each statement that a script sent to 095798ba, with its session
+and outcome. A file requires exactly those outcomes, as text, where the script often accepted several. But its cluster runs in the
+test's JVM, its default deadline is 2 minutes, and it has no control run. Scripts with parameters, COPY, threads, variants or
+`now()` remain scripts.
+
+### The AOT cache
+
+[Earlier trials](node-jvm.md) rejected the cache because they measured only nodes. The coordinator gains most. One run each, until 3 s after the start:
+
+| Variant | Coordinator, CPU s | Node, CPU s |
+|---|---:|---:|
+| No cache | 15.7 | 5.9 |
+| One cache for all, without class linking | 11.6 | 4.9 |
+| A linked cache, and another for nodes with the Vector API, with profiles | 9.9 | 4.9 |
+| The same without profiles (chosen: the JIT then compiles for the real workload) | 9.4 | 5.0 |
+| The same with C1 only | 4.8 | 2.3 |
+
+The last row would halve the cost of a start again. It was rejected because tests would no longer run the code that users run.
+
+Recording takes 49 s of CPU time, and a cache fits only one JDK build. So the archive cannot contain it, and creating it at the first
+start would slow the demo. It is a command, `bin/create-aot-cache`. `bin/test-archive` checks that a damaged or stale cache is
+ignored. The system tests' processes do not use it, because their class path has directories.
+
+## Changes that fill the cores
+
+Their separate gains in wall time were not measured.
+
+- `bin/test` runs three builds side by side, each in its own build directory: static checks, module tests and system tests. Before, the
+  system tests began after 570 s of the 1,590 s of `bin/test`, behind Error Prone and the tests of every other module.
+- `--fail-at-end` skips the modules that depend on a failed one, so the builds use `--fail-never`, and the log decides.
+- Scripts start until each core has one, and beyond that only while cores are idle. Admission by idle cores alone ran four scripts at a
+  time beside the Java tests.
+- Each test JVM has a network namespace, and `FreePorts` reserves a port until its server binds it.
+- Maven 3.8 does not lock its repository, so one build downloads the dependencies first.
+
+## Failures under load
+
+| Test | Cause | Response |
+|---|---|---|
+| The demo in `bin/test-archive` | Its query with six nodes paused missed the deadline of 3 s, with 11 cold JVMs on five contended cores | The phase runs at niceness -10, and then passed twice |
+| `reused_term_applies_refused_drop` | A restarted coordinator accepted no connection within the script's 30 s | Scripts run at niceness -3 |
+| `deleted_directory_is_not_refilled` | Its first `cluster start` failed, at over 200 runnable threads. The script took 184 s and the timeout is 126 s, but the message was lost. | The same |
+
+`stale_catalog_truncates_renamed_table` and `long_query_loses_version` could not set up their triggers in either run, and were skipped.
+Every Java test of `bin/test` passed in both whole runs.
+
+## Open
+
+- On 2 cores, these CPU times mean about 90 minutes for `bin/test`, and about three hours for `.ci/run`. Neither was run there.
+- `cohash verify` remains. `VerifyCommandTest` is CI's only history check on real processes, and `checks local` cannot replace it
+  as it is: it enforces deadlines down to 200 ms, which a busy machine fails.
