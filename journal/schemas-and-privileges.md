@@ -18,6 +18,11 @@ updates that record. Its displayed text then has the old schema, which is why re
 `DROP SCHEMA CASCADE` and `ALTER SCHEMA RENAME` are bound to ordinary drops and moves of tables. A single log command would have needed
 its own copy of the checks that protect concurrent loads.
 
+The digests of a batch cover the existing schemas of the search path, for statements that have an unqualified name, unless that is just `public`.
+A model that tested the first version found both mistakes of it: the path was only in the request digest, so the same `INSERT ... SELECT` from another
+schema matched by its row digest and was skipped; and it counted for every statement, so true resends were refused. Digesting what each name resolved to
+fails too, since the first attempt may have dropped the table. A resend is still refused if a schema on its path was created or dropped since.
+
 ## What a role without grants can read
 
 PostgreSQL's answer, nothing, would break every script that creates a role and then queries. The earlier answer, everything, would make

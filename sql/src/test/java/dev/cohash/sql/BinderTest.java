@@ -98,6 +98,7 @@ final class BinderTest {
             FROM (SELECT 'a' AS code UNION SELECT 'b' UNION SELECT 'c'::char(3)) AS codes
             """,
             List.of(),
+            List.of(),
             null));
     assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
         .extracting(Variable::type)
@@ -158,13 +159,15 @@ final class BinderTest {
             new View.Dependency(
                 products, true, products, schema.getTable("products").columns().size()));
     schema.addView(
-        new View(RelationName.createPublic("computed"), columns, query, dependencies, null));
+        new View(
+            RelationName.createPublic("computed"), columns, query, dependencies, List.of(), null));
     schema.addView(
         new View(
             RelationName.createPublic("declared"),
             columns,
             "SELECT price FROM products",
             dependencies,
+            List.of(),
             null));
     assertThat(schema.bindStatement("CREATE OR REPLACE VIEW computed AS " + query))
         .isInstanceOf(Statement.ChangeCatalog.class);

@@ -4,7 +4,6 @@ import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.cli.Main;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Schemas beside other sessions, resends and tools. schemas.test compares one session with
@@ -89,15 +90,53 @@ final class SchemaTest {
     assertSqlState("40001", () -> execute(first, "COMMIT"));
   }
 
-  @Test
-  void distinguishesBatchesByTheirSearchPath() throws SQLException {
-    String batch =
-        "BEGIN; SET LOCAL search_path = %s; SET LOCAL cohash.batch_id = 'path'; INSERT INTO stock VALUES (1); COMMIT";
-    execute(first, batch.formatted("north"));
-    execute(first, batch.formatted("north"));
+  @ParameterizedTest
+  @CsvSource({
+    "target, INSERT INTO stock VALUES (1)",
+    "source, INSERT INTO north.stock SELECT count(*) FROM stock"
+  })
+  void distinguishesBatchesByTheirSearchPath(String batchId, String write) throws SQLException {
+    commitBatch(batchId, "north", write);
+    commitBatch(batchId, "absent, north", write);
 
-    assertThatThrownBy(() -> execute(first, batch.formatted("south")))
-        .hasMessageContaining("\"path\"");
+    assertSqlState("23505", () -> commitBatch(batchId, "south", write))
+        .hasMessageContaining("batch id");
+  }
+
+  @Test
+  void ignoresTheSearchPathOfAResendWithQualifiedNames() throws SQLException {
+    for (String path : List.of("public", "south")) {
+      commitBatch(
+          "qualified",
+          path,
+          "CREATE TABLE north.late (id integer); INSERT INTO north.late VALUES (1)");
+    }
+    assertThat(queryColumn(first, "TABLE north.late")).containsExactly("1");
+  }
+
+  private void commitBatch(String batchId, String searchPath, String write) throws SQLException {
+    execute(
+        first,
+        "BEGIN; SET LOCAL search_path = %s; SET LOCAL cohash.batch_id = '%s'; %s; COMMIT"
+            .formatted(searchPath, batchId, write));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE north.stock RENAME TO moved",
+        "CREATE SCHEMA west; CREATE TABLE west.stock AS TABLE north.stock"
+      })
+  void refusesAPinnedNameThatNowFindsAnotherTable(String change) throws SQLException {
+    execute(first, "SET search_path = west, north, south; INSERT INTO stock VALUES (1)");
+    execute(
+        first,
+        "SET cohash.load_version = "
+            + Sql.queryRows(first, "TABLE stock").getFirst().get("_load_version"));
+    assertThat(queryColumn(first, "TABLE stock")).containsExactly("1");
+    execute(second, change);
+
+    assertSqlState("22023", () -> execute(first, "TABLE stock"));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A named query, bound again at each use.
  *
  * @param dependencies the tables and views that the query names
+ * @param searchPath that of its creation, by which its regclass constants are read
  * @param inputSettings those of the session that created the view, by which its literals are read;
  *     null in a view that release 0.1.0 stored
  */
@@ -21,6 +22,7 @@ public record View(
     List<Column> columns,
     String querySql,
     List<Dependency> dependencies,
+    List<String> searchPath,
     @Nullable InputSettings inputSettings) {
   /**
    * What a name in the query meant when the view was created, which no search path changes.
@@ -45,10 +47,11 @@ public record View(
       @JsonProperty("columns") List<Column> columns,
       @JsonProperty("querySql") String querySql,
       @JsonProperty("dependencies") List<Dependency> dependencies,
+      @JsonProperty("searchPath") List<String> searchPath,
       @JsonProperty("inputSettings") @Nullable InputSettings inputSettings,
       @JsonProperty("dependencyColumnCounts") @Nullable Map<String, Integer> columnCounts) {
     if (columnCounts == null) {
-      return new View(name, columns, querySql, dependencies, inputSettings);
+      return new View(name, columns, querySql, dependencies, searchPath, inputSettings);
     }
     List<Dependency> migrated = new ArrayList<>();
     new TreeMap<>(columnCounts)
@@ -57,7 +60,13 @@ public record View(
               RelationName relation = RelationName.createPublic(text);
               migrated.add(new Dependency(relation, true, relation, columnCount));
             });
-    return new View(name, columns, querySql, List.copyOf(migrated), inputSettings);
+    return new View(
+        name,
+        columns,
+        querySql,
+        List.copyOf(migrated),
+        List.of(Schema.SYSTEM, Schema.PUBLIC),
+        inputSettings);
   }
 
   public List<String> columnNames() {
@@ -80,6 +89,11 @@ public record View(
                         : item)
             .toList();
     return new View(
-        name.equals(oldName) ? newName : name, columns, querySql, followed, inputSettings);
+        name.equals(oldName) ? newName : name,
+        columns,
+        querySql,
+        followed,
+        searchPath,
+        inputSettings);
   }
 }

@@ -275,7 +275,11 @@ public final class QueryRunner {
         .getPinnedLoadVersion()
         .ifPresent(
             version ->
-                new PinnedTableCheck(state.catalog(), version, metadata.listReplacedNames(version))
+                new PinnedTableCheck(
+                        state.catalog(),
+                        version,
+                        metadata.listReplacedNames(version),
+                        settings.resolveSearchPath(state.catalog(), user))
                     .checkPlan(query.root()));
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid =

@@ -44,7 +44,6 @@ import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.StatementDescription;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
-import dev.cohash.sql.context.SearchPath;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
@@ -246,11 +245,7 @@ public final class Session implements ClientSession {
   private StatementScope createScope(StateRead committedRead) {
     Catalog catalog = transaction.applySchemaChanges(committedRead.state()).catalog();
     Role role = resolveCurrentRole(catalog).role();
-    return new StatementScope(
-        catalog,
-        role,
-        SearchPath.parseText(settings.getValue(Setting.SEARCH_PATH))
-            .resolveNames(catalog, role.name()));
+    return new StatementScope(catalog, role, settings.resolveSearchPath(catalog, user));
   }
 
   /** {@code catalog} has the transaction's own changes. */

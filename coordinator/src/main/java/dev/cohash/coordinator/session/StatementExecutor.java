@@ -397,7 +397,7 @@ final class StatementExecutor {
 
   private void digestQuery(Statement.Insert insert, Execution execution) {
     Statement.WholeRowUpsert earlier = insert.earlierBinding();
-    StatementText text = transaction.getAttempt().addTemporaryViews(execution.text().get());
+    StatementText text = transaction.getAttempt().addNameContext(execution.text().get());
     if (!insert.readsOnlyReplacedRows()) {
       transaction.getBatch().digestStatement(insert.table(), text, insert.source());
     } else if (earlier == null || transaction.getAttempt().findFirstAttempt().isEmpty()) {
@@ -422,7 +422,7 @@ final class StatementExecutor {
     LoadBatch batch = transaction.getBatch();
     batch.digestStatement(
         delete.table(),
-        transaction.getAttempt().addTemporaryViews(execution.text().get()),
+        transaction.getAttempt().addNameContext(execution.text().get()),
         delete.keys());
     Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());
     batch.deleteRows(delete.table(), keys.rows(), getReadVersion(keys, execution));

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.settings;
 
 import com.google.common.base.Splitter;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
@@ -9,6 +10,7 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.Notice;
+import dev.cohash.sql.context.SearchPath;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumMap;
@@ -95,6 +97,14 @@ public final class SessionSettings {
             setStartupValue(name, value);
           }
         });
+  }
+
+  /**
+   * Returns the schema names of {@code search_path}, for the role that logged in as {@code user}.
+   */
+  public List<String> resolveSearchPath(Catalog catalog, String user) {
+    return SearchPath.parseText(getValue(Setting.SEARCH_PATH))
+        .resolveNames(catalog, findRoleName().orElse(user));
   }
 
   /** Returns the name that SET ROLE gave. */

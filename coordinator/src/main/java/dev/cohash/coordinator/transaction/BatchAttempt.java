@@ -39,6 +39,9 @@ public final class BatchAttempt {
   private final StatementRecorder recorder;
   private long requestHash;
 
+  /** What distinguishes the names of the last statement from those of one with the same text. */
+  private String searchPathText = "";
+
   /** Separate from {@code requestHash}, which earlier builds stored without parameter types. */
   private long typedParameterHash;
 
@@ -67,11 +70,12 @@ public final class BatchAttempt {
       List<@Nullable Object> parameters,
       long segmentIndex,
       StatementScope scope) {
+    searchPathText = scope.formatSearchPath(statement);
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
     String text =
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
             ? change.statement().toString()
-            : statement.sql() + scope.formatSearchPath();
+            : statement.sql() + searchPathText;
     addText(text);
     if (SchemaDigest.changesSchema(statement.command())) {
       schemaDigest =
@@ -126,10 +130,12 @@ public final class BatchAttempt {
     return schemaDigest;
   }
 
-  /** Returns {@code text} with the definitions of the temporary views that it reads. */
-  public StatementText addTemporaryViews(StatementText text) {
+  /** Returns {@code text} with its search path, and the definitions of its temporary views. */
+  public StatementText addNameContext(StatementText text) {
     return new StatementText(
-        text.sql(), text.parameters(), temporaryTables.listViewDefinitions(text.sql()));
+        text.sql() + searchPathText,
+        text.parameters(),
+        temporaryTables.listViewDefinitions(text.sql()));
   }
 
   void addText(String text) {

@@ -125,7 +125,7 @@ public record ResendGuard(
     if (tableName != null && transaction.getDigestedStatementCount() == digestedCount) {
       batch.digestStatement(
           scopeSupplier.get().findTable(tableName).orElse(null),
-          transaction.getAttempt().addTemporaryViews(formatStatement(parsed, parameters)),
+          transaction.getAttempt().addNameContext(formatStatement(parsed, parameters)),
           null);
     }
   }

@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Optional;
@@ -27,11 +28,13 @@ public record StatementScope(Catalog catalog, Role role, List<String> schemaName
     return streamCandidates(name).findFirst().flatMap(catalog::findTable).isPresent();
   }
 
-  /** Empty if names mean what they did before there were schemas, so that digests stay equal. */
-  String formatSearchPath() {
+  /** Empty if the names of {@code statement} mean what they did before there were schemas. */
+  String formatSearchPath(ParsedStatement statement) {
     List<String> userSchemas =
-        schemaNames.stream().filter(name -> !Schema.isReservedName(name)).toList();
-    return userSchemas.equals(List.of(Schema.PUBLIC)) ? "" : userSchemas.toString();
+        schemaNames.stream().filter(name -> catalog.findSchema(name).isPresent()).toList();
+    return !statement.usesSearchPath() || userSchemas.equals(List.of(Schema.PUBLIC))
+        ? ""
+        : userSchemas.toString();
   }
 
   private Stream<RelationName> streamCandidates(QualifiedName name) {

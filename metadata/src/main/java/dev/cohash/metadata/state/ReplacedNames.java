@@ -2,11 +2,16 @@ package dev.cohash.metadata.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +42,7 @@ final class ReplacedNames {
     if (before == after) {
       return;
     }
+    recordShadowingTables(before, after, previousLoadVersion);
     Map<Integer, Table> tablesById = Maps.uniqueIndex(after.tables(), Table::id);
     for (Table table : before.tables()) {
       Table successor = tablesById.get(table.id());
@@ -77,6 +83,22 @@ final class ReplacedNames {
       }
     }
     return tableNames;
+  }
+
+  /** On a search path, a new name may hide the table that had it in another schema. */
+  private void recordShadowingTables(Catalog before, Catalog after, long previousLoadVersion) {
+    ListMultimap<String, RelationName> earlierNames =
+        Multimaps.index(
+            Iterables.concat(
+                Lists.transform(before.tables(), Table::name),
+                Lists.transform(before.views(), View::name)),
+            RelationName::localName);
+    for (RelationName name : Lists.transform(after.tables(), Table::name)) {
+      List<RelationName> namesakes = earlierNames.get(name.localName());
+      if (!namesakes.isEmpty() && !namesakes.contains(name)) {
+        addName(new Name(name.localName(), null, name.schemaName()), previousLoadVersion);
+      }
+    }
   }
 
   private void recordColumnChanges(Table table, Table successor, long previousLoadVersion) {

@@ -99,6 +99,7 @@ class StoredMetadataTest {
                   List.of(column),
                   name,
                   List.of(new View.Dependency(table, true, table, 1)),
+                  List.of(),
                   null),
               false,
               null));

@@ -475,6 +475,7 @@ class MetadataStoreTest {
             List.of(new Column("id", DataType.BIGINT, true)),
             "TABLE " + dependency,
             List.of(new View.Dependency(source, true, source, 1)),
+            List.of(),
             null),
         true,
         null);

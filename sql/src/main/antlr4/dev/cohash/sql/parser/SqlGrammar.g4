@@ -48,7 +48,7 @@ statement
     | REASSIGN OWNED BY roleList TO role                                           # reassignOwned
     | DROP OWNED BY roleList (CASCADE | RESTRICT)?                                 # dropOwned
     | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionModes               # setTransaction
-    | SET (SESSION | LOCAL)? (TIME ZONE | ROLE | settingName (TO | '='))
+    | SET (SESSION | LOCAL)? (TIME ZONE | ROLE | SCHEMA | settingName (TO | '='))
       settingValue                                                                 # set
     | SHOW (ALL | settingName)                                                     # show
     | RESET (ALL | settingName)                                                    # reset

@@ -276,6 +276,7 @@ public final class CommandBinder {
             columns,
             create.querySql(),
             context.getDependencies(),
+            context.getSystemCatalog().listSchemas(true),
             context.getFunctionContext().session().getInputSettings());
     if (create.temporary()) {
       context

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -258,13 +259,15 @@ final class FromBinder {
 
   static BoundQuery bindViewQuery(StatementContext context, View view) {
     Command command = ScriptParser.parseScript(view.querySql()).getFirst().command();
+    Supplier<BoundQuery> binding =
+        () ->
+            new QueryBinder(context)
+                .bindQuery(((Command.Query) command).query(), Scope.createRoot(view));
     return context
         .getCoercer()
         .applyInputSettings(
             view.inputSettings(),
-            () ->
-                new QueryBinder(context)
-                    .bindQuery(((Command.Query) command).query(), Scope.createRoot(view)));
+            () -> context.getSystemCatalog().applyConstantPath(view.searchPath(), binding));
   }
 
   private Source bindView(View view, int maxColumnCount) {

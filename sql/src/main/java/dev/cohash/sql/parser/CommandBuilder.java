@@ -274,6 +274,10 @@ final class CommandBuilder {
 
   private static Statement buildSet(SqlGrammar.SetContext set) {
     String value = readSettingValue(set.settingName(), set.settingValue());
+    if (set.SCHEMA() != null) {
+      return new Statement.Set(
+          "search_path", value == null ? null : Tokens.quoteName(value), set.LOCAL() != null);
+    }
     if (set.ROLE() != null) {
       return new Statement.Set("role", value, set.LOCAL() != null);
     }

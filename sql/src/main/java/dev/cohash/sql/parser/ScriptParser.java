@@ -3,6 +3,8 @@ package dev.cohash.sql.parser;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Limits;
@@ -150,6 +152,15 @@ public final class ScriptParser {
     return new ParsedStatement(
         Tokens.getSourceText(statement),
         parameterCount,
-        new CommandBuilder().buildCommand(statement));
+        new CommandBuilder().buildCommand(statement),
+        hasUnqualifiedName(statement));
+  }
+
+  /** The traversal is iterative, since a long chain of operators is a deep tree. */
+  private static boolean hasUnqualifiedName(ParserRuleContext statement) {
+    return Iterables.any(
+        Traverser.<ParserRuleContext>forTree(node -> node.getRuleContexts(ParserRuleContext.class))
+            .breadthFirst(statement),
+        node -> node instanceof SqlGrammar.QualifiedNameContext name && name.label().isEmpty());
   }
 }

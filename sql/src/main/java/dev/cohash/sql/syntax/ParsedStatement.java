@@ -7,8 +7,10 @@ import dev.cohash.sql.statement.Statement;
  *
  * @param sql the text of this statement, without the terminating semicolon
  * @param parameterCount the highest {@code n} of its {@code $n} parameters
+ * @param usesSearchPath whether it names a relation without a schema
  */
-public record ParsedStatement(String sql, int parameterCount, Command command) {
+public record ParsedStatement(
+    String sql, int parameterCount, Command command, boolean usesSearchPath) {
   /** What a session must know of a statement before it is bound. */
   public enum Category {
     /** SELECT, EXPLAIN, DECLARE and COPY TO. */

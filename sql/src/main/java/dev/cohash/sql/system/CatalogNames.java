@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Converts between object names and ids, with lookup tables that become array literals. */
 public final class CatalogNames implements ObjectNames {
@@ -58,7 +59,11 @@ public final class CatalogNames implements ObjectNames {
 
   @Override
   public Expression createReference(Expression name, DataType referenceType) {
-    Expression reference = findReference(name, referenceType);
+    Expression reference =
+        findReference(
+            name,
+            referenceType,
+            name instanceof Literal ? catalog::listConstantNames : catalog::listVisibleNames);
     if (name instanceof Literal(_, String text)
         && reference.equals(new Literal(referenceType, null))) {
       Long oid = Longs.tryParse(text);
@@ -77,9 +82,14 @@ public final class CatalogNames implements ObjectNames {
 
   /** Like {@link #createReference}, but NULL if there is no such object. */
   public Expression findReference(Expression name, DataType referenceType) {
+    return findReference(name, referenceType, catalog::listVisibleNames);
+  }
+
+  private Expression findReference(
+      Expression name, DataType referenceType, Supplier<Set<RelationName>> visibility) {
     Map<String, Long> oids = new HashMap<>();
     if (referenceType.equals(PseudoTypes.REGCLASS)) {
-      Set<RelationName> visibleNames = catalog.listVisibleNames();
+      Set<RelationName> visibleNames = visibility.get();
       for (Relation relation : catalog.getRelations()) {
         for (String spelling : getSpellings(relation.name().localName())) {
           getSpellings(relation.name().schemaName())

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the objects of a catalog PostgreSQL's names and ids, and serves the system tables. */
 public final class SystemCatalog {
@@ -47,6 +48,9 @@ public final class SystemCatalog {
   private final BindContext session;
   private final Supplier<Authorizer> authorizer;
   private final Supplier<List<String>> searchPath = Suppliers.memoize(() -> listSchemas(true));
+
+  /** The search path of the view that is being bound. */
+  private @Nullable List<String> constantPath;
 
   public SystemCatalog(BindContext session) {
     this.session = session;
@@ -110,10 +114,28 @@ public final class SystemCatalog {
 
   /** Returns the relations that the search path finds by their local names. */
   public Set<RelationName> listVisibleNames() {
+    return listVisibleNames(searchPath.get());
+  }
+
+  /** Like {@link #listVisibleNames()}, for a regclass constant. */
+  Set<RelationName> listConstantNames() {
+    return listVisibleNames(constantPath == null ? searchPath.get() : constantPath);
+  }
+
+  /** Runs {@code binding}, which reads regclass constants on the path {@code schemaNames}. */
+  public <T> T applyConstantPath(List<String> schemaNames, Supplier<T> binding) {
+    List<String> outerPath = constantPath;
+    constantPath = schemaNames;
+    T result = binding.get();
+    constantPath = outerPath;
+    return result;
+  }
+
+  private Set<RelationName> listVisibleNames(List<String> schemaNames) {
     ListMultimap<String, RelationName> namesBySchema =
         Multimaps.index(Lists.transform(getRelations(), Relation::name), RelationName::schemaName);
     Map<String, RelationName> visibleNames = new HashMap<>();
-    for (String schemaName : searchPath.get()) {
+    for (String schemaName : schemaNames) {
       namesBySchema
           .get(schemaName)
           .forEach(name -> visibleNames.putIfAbsent(name.localName(), name));
