@@ -18,6 +18,17 @@ and queries read the first, so a replaced node scanned nothing and its partner t
 | Coordinators' zones | Polled, for monitoring only | Storing them in Raft. Nothing is decided by them. |
 | A cell within one zone | `CellMixer` swaps nodes between cells | Partitions across cells, which would break the query tree's locality |
 
+**A bug,** found by a model that tested independently: a rack was identified by its zone and name from the start, so the first node of a rack to get a zone
+counted as a second rack, and batches were acknowledged within one. Zones now tell racks apart only once every node has one.
+
+The same simulation of 2,000 nodes in racks of 40, before (095798ba) and with labels:
+
+| After | Partitions in one rack | Scans of the busiest node | Replicas copied |
+|---|---|---|---|
+| A rack is lost, rebuilt and returns | 160, now 0 | 3, now 2 | 440, now 640 |
+| 10% more nodes | 0 | 3, now 2 | 600 in both |
+| 400 nodes are replaced in turn | 0 | 4, now 2; 326 nodes scanned nothing, now none | 3,200 in both |
+
 ## Even scans
 
 Reordering a partition's replicas copies nothing, so `ScanBalancer` does that first, along alternating paths. It cannot help a group of nodes that has

@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,12 +29,11 @@ public final class FailureDomains {
     RACK,
     HOST;
 
-    /** Returns an empty name if {@code node} has no label at this level. */
-    String getDomain(NodeInfo node) {
-      Location location = node.location();
+    /** Returns an empty label if {@code node} has none at this level. */
+    String getLabel(NodeInfo node) {
       return switch (this) {
-        case ZONE -> location.zone();
-        case RACK -> location.rack().isEmpty() ? "" : location.zone() + "/" + location.rack();
+        case ZONE -> node.location().zone();
+        case RACK -> node.location().rack();
         case HOST -> node.host();
       };
     }
@@ -55,17 +52,22 @@ public final class FailureDomains {
   private final Map<Level, Integer> domainCounts = new EnumMap<>(Level.class);
 
   private final Level widestLevel;
+  private final boolean hasZones;
 
   /** {@code activeNodeIds} are those of {@code nodes} that are not being decommissioned. */
   public FailureDomains(Map<Integer, NodeInfo> nodes, Set<Integer> activeNodeIds) {
     this.nodes = new HashMap<>(nodes);
+    List<NodeInfo> activeNodes =
+        activeNodeIds.stream().map(id -> requireNonNull(this.nodes.get(id))).toList();
+    hasZones = activeNodes.stream().noneMatch(node -> node.location().zone().isEmpty());
     for (Level level : Level.values()) {
-      Set<String> domains = new HashSet<>();
-      activeNodeIds.forEach(id -> domains.add(level.getDomain(requireNonNull(nodes.get(id)))));
-      if (domains.size() > 1 && !domains.contains("")) {
-        domainCounts.put(level, domains.size());
+      if (activeNodes.stream().noneMatch(node -> level.getLabel(node).isEmpty())) {
+        domainCounts.put(
+            level,
+            (int) activeNodes.stream().map(node -> getDomain(level, node)).distinct().count());
       }
     }
+    domainCounts.values().removeIf(count -> count < 2);
     widestLevel = domainCounts.keySet().stream().findFirst().orElse(Level.HOST);
   }
 
@@ -105,7 +107,7 @@ public final class FailureDomains {
   /** Fails with 55000 if {@code node} lacks a label that counts, which would then stop counting. */
   public void checkLabels(NodeInfo node) {
     for (Level level : domainCounts.keySet()) {
-      if (level != Level.HOST && level.getDomain(node).isEmpty()) {
+      if (level != Level.HOST && level.getLabel(node).isEmpty()) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "node %d was started without --%s, but the cluster places replicas by %s"
@@ -134,7 +136,7 @@ public final class FailureDomains {
 
   /** Returns the zone of a node if zones count, else its rack if racks do, else its host. */
   String getWidestDomain(int nodeId) {
-    return widestLevel.getDomain(requireNonNull(nodes.get(nodeId)));
+    return getDomain(widestLevel, requireNonNull(nodes.get(nodeId))).toString();
   }
 
   /** Returns how many zones or racks the constraint applies to; 1 if there is no constraint. */
@@ -142,19 +144,32 @@ public final class FailureDomains {
     return widestLevel == Level.HOST ? 1 : requireNonNull(domainCounts.get(widestLevel));
   }
 
+  /**
+   * Returns a value that is equal for the nodes of one domain. Zones may reuse a rack's name, but
+   * tell racks apart only once every node has one: until then, one rack has nodes with and without.
+   */
+  private Object getDomain(Level level, NodeInfo node) {
+    return level == Level.RACK && hasZones ? node.location() : level.getLabel(node);
+  }
+
   private int countDomains(Level level, Collection<Integer> nodeIds) {
-    List<String> domains = new ArrayList<>(MAX_COUNTED_DOMAIN_COUNT);
+    List<Object> domains = new ArrayList<>(MAX_COUNTED_DOMAIN_COUNT);
     for (int nodeId : nodeIds) {
       NodeInfo node = nodes.get(nodeId);
-      String domain = node == null ? "" : level.getDomain(node);
-      if (!domain.isEmpty() && !domains.contains(domain)) {
-        domains.add(domain);
+      if (node != null && isLocated(level, node) && !domains.contains(getDomain(level, node))) {
+        domains.add(getDomain(level, node));
         if (domains.size() == MAX_COUNTED_DOMAIN_COUNT) {
           break;
         }
       }
     }
     return domains.size();
+  }
+
+  /** Only a node that is being decommissioned can lack a label that counts. */
+  private boolean isLocated(Level level, NodeInfo node) {
+    return !level.getLabel(node).isEmpty()
+        && !(level == Level.RACK && hasZones && node.location().zone().isEmpty());
   }
 
   private static List<Integer> appendId(Collection<Integer> nodeIds, int addedId) {

@@ -24,6 +24,8 @@ record ScanBalancer(
     boolean hasChanged;
     do {
       List<Integer> nodeIds = new ArrayList<>(condition.availableNodeIds());
+      long minCost = nodeIds.stream().mapToLong(id -> computeScanCost(id, 1)).min().orElse(0);
+      nodeIds.removeIf(id -> computeScanCost(id, 0) <= minCost);
       nodeIds.sort(Comparator.comparingLong(id -> -computeScanCost(id, 0)));
       // A search that failed from a busier node would fail again, so a pass visits each node once.
       Set<Integer> visitedIds = new HashSet<>();

@@ -47,7 +47,7 @@ class BacklogTest {
     substituteId = cluster.getState().staging().getBacklogHolderIds(0).getLast();
   }
 
-  /** {@code -Dbacklog.batches=20160} is a week with a batch every 30 s. */
+  /** {@code -Dbacklog.batches=N} sets the length. The checker's memory grows with its square. */
   @Test
   void metadataDoesNotGrowWithTheOutage() {
     for (int count = 0; count < Integer.getInteger("backlog.batches", 1_000); count++) {

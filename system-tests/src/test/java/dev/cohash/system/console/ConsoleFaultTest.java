@@ -147,6 +147,7 @@ class ConsoleFaultTest {
       page.findElement("#cluster-tab").click();
 
       page.awaitText("#summary", "no quorum");
+      page.awaitText("#summary", "Unreachable: coordinator 1 (127.0.0.1), coordinator 2");
     } finally {
       cluster.resumeProcesses(otherIds);
     }

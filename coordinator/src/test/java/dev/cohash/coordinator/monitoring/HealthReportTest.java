@@ -1,0 +1,65 @@
+package dev.cohash.coordinator.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.coordinator.monitoring.CoordinatorPoller.CoordinatorStatus;
+import dev.cohash.metadata.cluster.ClusterHealth;
+import dev.cohash.metadata.cluster.ClusterHealth.NodeStatus;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.cluster.Location;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HealthReportTest {
+  /** Each character is the zone of one process: upper case if it is down, and "-" for none. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          abcabc | abc   | 0 |
+          abcabC | abc   | 0 |
+          abc    | aabbc | 0 |
+          abc    | ab-   | 0 | 1 of the processes were started without --zone
+          abc    | abc   | 3 | without zone b, 3 of 8 partitions would have no current replica
+          abc    | abb   | 0 | without zone b, 1 of 3 coordinators would remain, which is no majority
+          abc    | abC   | 0 | without zone a, 1 of 3 coordinators would remain, which is no majority
+          abccc  | abc   | 0 | without zone c, 2 of 5 nodes would remain, but a load needs half of them
+          aabb   | abc   | 0 | without zone a, one zone of nodes would remain, but a load needs two
+          """)
+  void namesTheRiskOfLosingAZone(
+      String nodeZones, String coordinatorZones, int singleZoneCount, String expected) {
+    List<NodeStatus> nodes = new ArrayList<>();
+    nodeZones
+        .chars()
+        .forEach(
+            zone ->
+                nodes.add(
+                    new NodeStatus(
+                        nodes.size(), parseZone(zone), !Character.isUpperCase(zone), 1, 1)));
+    List<CoordinatorStatus> coordinators =
+        coordinatorZones
+            .chars()
+            .mapToObj(
+                zone ->
+                    new CoordinatorStatus(
+                        Address.createLoopback(1), parseZone(zone), !Character.isUpperCase(zone)))
+            .toList();
+    ClusterHealth health =
+        new ClusterHealth(
+            true, 1, nodes, 8, 8, 0, Map.of("b", singleZoneCount), List.of(), Set.of());
+
+    assertThat(new HealthReport(health, coordinators).findZoneLossRisk().orElse(null))
+        .isEqualTo(expected);
+  }
+
+  private static Location parseZone(int zone) {
+    return zone == '-'
+        ? Location.NONE
+        : new Location(Character.toString(Character.toLowerCase(zone)), "");
+  }
+}
