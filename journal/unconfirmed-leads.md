@@ -6,5 +6,4 @@ Models that tested independently saw these once, or inferred them from the code.
 |---|---|
 | `IN` over grouped extremes gets `54000` at a 90% sample with 900 MiB heaps | Once |
 | Four batches with schema changes that 0.2.0 stored get `23505`, `42P01` or `42P07` when they are resent | Once each |
-| `RESTORE`, repeated at once after a damaged file was repaired, returned the earlier `58030` | Once; it succeeded 8 s later |
 | In `FormatCompatibilityTest`, a coordinator of the format 2 cluster exited when all processes were restarted after a kill | Once, at a load average above 100 and without a network namespace. Its log was not kept, so a port conflict is not ruled out. |

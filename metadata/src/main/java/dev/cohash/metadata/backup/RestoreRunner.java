@@ -50,7 +50,7 @@ public record RestoreRunner(MaintenanceContext context) {
         }
         checkNodes(
             inventory,
-            indexFile,
+            new CheckBackup(indexFile.toString(), false),
             "Nothing was restored. Every node must see the backup at that path.");
         commitMetadata(metadata.snapshot(), indexFile);
       }
@@ -88,7 +88,8 @@ public record RestoreRunner(MaintenanceContext context) {
 
   /** Does not wait for a node that is down, if the others have its partitions. */
   private void awaitReplicas(Path indexFile) {
-    while (true) {
+    // The operator may have removed the cause of the failures that an earlier statement reported.
+    for (boolean isFirstPoll = true; ; isFirstPoll = false) {
       ReplicaInventory inventory = context.inventorySupplier().get();
       ClusterHealth health = inventory.computeHealth(true);
       if (health.getUnavailablePartitionCount() == 0
@@ -99,16 +100,16 @@ public record RestoreRunner(MaintenanceContext context) {
       }
       checkNodes(
           inventory,
-          indexFile,
+          new CheckBackup(indexFile.toString(), isFirstPoll),
           "The nodes keep trying. Remove the cause, and repeat the restore to wait for them.");
       context.pauseFor(Duration.ofMillis(200 + inventory.reports().size()));
     }
   }
 
-  private void checkNodes(ReplicaInventory inventory, Path indexFile, String hint) {
+  private void checkNodes(ReplicaInventory inventory, CheckBackup request, String hint) {
     Maps.toMap(
             inventory.reports().keySet(),
-            nodeId -> context.sendRequest(nodeId, new CheckBackup(indexFile.toString())))
+            nodeId -> context.sendRequest(nodeId, request))
         .forEach(
             (nodeId, response) -> {
               try {

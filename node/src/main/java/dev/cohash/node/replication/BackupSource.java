@@ -24,10 +24,13 @@ final class BackupSource {
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(1).softValues().build();
 
   /** By partition index, for as long as the replica is not current. */
-  private final Map<Integer, String> failures = new ConcurrentHashMap<>();
+  private volatile Map<Integer, String> failures = new ConcurrentHashMap<>();
 
   Acknowledgement checkBackup(CheckBackup request) {
     var _ = readIndex(request.indexFile());
+    if (request.forgetsFailures()) {
+      failures = new ConcurrentHashMap<>();
+    }
     failures.entrySet().stream()
         .findFirst()
         .ifPresent(
@@ -55,14 +58,15 @@ final class BackupSource {
       PartitionBackup partition,
       ReplicaStorage storage,
       IntPredicate isTableDropped) {
+    Map<Integer, String> attemptFailures = failures;
     Path directory = Path.of(indexFile).resolveSibling(BackupIndex.DATA_DIRECTORY_NAME);
     try (ReplicaStorage.Writer<byte[]> writer =
         storage.beginRestore(partition.partitionIndex(), isTableDropped)) {
       partition.pieces().forEach(piece -> copyPiece(directory, piece, writer));
       writer.finishWrite();
-      failures.remove(partition.partitionIndex());
+      attemptFailures.remove(partition.partitionIndex());
     } catch (RuntimeException exception) {
-      failures.put(partition.partitionIndex(), String.valueOf(exception.getMessage()));
+      attemptFailures.put(partition.partitionIndex(), String.valueOf(exception.getMessage()));
       throw exception;
     }
   }

@@ -1,5 +1,6 @@
 package dev.cohash.system.promise;
 
+import java.util.Comparator;
 import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
@@ -212,6 +213,32 @@ class BackupTest {
   private static String formatOrderInsert(int firstId, int count) {
     return "INSERT INTO orders SELECT i, CASE WHEN i %% 10 = 0 THEN 7 ELSE 1 + i %% 1000 END, i FROM generate_series(%d, %d) i"
         .formatted(firstId, firstId + count - 1);
+  }
+
+  @Test
+  void restoreSucceedsAtOnceAfterADamagedFileIsRepaired() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory.resolve("source"), 2, PARTITION_COUNT);
+        Connection connection = cluster.openConnection()) {
+      execute(connection, "CREATE TABLE sales AS SELECT generate_series(1, 1000) AS id");
+      writeBackup(cluster);
+    }
+    Path file;
+    try (Stream<Path> files = Files.list(getBackupDirectory().resolve("data"))) {
+      file = files.max(Comparator.comparingLong(path -> path.toFile().length())).orElseThrow();
+    }
+    byte[] intactBytes = Files.readAllBytes(file);
+    String restoreSql = "RESTORE FROM '%s'".formatted(getBackupDirectory());
+
+    try (TestCluster cluster = TestCluster.start(directory.resolve("target"), 2, PARTITION_COUNT);
+        Connection connection = cluster.openConnection()) {
+      Files.write(file, new byte[intactBytes.length]);
+      assertSqlState("58030", () -> execute(connection, restoreSql));
+      Files.write(file, intactBytes);
+
+      execute(connection, restoreSql);
+
+      assertThat(queryColumn(connection, "SELECT count(*) FROM sales")).containsExactly("1000");
+    }
   }
 
   private Backup writeBackup(TestCluster cluster) {
