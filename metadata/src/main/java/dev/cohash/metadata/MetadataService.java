@@ -136,7 +136,7 @@ public final class MetadataService implements AutoCloseable {
     boolean isLinearizable = confirmState(timeout);
     MetadataState state = store.getState();
     state.checkPlaced();
-    return new StateRead(state.toClusterState(), isLinearizable, state.countIncompletePartitions());
+    return new StateRead(createClusterState(state, state.catalog(), state.manifest()), isLinearizable, state.countIncompletePartitions());
   }
 
   /**
@@ -165,7 +165,7 @@ public final class MetadataService implements AutoCloseable {
                       .handle((_, failure) -> failure == null));
     }
     return new StateRead(
-        new ClusterState(catalog, manifest, state.placement(), state.membership().nodes()),
+        createClusterState(state, catalog, manifest),
         isLinearizable,
         state.countIncompletePartitions());
   }
@@ -189,7 +189,8 @@ public final class MetadataService implements AutoCloseable {
 
   /** Returns the last known state without blocking. Its placement may be unassigned. */
   public ClusterState getLastKnownState() {
-    return store.getState().toClusterState();
+    MetadataState state = store.getState();
+    return createClusterState(state, state.catalog(), state.manifest());
   }
 
   /**
@@ -198,11 +199,7 @@ public final class MetadataService implements AutoCloseable {
    */
   public ClusterState getStateAtVersion(long loadVersion) {
     MetadataState state = store.getState();
-    return new ClusterState(
-        state.getCatalog(loadVersion),
-        store.getManifest(loadVersion),
-        state.placement(),
-        state.membership().nodes());
+    return createClusterState(state, state.getCatalog(loadVersion), store.getManifest(loadVersion));
   }
 
   /**
@@ -531,6 +528,10 @@ public final class MetadataService implements AutoCloseable {
    */
   private void announceChange() {
     Futures.awaitResult(publisher.announceLatestVersion().exceptionally(_ -> null));
+  }
+
+  private ClusterState createClusterState(MetadataState state, Catalog catalog, Manifest manifest) {
+    return new ClusterState(catalog, manifest, state.placement(), synchronizer.resolveNodes(state));
   }
 
   private ReplicaInventory pollInventory() {

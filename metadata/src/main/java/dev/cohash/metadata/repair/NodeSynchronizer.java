@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's side of the node protocol: it registers nodes, serves their assignments and polls
- * their reports. Confined to the event loop, except {@link #isLogTrusted} and {@link #confirmLog}.
+ * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog} and {@link #resolveNodes}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
@@ -57,6 +57,7 @@ public final class NodeSynchronizer {
   private final CoalescedTask<MetadataState> latestState;
   private final CoalescedTask<ReplicaInventory> inventory;
   private final Map<Integer, Long> storedLoadVersions = new HashMap<>();
+  private final PendingRegistrations pendingRegistrations = new PendingRegistrations();
   private @Nullable AssignmentIndex assignmentIndex;
 
   public NodeSynchronizer(Consensus consensus, Transport transport) {
@@ -81,6 +82,11 @@ public final class NodeSynchronizer {
   /** Records that the local state includes the logs of a majority of verified coordinators. */
   public void confirmLog() {
     rollbackDetector.confirmLog();
+  }
+
+  /** Returns the nodes of {@code state}, with the new addresses that no quorum has logged yet. */
+  public Map<Integer, NodeInfo> resolveNodes(MetadataState state) {
+    return pendingRegistrations.resolveNodes(state.membership());
   }
 
   /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
@@ -264,6 +270,12 @@ public final class NodeSynchronizer {
       return consensus
           .submitCommand(
               new Command.RegisterNode(request.node(), request.processId()), CONSENSUS_TIMEOUT)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null && request.version().hasPlacement()) {
+                  pendingRegistrations.addNode(request.node(), state.membership());
+                }
+              })
           .thenCompose(_ -> latestState.requestRun());
     }
     if (state.revision() < request.minRevision()

@@ -164,10 +164,6 @@ public record MetadataState(
     return Maps.filterKeys(losses, index -> index != PartitionEntry.REPLICATED_PARTITION_INDEX);
   }
 
-  public ClusterState toClusterState() {
-    return new ClusterState(catalog, manifest, placement, membership.nodes());
-  }
-
   /** Fails with 55000 if this log is known to lack acknowledged commands. */
   public void checkNoRollback() {
     if (rollback != null) {
