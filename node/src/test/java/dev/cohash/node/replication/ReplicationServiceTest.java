@@ -202,7 +202,7 @@ class ReplicationServiceTest {
 
     assertThatCode(() -> fixture.sendRequest(transports[1], new CheckRestoreEnded(0)))
         .doesNotThrowAnyException();
-    assertThatThrownBy(() -> fixture.sendRequest(transports[1], new CheckBackup(indexFile)))
+    assertThatThrownBy(() -> fixture.sendRequest(transports[1], new CheckBackup(indexFile, false)))
         .hasMessageContaining("cannot restore partition 0");
   }
 
@@ -216,7 +216,7 @@ class ReplicationServiceTest {
     startNode(1);
 
     assertReplicaVersion(1, 1);
-    assertThatCode(() -> fixture.sendRequest(transports[1], new CheckBackup(indexFile)))
+    assertThatCode(() -> fixture.sendRequest(transports[1], new CheckBackup(indexFile, false)))
         .doesNotThrowAnyException();
   }
 
