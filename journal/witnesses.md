@@ -69,4 +69,5 @@ once a majority has stored a version. A log of formats 1 to 3 has no witnesses e
 ## What remains
 
 A node that is rolled back together with the coordinators is a false witness. If all disks return to one moment, no rule can notice.
+So is a node that an operator gave up: a model, testing independently, had three of five confirm a copy from before `ACCEPT METADATA`. No running disk has evidence then, so the notice and the runbook say to delete such copies.
 A change of the membership that an earlier release made was not witnessed, so a copy from before it is protected only as far as the old nodes heard of it.

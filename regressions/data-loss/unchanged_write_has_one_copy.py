@@ -3,7 +3,8 @@
 A transaction commits while one of two nodes is destroyed, and so is not acknowledged. Idempotent statements then repeat
 its parts, and find nothing to do.
 
-Expected: none is acknowledged while only one node exists, and all are once an empty node has taken the lost one's id.
+Expected: none is acknowledged while only one node exists, even if it is down.
+All are once an empty node has taken the lost one's id.
 --control only restarts the node.
 """
 
@@ -26,7 +27,7 @@ RETRIES = [
     "CREATE TABLE IF NOT EXISTS totals AS SELECT 1 AS id",
 ]
 
-with ThreadPoolExecutor(len(RETRIES) + 1) as executor, start_cluster(2, 4) as cluster:
+with ThreadPoolExecutor(len(RETRIES) + 2) as executor, start_cluster(2, 4) as cluster:
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE sales (id integer PRIMARY KEY, amount integer) DISTRIBUTED BY (id)")
     connection.execute("CREATE TABLE returns (id integer PRIMARY KEY) DISTRIBUTED BY (id)")
@@ -53,7 +54,10 @@ with ThreadPoolExecutor(len(RETRIES) + 1) as executor, start_cluster(2, 4) as cl
 
     retries = {sql: executor.submit(cluster.open_connection().execute, sql) for sql in RETRIES}
     wait(retries.values(), timeout=5)
+    cluster.kill_process(slow_node)
+    retries["without any node"] = executor.submit(cluster.open_connection().execute, RETRIES[-1])
+    wait(retries.values(), timeout=3)
     early_statements = [sql for sql, retry in retries.items() if retry.done() and retry.exception() is None]
-    cluster.start_process(lost_node)
+    cluster.start_process(lost_node, slow_node)
     failures = {sql: retry.exception() for sql, retry in retries.items() if retry.exception()}
 report_result(not early_statements and not failures, f"acknowledged with one copy: {early_statements}; {failures=}")

@@ -221,7 +221,7 @@ class DivergedLogTest {
 
     assertThat(cluster.getCoordinator(1).acceptMetadata())
         .containsExactly(
-            "accepted load version 1 as the latest, with 2 running nodes, 2 of them empty; absent nodes: []");
+            "accepted load version 1 as the latest, with 2 running nodes, 2 of them empty");
     cluster.awaitReady();
     assertThat(cluster.getCoordinator(2).acceptMetadata())
         .containsExactly("the nodes have confirmed the metadata; nothing changed");

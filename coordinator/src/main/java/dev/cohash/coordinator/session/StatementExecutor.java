@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import java.util.Set;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
@@ -363,6 +364,7 @@ final class StatementExecutor {
       List<String> skipNotices = transaction.changeCatalog(create.table(), state);
       sendNotices(create.notices(), skipNotices);
       if (!skipNotices.isEmpty()) {
+        state.catalog().findTable(name).ifPresent(found -> transaction.requireDurability(Set.of(found.id()), state.getLoadVersion()));
         return new Command("CREATE TABLE AS");
       }
       table = transaction.getCreatedTable();

@@ -270,8 +270,7 @@ public final class Transaction {
     hasObservedState |= query.readsUserTable();
     Set<Integer> tableIds = ScannedTables.listTableIds(query.root());
     schemaChanges.recordRead(tableIds, catalog, latestVersion);
-    readTableIds.addAll(tableIds);
-    lastReadVersion = Math.max(lastReadVersion, latestVersion);
+    requireDurability(tableIds, latestVersion);
     if (activeWriteVersion != null && query.readsUserTable()) {
       hasWriteReadTables = true;
       for (int tableId : tableIds) {
@@ -281,6 +280,12 @@ public final class Transaction {
       tableIds.forEach(schemaChanges::recordQuery);
     }
     return batch == null ? query : batch.applyWrites(query, catalog);
+  }
+
+  /** Makes the commit wait until the tables' rows at {@code loadVersion} are on two nodes. */
+  public void requireDurability(Set<Integer> tableIds, long loadVersion) {
+    readTableIds.addAll(tableIds);
+    lastReadVersion = Math.max(lastReadVersion, loadVersion);
   }
 
   /** Returns the batch for a statement that writes rows of {@code target}. */

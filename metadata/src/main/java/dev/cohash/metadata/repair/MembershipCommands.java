@@ -1,5 +1,6 @@
 package dev.cohash.metadata.repair;
 
+import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
@@ -87,13 +88,18 @@ public record MembershipCommands(
           "a node or a coordinator stopped, or the membership changed, during ACCEPT METADATA",
           "Repeat the statement.");
     }
-    return logNotice(
-        "accepted load version %d as the latest, with %d running nodes, %d of them empty; absent nodes: %s"
-            .formatted(
-                state.getLoadVersion(),
-                nodeIds.size(),
-                emptyProcessIds.size(),
-                Sets.difference(witnesses.listAllNodeIds(), nodeIds)));
+    List<String> notices = new ArrayList<>();
+    notices.add(
+        "accepted load version %d as the latest, with %d running nodes, %d of them empty"
+            .formatted(state.getLoadVersion(), nodeIds.size(), emptyProcessIds.size()));
+    Set<Integer> absentIds = Sets.difference(witnesses.listAllNodeIds(), nodeIds);
+    if (!absentIds.isEmpty()) {
+      notices.add(
+          "nodes %s do not know of this, and could confirm an earlier copy of a coordinator's directory; delete such copies"
+              .formatted(absentIds));
+    }
+    notices.forEach(MembershipCommands::logNotice);
+    return List.copyOf(notices);
   }
 
   private void checkNoLaterVersion(ReplicaInventory inventory) {
