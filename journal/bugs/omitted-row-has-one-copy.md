@@ -21,6 +21,6 @@ A delta of which no node is reachable blocks only the writes that wrote or read 
 | Withhold every version until it has two copies | Every small batch would need a second log entry, and key checks read withheld versions anyway. |
 
 - **Found on the way.** For the replicated tables, the confirmation asked only the holders, while `HolderPlanner` counted every node that had applied the delta, and so added none. A retry now asks all nodes.
-- **Found by** a model, testing the fix: a skipped `CREATE TABLE IF NOT EXISTS ... AS` ran no query, and so succeeded while the only copy was down. It now counts as a read of that table.
+- **Found by** a model, testing the fix: a skipped `CREATE TABLE IF NOT EXISTS ... AS` ran no query, and so succeeded while the only copy was down. It now counts as a read of that table, and so does `TRUNCATE`.
 - **Cost.** In a cluster of two nodes that loses one within a second of a batch, a write that stores nothing gets `40001` on a coordinator that did not acknowledge that batch.
 - **Tests.** `omitted_row_has_one_copy.py`, `unchanged_write_has_one_copy.py`, and `EarlierBatchCopyTest`.

@@ -136,7 +136,10 @@ public final class MetadataService implements AutoCloseable {
     boolean isLinearizable = confirmState(timeout);
     MetadataState state = store.getState();
     state.checkPlaced();
-    return new StateRead(createClusterState(state, state.catalog(), state.manifest()), isLinearizable, state.countIncompletePartitions());
+    return new StateRead(
+        createClusterState(state, state.catalog(), state.manifest()),
+        isLinearizable,
+        state.countIncompletePartitions());
   }
 
   /**

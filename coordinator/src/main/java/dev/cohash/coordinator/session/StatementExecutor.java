@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import java.util.Set;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
@@ -46,6 +45,7 @@ import dev.cohash.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -364,7 +364,11 @@ final class StatementExecutor {
       List<String> skipNotices = transaction.changeCatalog(create.table(), state);
       sendNotices(create.notices(), skipNotices);
       if (!skipNotices.isEmpty()) {
-        state.catalog().findTable(name).ifPresent(found -> transaction.requireDurability(Set.of(found.id()), state.getLoadVersion()));
+        state
+            .catalog()
+            .findTable(name)
+            .ifPresent(
+                found -> transaction.requireDurability(Set.of(found.id()), state.getLoadVersion()));
         return new Command("CREATE TABLE AS");
       }
       table = transaction.getCreatedTable();

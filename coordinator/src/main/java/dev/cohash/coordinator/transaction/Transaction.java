@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -346,6 +347,8 @@ public final class Transaction {
 
   public void truncateTables(List<Table> tables, long readVersion) {
     schemaChanges.recordRemovals(tables, readVersion);
+    // A truncation has no delta for a partition that an earlier batch has emptied.
+    requireDurability(tables.stream().map(Table::id).collect(Collectors.toSet()), readVersion);
     tables.forEach(getBatch()::truncateTable);
   }
 

@@ -107,9 +107,7 @@ public record RestoreRunner(MaintenanceContext context) {
   }
 
   private void checkNodes(ReplicaInventory inventory, CheckBackup request, String hint) {
-    Maps.toMap(
-            inventory.reports().keySet(),
-            nodeId -> context.sendRequest(nodeId, request))
+    Maps.toMap(inventory.reports().keySet(), nodeId -> context.sendRequest(nodeId, request))
         .forEach(
             (nodeId, response) -> {
               try {

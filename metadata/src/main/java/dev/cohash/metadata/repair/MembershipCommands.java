@@ -1,6 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import java.util.ArrayList;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
@@ -12,6 +11,7 @@ import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's side of the node protocol: it registers nodes, serves their assignments and polls
- * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog} and {@link #resolveNodes}.
+ * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog} and
+ * {@link #resolveNodes}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {

@@ -10,7 +10,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.cluster.PartitionLoss;
-import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
 import java.util.Map;

@@ -8,4 +8,5 @@ import dev.cohash.rpc.Request;
  *
  * @param forgetsFailures whether the node first forgets the attempts that have started so far
  */
-public record CheckBackup(String indexFile, boolean forgetsFailures) implements Request<Acknowledgement> {}
+public record CheckBackup(String indexFile, boolean forgetsFailures)
+    implements Request<Acknowledgement> {}

@@ -1,6 +1,5 @@
 package dev.cohash.system.promise;
 
-import java.util.Comparator;
 import static dev.cohash.system.Sql.assertSqlState;
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
@@ -20,6 +19,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
