@@ -178,6 +178,11 @@ public final class MetadataService implements AutoCloseable {
     Futures.awaitResult(publisher.publishVersion(loadVersion));
   }
 
+  /** See {@link RatisConsensus#isRunning}. */
+  public boolean isConsensusRunning() {
+    return consensus.isRunning();
+  }
+
   public ReadConfirmer getReadConfirmer() {
     return new ReadConfirmer(store, publisher);
   }

@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.monitoring;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Request;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** Finds which coordinators respond, and where they are. Thread-safe. */
 public final class CoordinatorPoller {
@@ -24,12 +27,12 @@ public final class CoordinatorPoller {
   private final List<Address> addresses;
   private final Map<Address, Location> lastLocations = new ConcurrentHashMap<>();
 
-  /** Also answers the polls of all coordinators, with {@code localLocation}. */
-  public CoordinatorPoller(Transport transport, List<Address> addresses, Location localLocation) {
+  /** Also answers the polls of all coordinators, with {@code localLocation}. It refuses them unless {@code isConsensusRunning}, because this process then counts toward no quorum. */
+  public CoordinatorPoller(Transport transport, List<Address> addresses, Location localLocation, BooleanSupplier isConsensusRunning) {
     this.transport = transport;
     this.addresses = addresses;
     transport.registerRequestHandler(
-        ReadLocation.class, _ -> CompletableFuture.completedFuture(localLocation));
+        ReadLocation.class, _ -> isConsensusRunning.getAsBoolean() ? CompletableFuture.completedFuture(localLocation) : CompletableFuture.failedFuture(new SqlException(SqlState.CANNOT_CONNECT_NOW, "the Raft server has stopped")));
   }
 
   /** Returns the status of each coordinator, in order of id. Never fails. */

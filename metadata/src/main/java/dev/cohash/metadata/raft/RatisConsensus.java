@@ -140,6 +140,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return !isClosed && log.findLeaderIndex().orElse(-1) == config.coordinatorIndex();
   }
 
+  /** Returns false once the Raft server has closed, as it does after a failed write of its log. */
+  public boolean isRunning() {
+    return log.isRunning();
+  }
+
   /** Takes a snapshot and purges the log that it covers. Blocks. */
   public void takeSnapshot() {
     log.takeSnapshot();

@@ -86,7 +86,7 @@ final class RatisLog implements AutoCloseable {
                             recoveryGuard,
                             historyGuard,
                             stateMachine.getDirectory(),
-                            new ReentrantLock(true))))
+                            new ReentrantLock(true), new LogStallDetector())))
             .build();
     try {
       server.start();
@@ -118,9 +118,13 @@ final class RatisLog implements AutoCloseable {
     return guard;
   }
 
+  boolean isRunning() {
+    return division.getInfo().isAlive();
+  }
+
   OptionalInt findLeaderIndex() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return leaderId == null || !division.getInfo().isAlive()
+    return leaderId == null || !isRunning()
         ? OptionalInt.empty()
         : OptionalInt.of(TransportRpc.getCoordinatorIndex(leaderId));
   }

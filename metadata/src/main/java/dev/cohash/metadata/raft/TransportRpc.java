@@ -45,7 +45,8 @@ record TransportRpc(
     RecoveryGuard guard,
     HistoryGuard historyGuard,
     RaftDirectory directory,
-    Lock callLock)
+    Lock callLock,
+    LogStallDetector stallDetector)
     implements RaftServerRpc {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -79,6 +80,10 @@ record TransportRpc(
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    // Ratis commits only what the leader has synced, and its heartbeats prevent an election.
+    if (stallDetector.detectStall(getDivision().getRaftLog())) {
+      throw new CallFailedException("the sync of this leader's log has stalled");
+    }
     return AppendEntriesReplyProto.parseFrom(
         sendCall(Op.APPEND_ENTRIES, request.getServerRequest(), request));
   }

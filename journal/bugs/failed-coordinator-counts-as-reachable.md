@@ -1,0 +1,8 @@
+# Monitoring counted a coordinator that had left the quorum
+
+- **Found by** a model, testing independently.
+- **Cause.** After [a failed write of its log](full-leader-blocks-writes.md), a coordinator closes its Raft server but still answered the health poll.
+  `cohash.cluster` showed three of three coordinators and a survivable zone loss. The only sign was a log line, which a full disk may not take.
+- **Fix.** Such a coordinator refuses the poll, so the existing views, metrics and alerts show it.
+- **Test.** `regressions/operations/failed_coordinator_counts_as_reachable.py`
+- **Not tested.** By the code, a coordinator with another cluster's disk, a diverged log or a hanging disk still answers the poll.
