@@ -56,7 +56,7 @@ With [types](estimate-types.md), such a value is NULL beside its bounds. These t
 
 ## Tests of the automatic recovery that [witnesses](witnesses.md) replaced
 
-The author of the change wrote this section.
+The author of the change wrote the first table.
 
 | Test | Change | Why it is as strict |
 |---|---|---|
@@ -64,6 +64,21 @@ The author of the change wrote this section.
 | `DivergedLogTest`: the two restarts with half or all of the disks wiped | They assert that the log is not confirmed, and then recover with `acceptMetadata` | The recovery that they required is the bug of `rolled_back_disk_is_exact_after_wipe.py`. The final assertions remain. |
 | `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Only the case of the undetected copy remains | Every copy is now undetected. |
 | `ReplacedDirectoryTest`, `CopyDetectorTest` | Replaced by `WitnessTest` and `RestoredLogSimulationTest` | One node of two no longer confirms any log. Three of four now confirm a copy, which the simulation shows to be safe. |
+
+Another model then reviewed every test of restores, acknowledgements, placement or Raft that changed after 095798ba. It read the diffs,
+and compared the scripts' syntax trees. No seed, timeout or workload of an existing case was relaxed.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `copied_log_omits_added_nodes.py` | **Looser** | It now passes through the `08007`, so its final check accepts both counts. It does not follow the hint. On five nodes, `ACCEPT METADATA`, an acknowledged batch and the same restore gave an exact answer without that batch. No rule can prevent that; the manual and the statement's notice now say so. |
+| `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Was looser; repaired | Only the deleted case had a *decommissioned* node return with the later version, and keep its data. The reviewer restored that case, and it passes. |
+| `DivergedLogTest`: the two restarts with wiped disks | Stricter on safety, **looser** on recovery | Both now need an operator, which is the intended rule. |
+| `ReplacedDirectoryTest` | As strict on safety | Its four scenarios are in `WitnessTest`. Two outcomes are reversed on purpose: one node of two confirms no restart, and three of four confirm a copy. The simulation that justifies the latter runs no `ACCEPT METADATA`, and its batches have no rows. |
+| `CopyDetectorTest` | Deleted with its class | The scripts that restore real copies are otherwise unchanged. |
+| `unchanged_write_has_one_copy.py`, `SimulatedCluster`, `FormatCompatibilityTest`, `WithheldVersionTest`, `MetadataStoreTest` | Stricter | Cases or conditions were added. |
+| `ReplicationSimulationTest`, `SimulatedLoader`, `SimulatedConsensus` | As strict | The existing case has the same settings and faults; only the new ones have more substitutes and a longer grace period. |
+| `PlacementTest`, `LastCopyTest`, `CommitFaultSimulationTest`, `StagingTest`, `StoredMetadataTest`, `BackupTest`, `PausedCommitTest` | As strict | Functions moved, or signatures changed. |
+| The other scripts on these subjects | As strict | They were renamed, or import identical functions. None of the 40 that became scenario files injected a fault; the reviewer did not compare their SQL. |
 
 ## Scripts that became scenario files
 

@@ -108,7 +108,8 @@ public final class Coordinator implements AutoCloseable {
     Monitoring monitoring =
         new Monitoring(
             metadata,
-            new CoordinatorPoller(transport, config.coordinatorAddresses(), location, metadata::isConsensusRunning),
+            new CoordinatorPoller(
+                transport, config.coordinatorAddresses(), location, metadata::isConsensusRunning),
             transport,
             transport.getTraffic(),
             config.dataDirectory().resolve("query-log"));

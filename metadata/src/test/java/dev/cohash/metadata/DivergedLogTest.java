@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators are restored from backups while the evidence of later commits is elsewhere. */
 class DivergedLogTest {
@@ -35,8 +37,10 @@ class DivergedLogTest {
     cluster.close();
   }
 
-  @Test
-  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem(
+      boolean isReturnedNodeDecommissioned) throws IOException {
     cluster = new InProcessCluster(directory, 1, 4, 4);
     cluster.loadBatch(0, "old");
     cluster.awaitFullReplication(0);
@@ -69,9 +73,12 @@ class DivergedLogTest {
         .singleElement()
         .asString()
         .contains("the metadata is not confirmed");
+    int returnedId = currentIds.getLast();
+    if (isReturnedNodeDecommissioned) {
+      cluster.getCoordinator(0).decommissionNode(returnedId);
+    }
     cluster.awaitReady();
     cluster.loadBatch(0, "diverged");
-    int returnedId = currentIds.getLast();
     var contentIds = cluster.getDisk(returnedId).getContentIds();
     cluster.startNode(returnedId);
 

@@ -27,12 +27,24 @@ public final class CoordinatorPoller {
   private final List<Address> addresses;
   private final Map<Address, Location> lastLocations = new ConcurrentHashMap<>();
 
-  /** Also answers the polls of all coordinators, with {@code localLocation}. It refuses them unless {@code isConsensusRunning}, because this process then counts toward no quorum. */
-  public CoordinatorPoller(Transport transport, List<Address> addresses, Location localLocation, BooleanSupplier isConsensusRunning) {
+  /**
+   * Also answers the polls of all coordinators, with {@code localLocation}. It refuses them unless
+   * {@code isConsensusRunning}, because this process then counts toward no quorum.
+   */
+  public CoordinatorPoller(
+      Transport transport,
+      List<Address> addresses,
+      Location localLocation,
+      BooleanSupplier isConsensusRunning) {
     this.transport = transport;
     this.addresses = addresses;
     transport.registerRequestHandler(
-        ReadLocation.class, _ -> isConsensusRunning.getAsBoolean() ? CompletableFuture.completedFuture(localLocation) : CompletableFuture.failedFuture(new SqlException(SqlState.CANNOT_CONNECT_NOW, "the Raft server has stopped")));
+        ReadLocation.class,
+        _ ->
+            isConsensusRunning.getAsBoolean()
+                ? CompletableFuture.completedFuture(localLocation)
+                : CompletableFuture.failedFuture(
+                    new SqlException(SqlState.CANNOT_CONNECT_NOW, "the Raft server has stopped")));
   }
 
   /** Returns the status of each coordinator, in order of id. Never fails. */

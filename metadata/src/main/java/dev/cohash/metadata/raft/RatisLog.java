@@ -86,7 +86,8 @@ final class RatisLog implements AutoCloseable {
                             recoveryGuard,
                             historyGuard,
                             stateMachine.getDirectory(),
-                            new ReentrantLock(true), new LogStallDetector())))
+                            new ReentrantLock(true),
+                            new LogStallDetector())))
             .build();
     try {
       server.start();
