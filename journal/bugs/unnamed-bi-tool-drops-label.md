@@ -29,3 +29,4 @@ Roles of earlier formats join `analysts` where they are decoded, which covers sn
 
 An earlier cluster may have its own role called `analysts`. Renaming it would break its logins, and making it the group would give
 its access level to every other role. It keeps the name, and the built-in role is `pg_analysts` for as long as it exists.
+Following the manual on such a cluster then gave a new analyst that role's access, through `IN ROLE analysts`. So it cannot have members.

@@ -186,8 +186,21 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
         roleId, options.accessLevel(), computeVerifier(options.password()), options.attributes());
   }
 
+  /** IN ROLE analysts must not give the access of a role of format 1 to 3 that has this name. */
+  private void checkNoNamesake(RoleReference group) {
+    if (group.name().equals(Role.ANALYSTS.name()) && !roles.getRole(group.name()).isBuiltIn()) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION,
+          "role \"%s\" is a user from an earlier release, and cannot have members"
+              .formatted(group.name()),
+          "Until it is dropped, the built-in role is called %s."
+              .formatted(roles.getRole(Role.ANALYSTS.id()).name()));
+    }
+  }
+
   private RoleChange resolveMembers(
       RoleStatement.ChangeMembers change, Function<String, Role> lookup) {
+    change.groups().forEach(this::checkNoNamesake);
     return new RoleChange.ChangeMembers(
         change.action(),
         change.groups().stream()

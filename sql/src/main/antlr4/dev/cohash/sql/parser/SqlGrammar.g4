@@ -26,7 +26,8 @@ statement
     | ALTER SCHEMA name
       (RENAME TO name | OWNER TO role | SET '(' name '=' optionValue ')')          # alterSchema
     | DROP SCHEMA (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)?              # dropSchema
-    | CREATE (OR REPLACE)? temporary? VIEW qualifiedName nameList? AS query        # createView
+    | CREATE (OR REPLACE)? temporary? VIEW qualifiedName nameList?
+      (WITH '(' name ('=' optionValue)? ')')? AS query                             # createView
     | CREATE INDEX ((IF NOT EXISTS)? name)? ON qualifiedName nameList              # createIndex
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
       (CASCADE | RESTRICT)?                                                        # drop

@@ -93,14 +93,7 @@ final class CommandBuilder {
       case SqlGrammar.CreateTableAsContext create ->
           TableBuilder.buildCreateTableAs(create, queries.buildQuery(create.query()));
       case SqlGrammar.AlterTableContext alter -> TableBuilder.buildAlterTable(alter);
-      case SqlGrammar.CreateViewContext create ->
-          new Command.CreateView(
-              readQualifiedName(create.qualifiedName()),
-              create.REPLACE() != null,
-              create.temporary() != null,
-              readNames(create.nameList()),
-              queries.buildQuery(create.query()),
-              Tokens.getSourceText(create.query()));
+      case SqlGrammar.CreateViewContext create -> buildCreateView(create);
       case SqlGrammar.DropContext drop ->
           new Command.Drop(
               drop.VIEW() != null,
@@ -224,6 +217,20 @@ final class CommandBuilder {
       case SqlLexer.PRIOR, SqlLexer.BACKWARD -> new CursorMotion(CursorMotion.Kind.SCAN, -count);
       default -> new CursorMotion(CursorMotion.Kind.SCAN, count);
     };
+  }
+
+  /** Every view that hides rows is a security barrier, so that option changes nothing. */
+  private Command buildCreateView(SqlGrammar.CreateViewContext create) {
+    if (create.name() != null && !readName(create.name()).equals("security_barrier")) {
+      throw createUnsupportedError("the view option " + readName(create.name()));
+    }
+    return new Command.CreateView(
+        readQualifiedName(create.qualifiedName()),
+        create.REPLACE() != null,
+        create.temporary() != null,
+        readNames(create.nameList()),
+        queries.buildQuery(create.query()),
+        Tokens.getSourceText(create.query()));
   }
 
   private Command buildExplain(SqlGrammar.ExplainContext explain) {

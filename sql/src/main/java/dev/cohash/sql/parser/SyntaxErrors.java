@@ -71,6 +71,7 @@ final class SyntaxErrors {
               "(GRANT|REVOKE) .* ON (ALL|SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE|LARGE|TABLESPACE|PARAMETER) \\S+",
               "a privilege on this kind of object")
           .put("(GRANT|REVOKE) .* (GRANTED|GROUP|FOREIGN)", "this form of GRANT or REVOKE")
+          .put("SET( LOCAL| SESSION)? SESSION AUTHORIZATION \\S+", "SET SESSION AUTHORIZATION")
           .put("ROWS FROM", "ROWS FROM")
           .put("DECLARE .* (BINARY|ASENSITIVE)", "this cursor option")
           .put("CREATE INDEX .*", "CREATE INDEX with more than a list of columns")
