@@ -42,6 +42,10 @@ Hard bounds come from each partition's column ranges and sums, and unseen groups
 A query through a view that hides rows is therefore exact or fails. That gives up the deadline promise for such roles when partitions are missing.
 Intervals from the visible rows alone would restore it, but lose the allowance for unseen large customers, on which coverage depends. Not built.
 
+Where only a referenced table is unreadable, the first version just named no unseen groups. A model that tested it spelled out a key from
+`_groups_possibly_missing` alone, one `LIKE` prefix at a time. Such a query is now planned and estimated without its foreign keys. It also found that
+a pinned load version undid a removal from a view's table of entitlements.
+
 A condition such as `1 / (cost - 5) = 0` tests for a hidden value by failing, and the planner moves it below a view's join. The view is therefore
 behind the planner's `OFFSET 0` barrier, which also blocks column pruning. It is removed when all conditions above it are comparisons.
 The planner's own `ErrorAnalysis` was too generous for that: it counts `replace` as total, although a size limit can fail it.

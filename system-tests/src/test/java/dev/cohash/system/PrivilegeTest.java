@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,7 +130,11 @@ final class PrivilegeTest {
     }
     execute(maria, "SET cohash.sample_percent = 50");
     assertThat(queryColumn(maria, query)).containsExactlyInAnyOrder("open", "closed");
-    assertThat(queryRows(maria, query).getFirst()).containsEntry("_groups_possibly_missing", "t");
+    for (String prefix : List.of("unann", "absent")) {
+      String probe =
+          query.replace("GROUP", "WHERE deal = 'open' OR deal LIKE '%s%%' GROUP".formatted(prefix));
+      assertThat(queryRows(maria, probe).getFirst()).containsEntry("_groups_possibly_missing", "t");
+    }
     assertThat(queryColumn(maria, "SELECT key FROM cohash.split_keys")).isEmpty();
     assertSqlState("42501", () -> execute(maria, "EXPLAIN " + query));
 
@@ -207,6 +212,30 @@ final class PrivilegeTest {
                 "-c",
                 "\\du+"))
         .contains("finance|own|view|admin=arwdDxt/admin\nteam=r/admin", "team=U/admin");
+  }
+
+  @Test
+  void appliesNoEarlierVersionOfARowFilter() throws SQLException {
+    String query = "SELECT count(*) FROM finance.own";
+    execute(
+        maria,
+        "SET cohash.load_version = " + queryRows(maria, query).getFirst().get("_load_version"));
+    assertThat(queryColumn(maria, query)).containsExactly("500");
+    execute(admin, "UPDATE deals SET manager = 'ines' WHERE deal = 'closed'");
+
+    assertSqlState("42501", () -> execute(maria, query));
+  }
+
+  @Test
+  void appliesADefaultRoleOnlyToAMember() throws SQLException {
+    for (Map.Entry<String, String> entry : Map.of("team", "team", "admin", "maria").entrySet()) {
+      execute(maria, "ALTER ROLE maria SET role = " + entry.getKey());
+      try (Connection other = connectAsMaria(cluster)) {
+        assertThat(queryColumn(other, "SELECT current_user")).containsExactly(entry.getValue());
+      } finally {
+        execute(maria, "ALTER ROLE maria RESET role");
+      }
+    }
   }
 
   @Test

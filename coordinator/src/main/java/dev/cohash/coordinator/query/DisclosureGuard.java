@@ -14,9 +14,15 @@ import java.util.function.Supplier;
 record DisclosureGuard(QueryPlan plan) {
   private static final String DATA_EXCEPTION_CLASS = "22";
 
-  /** Returns how many unseen groups an answer may name, of {@code requestedCount}. */
-  int limitMissingGroups(int requestedCount) {
-    return plan.disclosure() == Disclosure.FULL ? requestedCount : 0;
+  /** A view may select a role's rows by a table of entitlements, which may have changed. */
+  void checkVersion(long loadVersion, long latestVersion) {
+    if (plan.disclosure() == Disclosure.RESULT_ONLY && loadVersion < latestVersion) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: a view that hides rows from the role can be read only at the latest load version, %d"
+              .formatted(latestVersion),
+          "Use RESET cohash.load_version.");
+    }
   }
 
   /** A plan contains the split keys of its tables, and EXPLAIN ANALYZE counts hidden rows. */

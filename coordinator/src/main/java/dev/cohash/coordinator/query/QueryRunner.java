@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.QueryComputation;
+import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -281,6 +282,8 @@ public final class QueryRunner {
                         metadata.listReplacedNames(version),
                         settings.resolveSearchPath(state.catalog(), user))
                     .checkPlan(query.root()));
+    new DisclosureGuard(query)
+        .checkVersion(state.getLoadVersion(), latest.state().getLoadVersion());
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid =
         runPlanningStep(
@@ -290,7 +293,8 @@ public final class QueryRunner {
     return runPlanningStep(
             check,
             () ->
-                Planner.planQuery(overlaid, selectReliableCatalog(state), state.manifest(), check))
+                Planner.planQuery(
+                    overlaid, selectReliableCatalog(state, query), state.manifest(), check))
         .withDisclosure(query.disclosure());
   }
 
@@ -298,9 +302,14 @@ public final class QueryRunner {
     return QueryComputation.runComputation(() -> Checkpoints.runWithCheck(check, step));
   }
 
-  /** After a discard, a row may reference one that another partition has lost or deleted. */
-  private Catalog selectReliableCatalog(ClusterState state) {
-    return metadata.getLosses().isEmpty() ? state.catalog() : state.catalog().retainParentKeys();
+  /**
+   * After a discard, a row may reference one that another partition has lost or deleted. And a
+   * foreign key must not lead an estimate to a table that the role cannot read.
+   */
+  private Catalog selectReliableCatalog(ClusterState state, QueryPlan query) {
+    return metadata.getLosses().isEmpty() && query.disclosure() != Disclosure.NO_KEYS
+        ? state.catalog()
+        : state.catalog().retainParentKeys();
   }
 
   private void checkCancellation() {
@@ -391,15 +400,12 @@ public final class QueryRunner {
             new QueryExecutor(
                 plan,
                 new QueryEnvironment(
-                    selectReliableCatalog(state),
+                    selectReliableCatalog(state, plan),
                     state.manifest(),
                     query,
                     deadlineNanos,
                     mode,
-                    Math.min(
-                        maxMissingGroups,
-                        new DisclosureGuard(plan)
-                            .limitMissingGroups(settings.getMaxMissingGroups())),
+                    Math.min(maxMissingGroups, settings.getMaxMissingGroups()),
                     new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
                     query.getExecutionContext()));
     double smallestPercent = Math.min(samplePercent, QueryAlternatives.SMALLEST_SAMPLE_PERCENT);

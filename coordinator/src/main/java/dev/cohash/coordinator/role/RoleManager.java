@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.role;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -16,6 +17,7 @@ import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.statement.RoleStatement;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,6 +66,18 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
           "Role \"%s\" is not a member of it.".formatted(sessionRole.name()));
     }
     return new RoleManager(assumed, sessionRole, roles);
+  }
+
+  /** Returns the role's default settings, without a SET ROLE that it can no longer run. */
+  public Map<String, String> selectDefaults() {
+    return Maps.filterEntries(
+        role.settings(),
+        entry ->
+            !entry.getKey().equals(Setting.ROLE.getLowerCaseName())
+                || roles
+                    .findRole(entry.getValue())
+                    .filter(group -> roles.canActAs(role, group))
+                    .isPresent());
   }
 
   public boolean isAnalyst() {

@@ -114,7 +114,11 @@ public final class Session implements ClientSession {
     }
     authorizer.checkRequirement(
         loginRole, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
-    settings = new SessionSettings(loginRole.settings(), startupParameters, client.hasLabelField());
+    settings =
+        new SessionSettings(
+            new RoleManager(loginRole, loginRole, authorizer.getRoles()).selectDefaults(),
+            startupParameters,
+            client.hasLabelField());
     temporaryTables = new TemporaryTables(client.memory());
     Consumer<Notice> filteredListener =
         notice -> {
