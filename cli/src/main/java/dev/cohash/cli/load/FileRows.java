@@ -46,7 +46,7 @@ final class FileRows {
   private boolean isFirstRecord = true;
   private long rowCount;
 
-  FileRows(RowSource source, Path path, Table table, FileOptions options) {
+  FileRows(RowSource source, Path path, Table table, FileOptions options) throws IOException {
     this.source = source;
     this.table = table;
     this.options = options;

@@ -1,4 +1,5 @@
 package dev.cohash.cli.load;
+import java.io.IOException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,11 +29,12 @@ final class PathColumns {
    * Returns the checked value of each of {@code columns} that a directory of {@code path} names.
    */
   static Map<Column, @Nullable String> readValues(
-      Path path, List<Column> columns, FileOptions options) {
+      Path path, List<Column> columns, FileOptions options) throws IOException {
     ValueReader reader = new ValueReader(options, RowSource.NumberStyle.DECIMAL_POINT);
     Map<Column, @Nullable String> values = new LinkedHashMap<>();
-    // Unlike a path's string, its URI does not depend on the locale.
-    Matcher directory = PARTITION_DIRECTORY.matcher(path.toUri().normalize().getPath());
+    // A symbolic link may lead to a partition, or be one. Unlike a path's string, its URI does not depend on the locale.
+Path parent = path.toAbsolutePath().resolveSibling("");
+Matcher directory = PARTITION_DIRECTORY.matcher(parent.toUri().normalize().getPath() + parent.toRealPath().toUri().getPath());
     while (directory.find()) {
       String name = unescapeText(directory.group(1));
       Column column = TargetCatalog.findColumn(columns, name).orElse(null);

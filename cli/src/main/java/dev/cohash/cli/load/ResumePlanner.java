@@ -1,4 +1,7 @@
 package dev.cohash.cli.load;
+import static java.util.stream.Collectors.toSet;
+import com.google.common.collect.Maps;
+import java.util.concurrent.ConcurrentHashMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Directories with the same name and files are called duplicates. Thread-safe.
  */
 final class ResumePlanner {
-  /** What a directory is whose duplicate was loaded from a path outside this command. */
+  /** What to do with files that were loaded from a path outside this command, or before their directory gained others. */
   enum DuplicateAction {
     SKIP,
     LOAD
@@ -66,6 +69,7 @@ final class ResumePlanner {
   private final List<BatchFiles> batches;
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
+private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
 
@@ -134,12 +138,10 @@ final class ResumePlanner {
                 batch,
                 new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
                 relevantIds);
-    if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
-      return plan;
-    }
-    return new Plan(
-        plan.batchId(),
-        plan.remainingFiles(),
+    if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) { return plan; }
+Set<BatchFiles.TableFile> loadedFiles = upsert || !relevantIds.isEmpty() ? Set.of() : findLoadedFiles(batch, id);
+if (duplicateAction == null && !loadedFiles.isEmpty()) { throw createAdditionError(batch, loadedFiles.size()); }
+return new Plan( plan.batchId(), plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
         id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory)));
   }
 
@@ -179,7 +181,23 @@ final class ResumePlanner {
         .toList();
   }
 
-  /** Keeps the files whose tables were created after the directory was loaded. */
+  /**
+ * Returns the files with which the directory was loaded, if it has since only gained newer ones.
+ * An id has no hash of a single file, so this tries each prefix in order of modification time.
+ */
+private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
+  Set<String> fingerprints = listLoadedIds(batch, id).stream().map(committed -> committed.id().oidFingerprint()).collect(toSet());
+  if (fingerprints.isEmpty()) { return Set.of(); }
+  Map<BatchFiles.TableFile, Long> modificationTimes = Maps.toMap(batch.files(), file -> file.path().toFile().lastModified());
+  List<BatchFiles.TableFile> files = batch.files().stream().sorted(Comparator.comparing(modificationTimes::get)).toList();
+  for (int fileCount = files.size() - 1; fileCount > 0; fileCount--) {
+    Set<BatchFiles.TableFile> prefix = Set.copyOf(files.subList(0, fileCount));
+    if (fingerprints.contains(computeId(batch.selectFiles(prefix::contains)).oidFingerprint())) { return prefix; }
+  }
+  return Set.of();
+}
+
+/** Keeps the files whose tables were created after the directory was loaded. */
   private Plan planTables(BatchFiles batch, DirectoryBatchId id, List<CommittedId> committedIds) {
     Plan plan = new Plan(id.formatId(batch.name()), batch);
     for (CommittedId committed : committedIds) {
@@ -245,10 +263,9 @@ final class ResumePlanner {
   private DirectoryBatchId computeId(BatchFiles batch) {
     Hasher nameHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0name\0", UTF_8);
     Hasher oidHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0oid\0", UTF_8);
-    Map<BatchFiles.TableFile, String> contentHashes = new HashMap<>();
+    
     for (BatchFiles.TableFile file : batch.files()) {
-      String contentHash = hashFile(file);
-      contentHashes.put(file, contentHash);
+      String contentHash = contentHashes.computeIfAbsent(file, ResumePlanner::hashFile);
       nameHasher.putString(catalog.getTable(file).name().toString() + '\0' + contentHash, UTF_8);
     }
     // Renaming a table and its files can change the order of the files.
@@ -288,7 +305,13 @@ final class ResumePlanner {
         "Pass --duplicates skip if it was moved or copied, or --duplicates load if it is further data.");
   }
 
-  private static SqlException createRecreationError(CommittedId committed) {
+  private static SqlException createAdditionError(BatchFiles batch, int loadedCount) {
+ return new SqlException(SqlState.UNIQUE_VIOLATION,
+  "%s was loaded when it had %d of its %d files".formatted(batch.directory(), loadedCount, batch.files().size()),
+  "Pass --duplicates skip to load only the added files, or --duplicates load to load all.");
+}
+
+private static SqlException createRecreationError(CommittedId committed) {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         "a table was recreated after batch %s, which has too many tables to tell which"
