@@ -33,4 +33,9 @@ One run of 2.4 million rows in 2 partitions, with 3 nodes and 3 coordinators on 
 A second purge, which had only to scan, took 2.4 s.
 
 Before this change, a purge of three customers among 100 million lines in 8 partitions took 8.3 s on 32 cores. That was not measured again, and the scan must now dominate it.
-The scan could skip a table without removed rows or dropped columns, if a replica recorded whether its count of removed rows is complete; formats 1 and 2 did not count them.
+
+## Skipping unaffected tables
+
+The figures above predate this step. A purge now scans only the tables whose statistics count a removed row; a dropped column's statistics are erased without a scan.
+Formats 1 and 2 did not count removed rows, and format 3 continued their counts from 0. A replica's statistics therefore end with a marker if it began empty in format 4 or has been purged, and one without it is scanned whole, once.
+Reusing `hasVerifiedSums` as the marker would have made the error bounds of older replicas' sums infinite.

@@ -144,7 +144,7 @@ public final class ReplicaStore implements AutoCloseable {
       return findSnapshot(partitionIndex, contentId)
           .map(
               snapshot ->
-                  readSnapshots(() -> ReplicaFamilies.computeStatistics(snapshot, scratch)));
+                  readSnapshots(() -> ReplicaFamilies.computeStatistics(snapshot, _ -> true, scratch)));
     }
   }
 

@@ -120,7 +120,24 @@ class ConversionTest {
     }
   }
 
-  private static Delta encodeVersion1Delta(Batch customers) {
+  @Test
+void purgesStatisticsWhoseRemovedRowsWereNotCounted() throws IOException {
+ try (ReplicaStore store = openStore(directory, new TestDisk())) {
+  importFixture(store);
+  loader.loadBatch(store, Map.of(0, model.insertRows(1)));
+  PartitionSnapshot before = loader.getSnapshot(store, 0);
+  assertThat(before.hasCompleteRemovedCounts()).isFalse();
+  assertThat(before.getStatistics().getTable(TestSchema.ORDERS).removedRowCount()).isZero();
+
+  store.purgeReplicas(3, Map.of());
+
+  assertThat(loader.getSnapshot(store, 0).getStatistics().getTable(TestSchema.ORDERS)).isNotEqualTo(before.getStatistics().getTable(TestSchema.ORDERS));
+  loadBatch(store);
+  assertThat(loader.getSnapshot(store, 0).hasCompleteRemovedCounts()).isTrue();
+ }
+}
+
+private static Delta encodeVersion1Delta(Batch customers) {
     PartitionStatistics statistics =
         new DeltaEncoder(TestSchema.CATALOG)
             .encodeDelta(Map.of(TestSchema.CUSTOMERS, customers))

@@ -86,7 +86,16 @@ class LateDamageTest {
   }
 
   @Test
-  void keepsAReplicaWhoseFileWasOnlyTouched() throws IOException {
+void readsNoStreamInAPurgeOfTablesWithoutRemovedRows() {
+ loadAndRead().close();
+ damageFile(getFirstFile());
+ try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+  assertThat(store.purgeReplicas(1, Map.of())).isTrue();
+  assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+ }
+}
+
+@Test void keepsAReplicaWhoseFileWasOnlyTouched() throws IOException {
     try (ReplicaStore store = loadAndRead()) {
       Files.setLastModifiedTime(getFirstFile(), FileTime.fromMillis(0));
 

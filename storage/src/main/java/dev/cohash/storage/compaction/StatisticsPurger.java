@@ -1,4 +1,6 @@
 package dev.cohash.storage.compaction;
+import dev.cohash.common.manifest.TableStatistics;
+import java.util.TreeMap;
 
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -28,10 +30,10 @@ final class StatisticsPurger {
     this.scratchFactory = scratchFactory;
   }
 
-  /** Scans a replica, to find out whether its statistics need a replacement. */
+  /** Finds out whether the statistics of a replica need a replacement. Scans only the tables that may have lost a row since the last purge. */
   void measureReplica(PartitionSnapshot snapshot) {
     PartitionStatistics purged = computeStatistics(snapshot);
-    if (!purged.equals(snapshot.getStatistics()) || snapshot.hasStatisticsOfDroppedTable()) {
+    if (!purged.equals(snapshot.getStatistics()) || snapshot.hasStatisticsOfDroppedTable() || !snapshot.hasCompleteRemovedCounts()) {
       replacements.put(
           snapshot.getPartitionIndex(), new PartitionEntry(snapshot.getContentId(), purged));
     }
@@ -55,16 +57,18 @@ final class StatisticsPurger {
         measured.contentId() == latest.getContentId()
             ? measured.statistics()
             : computeStatistics(latest);
-    Extent frame = file.writeFrame(output -> StatisticsCodec.writeStatistics(output, statistics));
+    Extent frame = file.writeFrame(output -> StatisticsCodec.writeReplicaStatistics(output, statistics, true));
     return version.replaceExtents(extent -> extent.equals(version.statistics()) ? frame : extent);
   }
 
   private PartitionStatistics computeStatistics(PartitionSnapshot snapshot) {
-    try (Scratch scratch = scratchFactory.get()) {
-      PartitionStatistics live =
-          PurgedStatistics.eraseColumns(
-              ReplicaFamilies.computeStatistics(snapshot, scratch), droppedColumns);
-      return PurgedStatistics.purgeStatistics(snapshot.getStatistics(), live);
-    }
+    PartitionStatistics recorded = snapshot.getStatistics();
+boolean hasCompleteCounts = snapshot.hasCompleteRemovedCounts();
+Map<Integer, TableStatistics> liveTables = new TreeMap<>(recorded.tables());
+liveTables.values().removeIf(table -> !hasCompleteCounts || table.removedRowCount() > 0);
+try (Scratch scratch = scratchFactory.get()) {
+ liveTables.putAll(ReplicaFamilies.computeStatistics(snapshot, tableId -> !liveTables.containsKey(tableId), scratch).tables());
+}
+return PurgedStatistics.purgeStatistics(recorded, PurgedStatistics.eraseColumns(new PartitionStatistics(liveTables), droppedColumns));
   }
 }

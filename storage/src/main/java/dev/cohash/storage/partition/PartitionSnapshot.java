@@ -121,7 +121,13 @@ public final class PartitionSnapshot {
     return result;
   }
 
-  public boolean hasStatisticsOfDroppedTable() {
+  /** Returns whether a table whose statistics count no removed row shows no value of one. */
+public boolean hasCompleteRemovedCounts() {
+ Extent extent = version.statistics();
+ return extent == null || StatisticsCodec.hasCompleteRemovedCounts(readFrame(extent));
+}
+
+public boolean hasStatisticsOfDroppedTable() {
     return readStoredStatistics().tables().keySet().stream().anyMatch(this::isTableDropped);
   }
 

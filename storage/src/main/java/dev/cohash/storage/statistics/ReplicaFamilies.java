@@ -1,4 +1,5 @@
 package dev.cohash.storage.statistics;
+import java.util.function.IntPredicate;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
@@ -38,11 +39,12 @@ public final class ReplicaFamilies {
 
   private ReplicaFamilies() {}
 
-  public static PartitionStatistics computeStatistics(PartitionSnapshot snapshot, Scratch scratch) {
+  /** Scans the tables whose id {@code isSelected} accepts. A family ends below any other table. */
+public static PartitionStatistics computeStatistics(PartitionSnapshot snapshot, IntPredicate isSelected, Scratch scratch) {
     Map<Integer, Families> familiesByTableId = new HashMap<>();
     Map<Integer, TableStatistics> tables = new TreeMap<>();
     RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
-    for (TableLayout layout : snapshot.readLayouts()) {
+    for (TableLayout layout : snapshot.readLayouts()) { if (!isSelected.test(layout.tableId())) { continue; }
       TableSnapshot table = snapshot.getTable(layout.tableId());
       Families families =
           assignFamilies(
