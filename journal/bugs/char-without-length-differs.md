@@ -6,6 +6,8 @@
 - **Options.** If each value kept its spaces, every hash, sort, join and dictionary of the engine would have to ignore them, and a missed one would be a wrong count.
   Storing such a column as `text` would change its comparisons.
 - **Fix.** Plans still compute without spaces. `DataType.PADDED_CHAR` keeps them in results and created columns, and `PaddingRestorer` carries them beside the trimmed value through projections, joins, sorts and `UNION ALL`.
-- **Remaining difference.** The spaces are not carried through a grouping, an aggregate or window function, `VALUES` or a scalar subquery; docs/sql.md lists this. It now also applies to the created column, which had a length before.
-  A `min` of the padded text would supply a group's spelling, but would turn the key of an approximate answer into an estimate.
+- **Second fix.** A grouping, an aggregate, a window function and a scalar subquery run a second call over the padded text, which supplies only the length. The value always comes from the first, so a tie or an unseen group cannot change it.
+  A `min` of the text would turn an approximate answer's key into an estimate, so a key uses `ANY_VALUE`. That listed an unseen group once per padding, until `GroupCandidates` grouped by the keys alone.
+  The added call has a cost: in one sampled average of group counts, the interval was two to three times as wide as with the key cast to `text` (two runs).
+- **Remaining difference.** Arrays, recursive queries and references to an outer query lose the spaces (`char_in_array_is_not_padded.py`).
 - **Tests.** `char_padding.test`, whose expected rows PostgreSQL wrote, and `char_without_length_differs.py`.

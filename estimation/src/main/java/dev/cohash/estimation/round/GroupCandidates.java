@@ -117,9 +117,11 @@ record GroupCandidates(
                         item.expression()))
             .toList();
     PlanNode values = new PlanNode.Project(Plans.createFilter(domain.get(), filter), assignments);
-    PlanNode distinct =
-        new PlanNode.Limit(
-            new PlanNode.Aggregate(values, values.getOutputs(), List.of()),
+    // A key need not determine an ANY_VALUE, such as its own padding, and is still listed once.
+List<Variable> keys = values.getOutputs().subList(0, (int) outputs.stream().filter(item -> aggregate.keys().contains(item.output())).count());
+List<AggregateCall> calls = values.getOutputs().stream().skip(keys.size())
+  .map(value -> AggregateCall.createCall(scope.variables().createVariable("candidate", value.type()), AggregateFunction.ANY_VALUE, value)).toList();
+PlanNode distinct = new PlanNode.Limit( new PlanNode.Aggregate(values, keys, calls),
             0,
             MAX_CANDIDATE_COUNT + 1L);
     return replicatedQueries

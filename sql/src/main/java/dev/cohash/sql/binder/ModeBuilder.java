@@ -36,7 +36,7 @@ final class ModeBuilder {
     PlanNode plan = aggregate;
     for (Map.Entry<Variable, SortKey> mode : modeOrders.entrySet()) {
       Map<Variable, Variable> copies = new HashMap<>();
-      PlanNode input = copyPlan(aggregate.input(), copies);
+      PlanNode input = context.copyPlan(aggregate.input(), copies);
       List<Variable> keys =
           aggregate.keys().stream().map(key -> requireNonNull(copies.get(key))).toList();
       Variable value = requireNonNull(copies.get(mode.getValue().variable()));
@@ -78,26 +78,4 @@ final class ModeBuilder {
         context, counts, keys, List.of(new SortKey(rowCount, true, false), order));
   }
 
-  /** Returns {@code plan} with new variables, and adds them to {@code copies}. */
-  private PlanNode copyPlan(PlanNode plan, Map<Variable, Variable> copies) {
-    return Plans.transformBottomUp(
-        plan,
-        node ->
-            Plans.mapVariables(
-                Plans.mapExpressions(node, expression -> copyExpression(expression, copies)),
-                variable ->
-                    copies.computeIfAbsent(
-                        variable, _ -> context.createVariable(variable.name(), variable.type()))));
-  }
-
-  private Expression copyExpression(Expression expression, Map<Variable, Variable> copies) {
-    return Expressions.transformBottomUp(
-        expression,
-        operand ->
-            switch (operand) {
-              case Variable variable -> copies.getOrDefault(variable, variable);
-              case Subquery subquery -> subquery.replacePlan(copyPlan(subquery.plan(), copies));
-              case Literal _, Call _ -> operand;
-            });
-  }
 }

@@ -69,13 +69,13 @@ final class QueryBinder {
     List<List<Expression>> columns = new ArrayList<>();
     List<Variable> outputs = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
-      List<Expression> column = convertColumn.apply(selectElements(rows, index));
+      List<Expression> column = convertColumn.apply(selectElements(rows, index)).stream().map(new PaddingRestorer(context)::padListedValue).toList();
       columns.add(column);
       outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
     }
     List<List<Expression>> typedRows =
         IntStream.range(0, rows.size()).mapToObj(index -> selectElements(columns, index)).toList();
-    return new BoundQuery(concatenateRows(typedRows, outputs), Field.fromVariables(outputs));
+    return new BoundQuery(concatenateRows(typedRows, outputs), Field.fromColumns(outputs));
   }
 
   /** Returns {@code rows} in order, with one Values node for each run of constant rows. */

@@ -101,7 +101,30 @@ final class StatementContext {
     return variables.createVariable(name, type);
   }
 
-  /** Creates a variable whose values come from {@code sources}. */
+    /** Returns {@code plan} with new variables, and adds them to {@code copies}. */
+  PlanNode copyPlan(PlanNode plan, Map<Variable, Variable> copies) {
+    return Plans.transformBottomUp(
+        plan,
+        node ->
+            Plans.mapVariables(
+                Plans.mapExpressions(node, expression -> copyExpression(expression, copies)),
+                variable ->
+                    copies.computeIfAbsent(
+                        variable, _ -> createVariable(variable.name(), variable.type()))));
+  }
+
+  private Expression copyExpression(Expression expression, Map<Variable, Variable> copies) {
+    return Expressions.transformBottomUp(
+        expression,
+        operand ->
+            switch (operand) {
+              case Variable variable -> copies.getOrDefault(variable, variable);
+              case Subquery subquery -> subquery.replacePlan(copyPlan(subquery.plan(), copies));
+              case Literal _, Call _ -> operand;
+            });
+  }
+
+/** Creates a variable whose values come from {@code sources}. */
   Variable deriveVariable(String name, DataType type, List<? extends Expression> sources) {
     return sources.stream().anyMatch(this::dependsOnAggregate)
         ? createAggregateVariable(name, type)

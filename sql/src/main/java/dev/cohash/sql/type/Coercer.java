@@ -280,9 +280,19 @@ public final class Coercer {
                       item ->
                           item.type().kind() == TypeKind.CHAR ? formatValue(item, fallback) : item)
                   .toList());
-      default -> fallback.apply(expression);
-    };
+      case Call call when call.function() == ScalarFunction.GREATEST || call.function() == ScalarFunction.LEAST -> formatSelection(call, fallback);
+default -> fallback.apply(expression); }; }
+
+/** Formats the first argument of {@code selection} that equals its result. */
+private Expression formatSelection(Call selection, UnaryOperator<Expression> fallback) {
+  List<Expression> branches = new ArrayList<>();
+  for (Expression argument : selection.arguments()) {
+    branches.add(Expressions.createComparison(ScalarFunction.EQUAL, argument, selection));
+    branches.add(formatValue(argument, fallback));
   }
+  branches.add(Expressions.createNull(DataType.TEXT));
+  return new Call(DataType.TEXT, ScalarFunction.CASE, List.copyOf(branches));
+}
 
   public static SqlException createPaddingError() {
     return createUnsupportedError(
