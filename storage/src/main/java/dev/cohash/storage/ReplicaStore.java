@@ -144,7 +144,8 @@ public final class ReplicaStore implements AutoCloseable {
       return findSnapshot(partitionIndex, contentId)
           .map(
               snapshot ->
-                  readSnapshots(() -> ReplicaFamilies.computeStatistics(snapshot, _ -> true, scratch)));
+                  readSnapshots(
+                      () -> ReplicaFamilies.computeStatistics(snapshot, _ -> true, scratch)));
     }
   }
 

@@ -121,23 +121,24 @@ class ConversionTest {
   }
 
   @Test
-void purgesStatisticsWhoseRemovedRowsWereNotCounted() throws IOException {
- try (ReplicaStore store = openStore(directory, new TestDisk())) {
-  importFixture(store);
-  loader.loadBatch(store, Map.of(0, model.insertRows(1)));
-  PartitionSnapshot before = loader.getSnapshot(store, 0);
-  assertThat(before.hasCompleteRemovedCounts()).isFalse();
-  assertThat(before.getStatistics().getTable(TestSchema.ORDERS).removedRowCount()).isZero();
+  void purgesStatisticsWhoseRemovedRowsWereNotCounted() throws IOException {
+    try (ReplicaStore store = openStore(directory, new TestDisk())) {
+      importFixture(store);
+      loader.loadBatch(store, Map.of(0, model.insertRows(1)));
+      PartitionSnapshot before = loader.getSnapshot(store, 0);
+      assertThat(before.hasCompleteRemovedCounts()).isFalse();
+      assertThat(before.getStatistics().tables().values())
+          .allMatch(table -> table.removedRowCount() == 0);
 
-  store.purgeReplicas(3, Map.of());
+      store.purgeReplicas(3, Map.of());
 
-  assertThat(loader.getSnapshot(store, 0).getStatistics().getTable(TestSchema.ORDERS)).isNotEqualTo(before.getStatistics().getTable(TestSchema.ORDERS));
-  loadBatch(store);
-  assertThat(loader.getSnapshot(store, 0).hasCompleteRemovedCounts()).isTrue();
- }
-}
+      assertThat(loader.getSnapshot(store, 0).getStatistics()).isNotEqualTo(before.getStatistics());
+      loadBatch(store);
+      assertThat(loader.getSnapshot(store, 0).hasCompleteRemovedCounts()).isTrue();
+    }
+  }
 
-private static Delta encodeVersion1Delta(Batch customers) {
+  private static Delta encodeVersion1Delta(Batch customers) {
     PartitionStatistics statistics =
         new DeltaEncoder(TestSchema.CATALOG)
             .encodeDelta(Map.of(TestSchema.CUSTOMERS, customers))

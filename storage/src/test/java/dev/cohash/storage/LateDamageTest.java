@@ -86,16 +86,17 @@ class LateDamageTest {
   }
 
   @Test
-void readsNoStreamInAPurgeOfTablesWithoutRemovedRows() {
- loadAndRead().close();
- damageFile(getFirstFile());
- try (ReplicaStore store = new ReplicaStore(directory, disk)) {
-  assertThat(store.purgeReplicas(1, Map.of())).isTrue();
-  assertThat(store.getReplicaStates()).containsOnlyKeys(0);
- }
-}
+  void readsNoStreamInAPurgeOfTablesWithoutRemovedRows() {
+    loadAndRead().close();
+    damageFile(getFirstFile());
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      assertThat(store.purgeReplicas(1, Map.of())).isTrue();
+      assertThat(store.getReplicaStates()).containsOnlyKeys(0);
+    }
+  }
 
-@Test void keepsAReplicaWhoseFileWasOnlyTouched() throws IOException {
+  @Test
+  void keepsAReplicaWhoseFileWasOnlyTouched() throws IOException {
     try (ReplicaStore store = loadAndRead()) {
       Files.setLastModifiedTime(getFirstFile(), FileTime.fromMillis(0));
 

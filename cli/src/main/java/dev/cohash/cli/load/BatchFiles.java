@@ -1,10 +1,10 @@
 package dev.cohash.cli.load;
-import java.nio.file.DirectoryStream;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param directory the real path of the directory; null for files that the command names
  */
 record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) {
-  /** What a batch directory may hold besides data. Any other file is loaded, or is an error. The name of a partition column may start with an underscore. */
+  /**
+   * What a batch directory may hold besides data. Any other file is loaded, or is an error. The
+   * name of a partition column may start with an underscore.
+   */
   private static final Pattern AUXILIARY_NAME = Pattern.compile("(\\.|_(?!\\w+=)).*|.*\\.(sql|md)");
 
   /**
@@ -59,7 +62,7 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
         path = Path.of(argument.substring(equalsIndex + 1));
       }
       if (Files.isDirectory(path)) {
-checkEnclosingTable(path.toRealPath());
+        checkEnclosingTable(path.toRealPath());
         addDirectory(batches, tableName, path, batchId == null ? "" : batchId + "/");
       } else {
         files.add(createFile(tableName, path));
@@ -118,30 +121,33 @@ checkEnclosingTable(path.toRealPath());
   }
 
   /** Checks the directories above a partition, and above the data directory of Iceberg. */
-private static void checkEnclosingTable(Path directory) throws IOException {
-  Path parent = directory.getParent();
-  if (parent != null && directory.getFileName().toString().matches("data|.+=.*")) {
-    checkNoTableLog(parent);
-    checkEnclosingTable(parent);
-  }
-}
-
-private static void checkNoTableLog(Path directory) throws IOException {
-  List<Path> logs = new ArrayList<>(TABLE_LOG_NAMES.stream().map(directory::resolve).toList());
-  Path icebergDirectory = directory.resolve("metadata");
-  if (Files.isDirectory(icebergDirectory)) {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(icebergDirectory, "*.metadata.json*")) {
-      files.forEach(logs::add);
+  private static void checkEnclosingTable(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && directory.getFileName().toString().matches("data|.+=.*")) {
+      checkNoTableLog(parent);
+      checkEnclosingTable(parent);
     }
   }
-  for (Path log : logs) {
-    checkArgument(!Files.exists(log),
-      "%s has the log %s, so its files may hold deleted or uncommitted rows; export the table as plain Parquet files",
-      directory, directory.relativize(log));
-  }
-}
 
-private static TableFile createFile(@Nullable String tableName, Path path) throws IOException {
+  private static void checkNoTableLog(Path directory) throws IOException {
+    List<Path> logs = new ArrayList<>(TABLE_LOG_NAMES.stream().map(directory::resolve).toList());
+    Path icebergDirectory = directory.resolve("metadata");
+    if (Files.isDirectory(icebergDirectory)) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(icebergDirectory, "*.metadata.json*")) {
+        files.forEach(logs::add);
+      }
+    }
+    for (Path log : logs) {
+      checkArgument(
+          !Files.exists(log),
+          "%s has the log %s, so its files may hold deleted or uncommitted rows; export the table as plain Parquet files",
+          directory,
+          directory.relativize(log));
+    }
+  }
+
+  private static TableFile createFile(@Nullable String tableName, Path path) throws IOException {
     checkArgument(Files.exists(path), "%s does not exist", path);
     checkArgument(Files.isRegularFile(path), "%s is not a regular file, which a retry needs", path);
     String fileStem = path.getFileName().toString().split("\\.", 2)[0];

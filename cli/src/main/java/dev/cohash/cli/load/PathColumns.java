@@ -1,10 +1,10 @@
 package dev.cohash.cli.load;
-import java.io.IOException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.error.SqlException;
+import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -32,9 +32,12 @@ final class PathColumns {
       Path path, List<Column> columns, FileOptions options) throws IOException {
     ValueReader reader = new ValueReader(options, RowSource.NumberStyle.DECIMAL_POINT);
     Map<Column, @Nullable String> values = new LinkedHashMap<>();
-    // A symbolic link may lead to a partition, or be one. Unlike a path's string, its URI does not depend on the locale.
-Path parent = path.toAbsolutePath().resolveSibling("");
-Matcher directory = PARTITION_DIRECTORY.matcher(parent.toUri().normalize().getPath() + parent.toRealPath().toUri().getPath());
+    // A symbolic link may lead to a partition, or be one. Unlike a path's string, its URI does not
+    // depend on the locale.
+    Path parent = path.toAbsolutePath().resolveSibling("");
+    Matcher directory =
+        PARTITION_DIRECTORY.matcher(
+            parent.toUri().normalize().getPath() + parent.toRealPath().toUri().getPath());
     while (directory.find()) {
       String name = unescapeText(directory.group(1));
       Column column = TargetCatalog.findColumn(columns, name).orElse(null);

@@ -1,14 +1,13 @@
 package dev.cohash.cli.load;
-import static java.util.stream.Collectors.toSet;
-import com.google.common.collect.Maps;
-import java.util.concurrent.ConcurrentHashMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Funnels;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Directories with the same name and files are called duplicates. Thread-safe.
  */
 final class ResumePlanner {
-  /** What to do with files that were loaded from a path outside this command, or before their directory gained others. */
+  /**
+   * What to do with files that were loaded from a path outside this command, or before their
+   * directory gained others.
+   */
   enum DuplicateAction {
     SKIP,
     LOAD
@@ -69,7 +72,7 @@ final class ResumePlanner {
   private final List<BatchFiles> batches;
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
-private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
+  private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
 
@@ -138,10 +141,17 @@ private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHa
                 batch,
                 new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
                 relevantIds);
-    if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) { return plan; }
-Set<BatchFiles.TableFile> loadedFiles = upsert || !relevantIds.isEmpty() ? Set.of() : findLoadedFiles(batch, id);
-if (duplicateAction == null && !loadedFiles.isEmpty()) { throw createAdditionError(batch, loadedFiles.size()); }
-return new Plan( plan.batchId(), plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
+    if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
+      return plan;
+    }
+    Set<BatchFiles.TableFile> loadedFiles =
+        upsert || !relevantIds.isEmpty() ? Set.of() : findLoadedFiles(batch, id);
+    if (duplicateAction == null && !loadedFiles.isEmpty()) {
+      throw createAdditionError(batch, loadedFiles.size());
+    }
+    return new Plan(
+        plan.batchId(),
+        plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
         id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory)));
   }
 
@@ -182,22 +192,31 @@ return new Plan( plan.batchId(), plan.remainingFiles().selectFiles(file -> !load
   }
 
   /**
- * Returns the files with which the directory was loaded, if it has since only gained newer ones.
- * An id has no hash of a single file, so this tries each prefix in order of modification time.
- */
-private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
-  Set<String> fingerprints = listLoadedIds(batch, id).stream().map(committed -> committed.id().oidFingerprint()).collect(toSet());
-  if (fingerprints.isEmpty()) { return Set.of(); }
-  Map<BatchFiles.TableFile, Long> modificationTimes = Maps.toMap(batch.files(), file -> file.path().toFile().lastModified());
-  List<BatchFiles.TableFile> files = batch.files().stream().sorted(Comparator.comparing(modificationTimes::get)).toList();
-  for (int fileCount = files.size() - 1; fileCount > 0; fileCount--) {
-    Set<BatchFiles.TableFile> prefix = Set.copyOf(files.subList(0, fileCount));
-    if (fingerprints.contains(computeId(batch.selectFiles(prefix::contains)).oidFingerprint())) { return prefix; }
+   * Returns the files with which the directory was loaded, if it has since only gained newer ones.
+   * An id has no hash of a single file, so this tries each prefix in order of modification time.
+   */
+  private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
+    Set<String> fingerprints =
+        listLoadedIds(batch, id).stream()
+            .map(committed -> committed.id().oidFingerprint())
+            .collect(toSet());
+    if (fingerprints.isEmpty()) {
+      return Set.of();
+    }
+    Map<BatchFiles.TableFile, Long> modificationTimes =
+        Maps.toMap(batch.files(), file -> file.path().toFile().lastModified());
+    List<BatchFiles.TableFile> files =
+        batch.files().stream().sorted(Comparator.comparing(modificationTimes::get)).toList();
+    for (int fileCount = files.size() - 1; fileCount > 0; fileCount--) {
+      Set<BatchFiles.TableFile> prefix = Set.copyOf(files.subList(0, fileCount));
+      if (fingerprints.contains(computeId(batch.selectFiles(prefix::contains)).oidFingerprint())) {
+        return prefix;
+      }
+    }
+    return Set.of();
   }
-  return Set.of();
-}
 
-/** Keeps the files whose tables were created after the directory was loaded. */
+  /** Keeps the files whose tables were created after the directory was loaded. */
   private Plan planTables(BatchFiles batch, DirectoryBatchId id, List<CommittedId> committedIds) {
     Plan plan = new Plan(id.formatId(batch.name()), batch);
     for (CommittedId committed : committedIds) {
@@ -263,7 +282,7 @@ private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBat
   private DirectoryBatchId computeId(BatchFiles batch) {
     Hasher nameHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0name\0", UTF_8);
     Hasher oidHasher = Hashing.sha256().newHasher().putString(batch.name() + "\0oid\0", UTF_8);
-    
+
     for (BatchFiles.TableFile file : batch.files()) {
       String contentHash = contentHashes.computeIfAbsent(file, ResumePlanner::hashFile);
       nameHasher.putString(catalog.getTable(file).name().toString() + '\0' + contentHash, UTF_8);
@@ -306,12 +325,14 @@ private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBat
   }
 
   private static SqlException createAdditionError(BatchFiles batch, int loadedCount) {
- return new SqlException(SqlState.UNIQUE_VIOLATION,
-  "%s was loaded when it had %d of its %d files".formatted(batch.directory(), loadedCount, batch.files().size()),
-  "Pass --duplicates skip to load only the added files, or --duplicates load to load all.");
-}
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "%s was loaded when it had %d of its %d files"
+            .formatted(batch.directory(), loadedCount, batch.files().size()),
+        "Pass --duplicates skip to load only the added files, or --duplicates load to load all.");
+  }
 
-private static SqlException createRecreationError(CommittedId committed) {
+  private static SqlException createRecreationError(CommittedId committed) {
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED,
         "a table was recreated after batch %s, which has too many tables to tell which"

@@ -118,12 +118,28 @@ record GroupCandidates(
             .toList();
     PlanNode values = new PlanNode.Project(Plans.createFilter(domain.get(), filter), assignments);
     // A key need not determine an ANY_VALUE, such as its own padding, and is still listed once.
-List<Variable> keys = values.getOutputs().subList(0, (int) outputs.stream().filter(item -> aggregate.keys().contains(item.output())).count());
-List<AggregateCall> calls = values.getOutputs().stream().skip(keys.size())
-  .map(value -> AggregateCall.createCall(scope.variables().createVariable("candidate", value.type()), AggregateFunction.ANY_VALUE, value)).toList();
-PlanNode distinct = new PlanNode.Limit( new PlanNode.Aggregate(values, keys, calls),
-            0,
-            MAX_CANDIDATE_COUNT + 1L);
+    List<Variable> keys =
+        values
+            .getOutputs()
+            .subList(
+                0,
+                (int)
+                    outputs.stream()
+                        .filter(item -> aggregate.keys().contains(item.output()))
+                        .count());
+    List<AggregateCall> calls =
+        values.getOutputs().stream()
+            .skip(keys.size())
+            .map(
+                value ->
+                    AggregateCall.createCall(
+                        scope.variables().createVariable("candidate", value.type()),
+                        AggregateFunction.ANY_VALUE,
+                        value))
+            .toList();
+    PlanNode distinct =
+        new PlanNode.Limit(
+            new PlanNode.Aggregate(values, keys, calls), 0, MAX_CANDIDATE_COUNT + 1L);
     return replicatedQueries
         .apply(distinct)
         .map(rows -> new PlanNode.Values(outputs.stream().map(Assignment::output).toList(), rows));

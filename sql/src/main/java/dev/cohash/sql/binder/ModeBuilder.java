@@ -4,15 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.Call;
-import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
-import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import java.util.HashMap;
@@ -77,5 +72,4 @@ final class ModeBuilder {
     return WindowBinder.keepFirstRows(
         context, counts, keys, List.of(new SortKey(rowCount, true, false), order));
   }
-
 }

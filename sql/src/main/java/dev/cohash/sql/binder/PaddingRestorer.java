@@ -1,26 +1,25 @@
 package dev.cohash.sql.binder;
-import dev.cohash.common.type.TypeKind;
-import com.google.common.collect.Streams;
-import dev.cohash.common.plan.Plans;
-import static dev.cohash.common.plan.Call.createCall;
-import com.google.common.collect.ImmutableList;
-import dev.cohash.common.plan.ScalarFunction;
-import dev.cohash.common.plan.Literal;
-import dev.cohash.common.plan.Call;
-import dev.cohash.common.plan.Subquery;
-import dev.cohash.common.plan.WindowCall;
-import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.AggregateCall;
 
+import static dev.cohash.common.plan.Call.createCall;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.type.Coercer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +43,7 @@ final class PaddingRestorer {
 
   private record PaddedValues(PlanNode plan, List<Expression> texts) {}
 
-private final StatementContext context;
+  private final StatementContext context;
 
   PaddingRestorer(StatementContext context) {
     this.context = context;
@@ -78,13 +77,15 @@ private final StatementContext context;
   }
 
   /** Converts a value of a VALUES list, whose folding into a constant would remove its padding. */
-Expression padListedValue(Expression value) {
-  return value.type().equals(TRIMMED_CHAR)
-    ? Expressions.createCast(padExpression(FromBinder.SINGLE_ROW, value).map(PaddedValue::text).orElse(value), DataType.PADDED_CHAR)
-    : value;
-}
+  Expression padListedValue(Expression value) {
+    return value.type().equals(TRIMMED_CHAR)
+        ? Expressions.createCast(
+            padExpression(FromBinder.SINGLE_ROW, value).map(PaddedValue::text).orElse(value),
+            DataType.PADDED_CHAR)
+        : value;
+  }
 
-private Optional<PaddedValue> padExpression(PlanNode input, Expression expression) {
+  private Optional<PaddedValue> padExpression(PlanNode input, Expression expression) {
     Set<Expression> sources = new LinkedHashSet<>();
     Coercer coercer = context.getCoercer();
     Expression _ =
@@ -98,11 +99,12 @@ private Optional<PaddedValue> padExpression(PlanNode input, Expression expressio
     Map<Expression, Expression> texts = new HashMap<>();
     for (Expression source : sources) {
       Optional<PaddedValue> padded =
- switch (source) {
-   case Variable variable when input.getOutputs().contains(variable) -> padVariable(plan, variable);
-   case Subquery.Scalar subquery -> padSubquery(plan, subquery);
-   default -> Optional.empty();
- };
+          switch (source) {
+            case Variable variable when input.getOutputs().contains(variable) ->
+                padVariable(plan, variable);
+            case Subquery.Scalar subquery -> padSubquery(plan, subquery);
+            default -> Optional.empty();
+          };
       if (padded.isEmpty()) {
         return Optional.empty();
       }
@@ -118,9 +120,10 @@ private Optional<PaddedValue> padExpression(PlanNode input, Expression expressio
     return switch (plan) {
       case PlanNode.Project project -> padAssignment(project, variable);
       case PlanNode.UnionAll union -> padUnion(union, variable);
-case PlanNode.Expand expand -> padExpansion(expand, variable);
-case PlanNode.Aggregate aggregate -> padAggregate(aggregate, variable);
-case PlanNode.Window window when !window.input().getOutputs().contains(variable) -> padWindowCall(window, variable);
+      case PlanNode.Expand expand -> padExpansion(expand, variable);
+      case PlanNode.Aggregate aggregate -> padAggregate(aggregate, variable);
+      case PlanNode.Window window when !window.input().getOutputs().contains(variable) ->
+          padWindowCall(window, variable);
       case PlanNode.Filter _,
           PlanNode.Join _,
           PlanNode.Limit _,
@@ -172,81 +175,137 @@ case PlanNode.Window window when !window.input().getOutputs().contains(variable)
   }
 
   /** The copy has its own variables, because other expressions may still read {@code subquery}. */
-private Optional<PaddedValue> padSubquery(PlanNode input, Subquery.Scalar subquery) {
-  PlanNode copy = context.copyPlan(subquery.plan(), new HashMap<>());
-  return padVariable(copy, copy.getOutputs().getFirst())
-    .map(padded -> context.projectFields(padded.plan, List.of(new Field("padded", padded.text))))
-    .map(plan -> new PaddedValue(input, padToLength(subquery, new Subquery.Scalar(plan))));
-}
-
-private Optional<PaddedValue> padExpansion(PlanNode.Expand expand, Variable variable) {
-  return padArguments(expand.input(), Plans.getBranchValues(expand, expand.outputs().indexOf(variable)))
-    .map(padded -> {
-      Variable text = createTextVariable(variable);
-      List<List<Expression>> projections = Streams.zip(expand.projections().stream(), padded.texts.stream(), PaddingRestorer::appendItem).toList();
-      return new PaddedValue(new PlanNode.Expand(padded.plan, appendItem(expand.outputs(), text), projections), text);
-    });
-}
-
-/** As in PostgreSQL, a group key has the padding of any of its rows. */
-private Optional<PaddedValue> padAggregate(PlanNode.Aggregate aggregate, Variable variable) {
-  AggregateCall call = aggregate.calls().stream().filter(item -> item.output().equals(variable)).findFirst()
-     .orElseGet(() -> AggregateCall.createCall(variable, AggregateFunction.ANY_VALUE, variable));
-  return padArguments(aggregate.input(), call.arguments())
-    .map(padded -> {
-      Variable text = createTextVariable(variable);
-      AggregateCall textCall = new AggregateCall(text, call.function(), encodeArguments(padded.texts), false, call.filter(), call.orderBy());
-      return new PaddedValue(new PlanNode.Aggregate(padded.plan, aggregate.keys(), appendItem(aggregate.calls(), textCall)), padToLength(variable, text));
-    });
-}
-
-private Optional<PaddedValue> padWindowCall(PlanNode.Window window, Variable variable) {
-  WindowCall call = window.calls().stream().filter(item -> item.output().equals(variable)).findFirst().orElseThrow();
-  return padArguments(window.input(), call.arguments())
-    .map(padded -> {
-      Variable text = createTextVariable(variable);
-      WindowCall textCall = new WindowCall(text, call.function(), encodeArguments(padded.texts), call.frame());
-      return new PaddedValue(new PlanNode.Window(padded.plan, window.partitionBy(), window.orderBy(), window.tieBreakers(), appendItem(window.calls(), textCall)), padToLength(variable, text));
-    });
-}
-
-/** Replaces each char among {@code arguments} by its padded text, and keeps the others. */
-private Optional<PaddedValues> padArguments(PlanNode input, List<Expression> arguments) {
-  PlanNode plan = input;
-  List<Expression> texts = new ArrayList<>();
-  for (Expression argument : arguments) {
-    Optional<PaddedValue> padded = argument.type().kind() == TypeKind.CHAR ? padExpression(plan, argument) : Optional.of(new PaddedValue(plan, argument));
-    if (padded.isEmpty()) {
-      return Optional.empty();
-    }
-    plan = padded.get().plan;
-    texts.add(padded.get().text);
+  private Optional<PaddedValue> padSubquery(PlanNode input, Subquery.Scalar subquery) {
+    PlanNode copy = context.copyPlan(subquery.plan(), new HashMap<>());
+    return padVariable(copy, copy.getOutputs().getFirst())
+        .map(
+            padded -> context.projectFields(padded.plan, List.of(new Field("padded", padded.text))))
+        .map(plan -> new PaddedValue(input, padToLength(subquery, new Subquery.Scalar(plan))));
   }
-  return Optional.of(new PaddedValues(plan, texts));
-}
 
-/** Pads each text with U+0001 instead of spaces, so that it sorts as its trimmed value does. */
-private static List<Expression> encodeArguments(List<Expression> arguments) {
-  return arguments.stream().map(text -> text.type().kind().isString()
-     ? createCall(DataType.TEXT, ScalarFunction.RPAD, createCall(DataType.TEXT, ScalarFunction.RTRIM, text), createLength(text), new Literal(DataType.TEXT, "\u0001"))
-     : text).toList();
-}
+  private Optional<PaddedValue> padExpansion(PlanNode.Expand expand, Variable variable) {
+    return padArguments(
+            expand.input(), Plans.getBranchValues(expand, expand.outputs().indexOf(variable)))
+        .map(
+            padded -> {
+              Variable text = createTextVariable(variable);
+              List<List<Expression>> projections =
+                  Streams.zip(
+                          expand.projections().stream(),
+                          padded.texts.stream(),
+                          PaddingRestorer::appendItem)
+                      .toList();
+              return new PaddedValue(
+                  new PlanNode.Expand(padded.plan, appendItem(expand.outputs(), text), projections),
+                  text);
+            });
+  }
 
-/** Never changes {@code value}, even if {@code text} is NULL or comes from another row. */
-private static Expression padToLength(Expression value, Expression text) {
-  Expression trimmed = Expressions.createCast(value, DataType.TEXT);
-  return createCall(DataType.TEXT, ScalarFunction.RPAD, trimmed, createCall(DataType.INTEGER, ScalarFunction.GREATEST, createLength(trimmed), createLength(text)));
-}
+  /** As in PostgreSQL, a group key has the padding of any of its rows. */
+  private Optional<PaddedValue> padAggregate(PlanNode.Aggregate aggregate, Variable variable) {
+    AggregateCall call =
+        aggregate.calls().stream()
+            .filter(item -> item.output().equals(variable))
+            .findFirst()
+            .orElseGet(
+                () -> AggregateCall.createCall(variable, AggregateFunction.ANY_VALUE, variable));
+    return padArguments(aggregate.input(), call.arguments())
+        .map(
+            padded -> {
+              Variable text = createTextVariable(variable);
+              AggregateCall textCall =
+                  new AggregateCall(
+                      text,
+                      call.function(),
+                      encodeArguments(padded.texts),
+                      false,
+                      call.filter(),
+                      call.orderBy());
+              return new PaddedValue(
+                  new PlanNode.Aggregate(
+                      padded.plan, aggregate.keys(), appendItem(aggregate.calls(), textCall)),
+                  padToLength(variable, text));
+            });
+  }
 
-private static Expression createLength(Expression text) {
-  return createCall(DataType.INTEGER, ScalarFunction.LENGTH, text);
-}
+  private Optional<PaddedValue> padWindowCall(PlanNode.Window window, Variable variable) {
+    WindowCall call =
+        window.calls().stream()
+            .filter(item -> item.output().equals(variable))
+            .findFirst()
+            .orElseThrow();
+    return padArguments(window.input(), call.arguments())
+        .map(
+            padded -> {
+              Variable text = createTextVariable(variable);
+              WindowCall textCall =
+                  new WindowCall(
+                      text, call.function(), encodeArguments(padded.texts), call.frame());
+              return new PaddedValue(
+                  new PlanNode.Window(
+                      padded.plan,
+                      window.partitionBy(),
+                      window.orderBy(),
+                      window.tieBreakers(),
+                      appendItem(window.calls(), textCall)),
+                  padToLength(variable, text));
+            });
+  }
 
-private static <T> List<T> appendItem(List<T> items, T item) {
-  return ImmutableList.<T>builder().addAll(items).add(item).build();
-}
+  /** Replaces each char among {@code arguments} by its padded text, and keeps the others. */
+  private Optional<PaddedValues> padArguments(PlanNode input, List<Expression> arguments) {
+    PlanNode plan = input;
+    List<Expression> texts = new ArrayList<>();
+    for (Expression argument : arguments) {
+      Optional<PaddedValue> padded =
+          argument.type().kind() == TypeKind.CHAR
+              ? padExpression(plan, argument)
+              : Optional.of(new PaddedValue(plan, argument));
+      if (padded.isEmpty()) {
+        return Optional.empty();
+      }
+      plan = padded.get().plan;
+      texts.add(padded.get().text);
+    }
+    return Optional.of(new PaddedValues(plan, texts));
+  }
 
-private Variable createTextVariable(Variable source) {
+  /** Pads each text with U+0001 instead of spaces, so that it sorts as its trimmed value does. */
+  private static List<Expression> encodeArguments(List<Expression> arguments) {
+    return arguments.stream()
+        .map(
+            text ->
+                text.type().kind().isString()
+                    ? createCall(
+                        DataType.TEXT,
+                        ScalarFunction.RPAD,
+                        createCall(DataType.TEXT, ScalarFunction.RTRIM, text),
+                        createLength(text),
+                        new Literal(DataType.TEXT, "\u0001"))
+                    : text)
+        .toList();
+  }
+
+  /** Never changes {@code value}, even if {@code text} is NULL or comes from another row. */
+  private static Expression padToLength(Expression value, Expression text) {
+    Expression trimmed = Expressions.createCast(value, DataType.TEXT);
+    return createCall(
+        DataType.TEXT,
+        ScalarFunction.RPAD,
+        trimmed,
+        createCall(
+            DataType.INTEGER, ScalarFunction.GREATEST, createLength(trimmed), createLength(text)));
+  }
+
+  private static Expression createLength(Expression text) {
+    return createCall(DataType.INTEGER, ScalarFunction.LENGTH, text);
+  }
+
+  private static <T> List<T> appendItem(List<T> items, T item) {
+    return ImmutableList.<T>builder().addAll(items).add(item).build();
+  }
+
+  private Variable createTextVariable(Variable source) {
     return context.deriveVariable(source.name(), DataType.TEXT, List.of(source));
   }
 }

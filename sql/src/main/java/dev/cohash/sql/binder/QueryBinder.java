@@ -69,7 +69,10 @@ final class QueryBinder {
     List<List<Expression>> columns = new ArrayList<>();
     List<Variable> outputs = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
-      List<Expression> column = convertColumn.apply(selectElements(rows, index)).stream().map(new PaddingRestorer(context)::padListedValue).toList();
+      List<Expression> column =
+          convertColumn.apply(selectElements(rows, index)).stream()
+              .map(new PaddingRestorer(context)::padListedValue)
+              .toList();
       columns.add(column);
       outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
     }

@@ -101,7 +101,7 @@ final class StatementContext {
     return variables.createVariable(name, type);
   }
 
-    /** Returns {@code plan} with new variables, and adds them to {@code copies}. */
+  /** Returns {@code plan} with new variables, and adds them to {@code copies}. */
   PlanNode copyPlan(PlanNode plan, Map<Variable, Variable> copies) {
     return Plans.transformBottomUp(
         plan,
@@ -124,7 +124,7 @@ final class StatementContext {
             });
   }
 
-/** Creates a variable whose values come from {@code sources}. */
+  /** Creates a variable whose values come from {@code sources}. */
   Variable deriveVariable(String name, DataType type, List<? extends Expression> sources) {
     return sources.stream().anyMatch(this::dependsOnAggregate)
         ? createAggregateVariable(name, type)

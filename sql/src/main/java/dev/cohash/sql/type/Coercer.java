@@ -280,19 +280,24 @@ public final class Coercer {
                       item ->
                           item.type().kind() == TypeKind.CHAR ? formatValue(item, fallback) : item)
                   .toList());
-      case Call call when call.function() == ScalarFunction.GREATEST || call.function() == ScalarFunction.LEAST -> formatSelection(call, fallback);
-default -> fallback.apply(expression); }; }
-
-/** Formats the first argument of {@code selection} that equals its result. */
-private Expression formatSelection(Call selection, UnaryOperator<Expression> fallback) {
-  List<Expression> branches = new ArrayList<>();
-  for (Expression argument : selection.arguments()) {
-    branches.add(Expressions.createComparison(ScalarFunction.EQUAL, argument, selection));
-    branches.add(formatValue(argument, fallback));
+      case Call call
+          when call.function() == ScalarFunction.GREATEST
+              || call.function() == ScalarFunction.LEAST ->
+          formatSelection(call, fallback);
+      default -> fallback.apply(expression);
+    };
   }
-  branches.add(Expressions.createNull(DataType.TEXT));
-  return new Call(DataType.TEXT, ScalarFunction.CASE, List.copyOf(branches));
-}
+
+  /** Formats the first argument of {@code selection} that equals its result. */
+  private Expression formatSelection(Call selection, UnaryOperator<Expression> fallback) {
+    List<Expression> branches = new ArrayList<>();
+    for (Expression argument : selection.arguments()) {
+      branches.add(Expressions.createComparison(ScalarFunction.EQUAL, argument, selection));
+      branches.add(formatValue(argument, fallback));
+    }
+    branches.add(Expressions.createNull(DataType.TEXT));
+    return new Call(DataType.TEXT, ScalarFunction.CASE, List.copyOf(branches));
+  }
 
   public static SqlException createPaddingError() {
     return createUnsupportedError(

@@ -1,10 +1,9 @@
 package dev.cohash.storage.compaction;
-import dev.cohash.common.manifest.TableStatistics;
-import java.util.TreeMap;
 
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.PurgedStatistics;
+import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.Scratch;
@@ -15,6 +14,7 @@ import dev.cohash.storage.statistics.ReplicaFamilies;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Replaces, during one purge, the statistics of replicas that show removed values. */
@@ -30,10 +30,15 @@ final class StatisticsPurger {
     this.scratchFactory = scratchFactory;
   }
 
-  /** Finds out whether the statistics of a replica need a replacement. Scans only the tables that may have lost a row since the last purge. */
+  /**
+   * Finds out whether the statistics of a replica need a replacement. Scans only the tables that
+   * may have lost a row since the last purge.
+   */
   void measureReplica(PartitionSnapshot snapshot) {
     PartitionStatistics purged = computeStatistics(snapshot);
-    if (!purged.equals(snapshot.getStatistics()) || snapshot.hasStatisticsOfDroppedTable() || !snapshot.hasCompleteRemovedCounts()) {
+    if (!purged.equals(snapshot.getStatistics())
+        || snapshot.hasStatisticsOfDroppedTable()
+        || !snapshot.hasCompleteRemovedCounts()) {
       replacements.put(
           snapshot.getPartitionIndex(), new PartitionEntry(snapshot.getContentId(), purged));
     }
@@ -57,18 +62,24 @@ final class StatisticsPurger {
         measured.contentId() == latest.getContentId()
             ? measured.statistics()
             : computeStatistics(latest);
-    Extent frame = file.writeFrame(output -> StatisticsCodec.writeReplicaStatistics(output, statistics, true));
+    Extent frame =
+        file.writeFrame(output -> StatisticsCodec.writeReplicaStatistics(output, statistics, true));
     return version.replaceExtents(extent -> extent.equals(version.statistics()) ? frame : extent);
   }
 
   private PartitionStatistics computeStatistics(PartitionSnapshot snapshot) {
     PartitionStatistics recorded = snapshot.getStatistics();
-boolean hasCompleteCounts = snapshot.hasCompleteRemovedCounts();
-Map<Integer, TableStatistics> liveTables = new TreeMap<>(recorded.tables());
-liveTables.values().removeIf(table -> !hasCompleteCounts || table.removedRowCount() > 0);
-try (Scratch scratch = scratchFactory.get()) {
- liveTables.putAll(ReplicaFamilies.computeStatistics(snapshot, tableId -> !liveTables.containsKey(tableId), scratch).tables());
-}
-return PurgedStatistics.purgeStatistics(recorded, PurgedStatistics.eraseColumns(new PartitionStatistics(liveTables), droppedColumns));
+    boolean hasCompleteCounts = snapshot.hasCompleteRemovedCounts();
+    Map<Integer, TableStatistics> liveTables = new TreeMap<>(recorded.tables());
+    liveTables.values().removeIf(table -> !hasCompleteCounts || table.removedRowCount() > 0);
+    try (Scratch scratch = scratchFactory.get()) {
+      liveTables.putAll(
+          ReplicaFamilies.computeStatistics(
+                  snapshot, tableId -> !liveTables.containsKey(tableId), scratch)
+              .tables());
+    }
+    return PurgedStatistics.purgeStatistics(
+        recorded,
+        PurgedStatistics.eraseColumns(new PartitionStatistics(liveTables), droppedColumns));
   }
 }

@@ -68,7 +68,10 @@ public final class DeltaApplier {
         (tableId, rows) ->
             deletions.put(tableId, file.writeFrame(output -> output.writeMemory(rows.memory()))));
     Extent statisticsExtent =
-        file.writeFrame(output -> StatisticsCodec.writeReplicaStatistics(output, statistics, base.hasCompleteRemovedCounts()));
+        file.writeFrame(
+            output ->
+                StatisticsCodec.writeReplicaStatistics(
+                    output, statistics, base.hasCompleteRemovedCounts()));
     return new PartitionVersion(
         base.getPartitionIndex(), state, runs, deletions, statisticsExtent, rootKeys);
   }

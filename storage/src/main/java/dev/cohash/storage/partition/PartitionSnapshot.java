@@ -122,12 +122,12 @@ public final class PartitionSnapshot {
   }
 
   /** Returns whether a table whose statistics count no removed row shows no value of one. */
-public boolean hasCompleteRemovedCounts() {
- Extent extent = version.statistics();
- return extent == null || StatisticsCodec.hasCompleteRemovedCounts(readFrame(extent));
-}
+  public boolean hasCompleteRemovedCounts() {
+    Extent extent = version.statistics();
+    return extent == null || StatisticsCodec.hasCompleteRemovedCounts(readFrame(extent));
+  }
 
-public boolean hasStatisticsOfDroppedTable() {
+  public boolean hasStatisticsOfDroppedTable() {
     return readStoredStatistics().tables().keySet().stream().anyMatch(this::isTableDropped);
   }
 

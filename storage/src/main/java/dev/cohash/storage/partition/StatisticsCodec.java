@@ -21,7 +21,9 @@ import java.util.Map;
  * column     = nullCount:i64 min:f64 max:f64 sum:f64 maxFamilyAbsoluteSum:f64
  * </pre>
  *
- * <p>There is one removed row count per table. Format versions 1 and 2 have none, so the counts that derive from theirs are too low. From version 4, the byte {@code complete} marks the statistics of a replica whose counts omit no row.
+ * <p>There is one removed row count per table. Format versions 1 and 2 have none, so the counts
+ * that derive from theirs are too low. From version 4, the byte {@code complete} marks the
+ * statistics of a replica whose counts omit no row.
  */
 public final class StatisticsCodec {
   private StatisticsCodec() {}
@@ -48,20 +50,25 @@ public final class StatisticsCodec {
     statistics.tables().values().forEach(table -> output.writeLong(table.removedRowCount()));
   }
 
-  public static void writeReplicaStatistics(ByteOutput output, PartitionStatistics statistics, boolean hasCompleteRemovedCounts) {
- writeStatistics(output, statistics);
- if (hasCompleteRemovedCounts) { output.writeByte(1); }
-}
+  public static void writeReplicaStatistics(
+      ByteOutput output, PartitionStatistics statistics, boolean hasCompleteRemovedCounts) {
+    writeStatistics(output, statistics);
+    if (hasCompleteRemovedCounts) {
+      output.writeByte(1);
+    }
+  }
 
-static boolean hasCompleteRemovedCounts(MemorySegment memory) {
- ByteBuffer input = Bytes.wrapMemory(memory);
- PartitionStatistics _ = readStatistics(input);
- return input.hasRemaining();
-}
+  static boolean hasCompleteRemovedCounts(MemorySegment memory) {
+    ByteBuffer input = Bytes.wrapMemory(memory);
+    PartitionStatistics _ = readStatistics(input);
+    return input.hasRemaining();
+  }
 
-public static PartitionStatistics readStatistics(MemorySegment memory) { return readStatistics(Bytes.wrapMemory(memory)); }
+  public static PartitionStatistics readStatistics(MemorySegment memory) {
+    return readStatistics(Bytes.wrapMemory(memory));
+  }
 
-private static PartitionStatistics readStatistics(ByteBuffer input) {
+  private static PartitionStatistics readStatistics(ByteBuffer input) {
     Map<Integer, TableStatistics> tables = new LinkedHashMap<>();
     for (int tableCount = input.getInt(); tableCount > 0; tableCount--) {
       tables.put(

@@ -1,5 +1,4 @@
 package dev.cohash.storage.statistics;
-import java.util.function.IntPredicate;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +40,15 @@ public final class ReplicaFamilies {
   private ReplicaFamilies() {}
 
   /** Scans the tables whose id {@code isSelected} accepts. A family ends below any other table. */
-public static PartitionStatistics computeStatistics(PartitionSnapshot snapshot, IntPredicate isSelected, Scratch scratch) {
+  public static PartitionStatistics computeStatistics(
+      PartitionSnapshot snapshot, IntPredicate isSelected, Scratch scratch) {
     Map<Integer, Families> familiesByTableId = new HashMap<>();
     Map<Integer, TableStatistics> tables = new TreeMap<>();
     RootKeys rootKeys = snapshot.getBucketPolicy().completeRootKeys(snapshot);
-    for (TableLayout layout : snapshot.readLayouts()) { if (!isSelected.test(layout.tableId())) { continue; }
+    for (TableLayout layout : snapshot.readLayouts()) {
+      if (!isSelected.test(layout.tableId())) {
+        continue;
+      }
       TableSnapshot table = snapshot.getTable(layout.tableId());
       Families families =
           assignFamilies(

@@ -1,5 +1,4 @@
 package dev.cohash.system.command;
-import java.nio.file.attribute.FileTime;
 
 import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
@@ -17,6 +16,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -472,52 +472,59 @@ class FileLoaderTest {
   }
 
   @ParameterizedTest
-@CsvSource({
- "set/_delta_log/0.json, set/name=a/day=2024-02-01, set/name=a/day=2024-02-01",
- "set/.hoodie/hoodie.properties, set/name=a, set/name=a",
- "set/metadata/v1.metadata.json, set/data/name=a, set",
- "set/metadata/v1.metadata.json, set/data/name=a, set/data/name=a"})
-void refusesAnyDirectoryOfATableWithALog(String logPath, String dataPath, String loadedPath) throws Exception {
- writeText(logPath, "{}");
- writeText(dataPath + "/part-0.csv", "id\n1\n");
+  @CsvSource({
+    "set/_delta_log/0.json, set/name=a/day=2024-02-01, set/name=a/day=2024-02-01",
+    "set/.hoodie/hoodie.properties, set/name=a, set/name=a",
+    "set/metadata/v1.metadata.json, set/data/name=a, set",
+    "set/metadata/v1.metadata.json, set/data/name=a, set/data/name=a"
+  })
+  void refusesAnyDirectoryOfATableWithALog(String logPath, String dataPath, String loadedPath)
+      throws Exception {
+    writeText(logPath, "{}");
+    writeText(dataPath + "/part-0.csv", "id\n1\n");
 
- assertThat(runLoad("prices=" + directory.resolve(loadedPath)).errorOutput()).contains("deleted or uncommitted rows");
- assertThat(listRows()).isEmpty();
-}
+    assertThat(runLoad("prices=" + directory.resolve(loadedPath)).errorOutput())
+        .contains("deleted or uncommitted rows");
+    assertThat(listRows()).isEmpty();
+  }
 
-@Test
-void readsPartitionsThroughLinksAndWithALeadingUnderscore() throws Exception {
- execute(connection, "DROP TABLE prices; CREATE TABLE prices (id integer, _source text)");
- writeText("set/_source=a/part-0.csv", "id\n1\n");
- writeText("set/_temporary/_source=a/part-0.csv", "id\n9\n");
- Files.createSymbolicLink(directory.resolve("set/latest"), writeText("other/_source=b/part-0.csv", "id\n2\n").getParent());
- Files.createSymbolicLink(directory.resolve("set/_source=c"), writeText("store/part-0.csv", "id\n3\n").getParent());
+  @Test
+  void readsPartitionsThroughLinksAndWithALeadingUnderscore() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id integer, _source text)");
+    writeText("set/_source=a/part-0.csv", "id\n1\n");
+    writeText("set/_temporary/_source=a/part-0.csv", "id\n9\n");
+    Files.createSymbolicLink(
+        directory.resolve("set/latest"),
+        writeText("other/_source=b/part-0.csv", "id\n2\n").getParent());
+    Files.createSymbolicLink(
+        directory.resolve("set/_source=c"), writeText("store/part-0.csv", "id\n3\n").getParent());
 
- assertLoaded(runLoad("prices=" + directory.resolve("set")));
- assertThat(listRows()).containsExactly("[1, a]", "[2, b]", "[3, c]");
-}
+    assertLoaded(runLoad("prices=" + directory.resolve("set")));
+    assertThat(listRows()).containsExactly("[1, a]", "[2, b]", "[3, c]");
+  }
 
-@Test
-void needsAnOptionForADirectoryThatGainedFiles() throws Exception {
- execute(connection, "DROP TABLE prices; CREATE TABLE prices (id integer, name text)");
- String argument = "prices=" + directory;
- Files.setLastModifiedTime(writeText("name=a/z.csv", "id\n1\n"), FileTime.fromMillis(1000));
- assertLoaded(runLoad(argument));
- Files.setLastModifiedTime(writeText("name=a/y.csv", "id\n2\n"), FileTime.fromMillis(2000));
+  @Test
+  void needsAnOptionForADirectoryThatGainedFiles() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (id integer, name text)");
+    String argument = "prices=" + directory;
+    Files.setLastModifiedTime(writeText("name=a/z.csv", "id\n1\n"), FileTime.fromMillis(1000));
+    assertLoaded(runLoad(argument));
+    Files.setLastModifiedTime(writeText("name=a/y.csv", "id\n2\n"), FileTime.fromMillis(2000));
 
- assertThat(runLoad(argument).errorOutput()).contains("had 1 of its 2 files");
- assertLoaded(runLoad(argument, "--duplicates=skip"));
- assertLoaded(runLoad(argument));
- assertThat(listRows()).containsExactly("[1, a]", "[2, a]");
+    assertThat(runLoad(argument).errorOutput()).contains("had 1 of its 2 files");
+    assertLoaded(runLoad(argument, "--duplicates=skip"));
+    assertLoaded(runLoad(argument));
+    assertThat(listRows()).containsExactly("[1, a]", "[2, a]");
 
- writeText("name=a/x.csv", "id\n3\n");
- execute(connection, "TRUNCATE prices");
- assertThat(runLoad(argument).errorOutput()).contains("had 2 of its 3 files");
- assertLoaded(runLoad(argument, "--duplicates=load"));
- assertThat(listRows()).containsExactly("[1, a]", "[2, a]", "[3, a]");
-}
+    writeText("name=a/x.csv", "id\n3\n");
+    execute(connection, "TRUNCATE prices");
+    assertThat(runLoad(argument).errorOutput()).contains("had 2 of its 3 files");
+    assertLoaded(runLoad(argument, "--duplicates=load"));
+    assertThat(listRows()).containsExactly("[1, a]", "[2, a]", "[3, a]");
+  }
 
-@Test void keepsTextUnchanged() throws Exception {
+  @Test
+  void keepsTextUnchanged() throws Exception {
     assertLoaded(
         loadText(
             "id,name\n1,\"\"\n2,\n3,\\N\n4,\"a,\"\"b\"\"\r\nc\"\n5, 007 \n6,\\.\n7,NULL\n", ""));

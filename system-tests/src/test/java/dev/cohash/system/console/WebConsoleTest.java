@@ -104,6 +104,23 @@ class WebConsoleTest {
     }
   }
 
+  @Test
+  void runsTheNextLoginsQueryAfterALogoutDuringAQuery() {
+    page.runSql(
+        "SELECT 'confidential'; SELECT sum(a % b) FROM generate_series(1, 90000) a, generate_series(1, 90000) b");
+    assertThat(page.findElement("#cancel").isDisplayed()).isTrue();
+
+    page.findElement("#logout").click();
+    page.findElement("#user").clear();
+    page.findElement("#user").sendKeys("admin");
+    page.findElement("#password").sendKeys(TestCluster.PASSWORD, Keys.ENTER);
+    page.awaitText("#current-user", "admin");
+
+    assertThat(browser.getPageSource()).doesNotContain("confidential");
+    page.runSql("SELECT 'next'");
+    page.awaitText(".result", "next");
+  }
+
   private static boolean isInWindow(String selector) {
     return (Boolean)
         browser.executeScript(

@@ -38,8 +38,8 @@ final class BoundEdgeCaseTest {
                 """,
                 "INSERT INTO events VALUES (100, 1, NULL)",
                 "CREATE TABLE codes (id integer PRIMARY KEY, short char(3), wide char(5)) DISTRIBUTED REPLICATED",
-"INSERT INTO codes VALUES (0, 'a', NULL), (1, NULL, 'a'), (2, 'b', NULL), (3, NULL, 'b')",
-"CREATE TABLE days (day date) DISTRIBUTED REPLICATED",
+                "INSERT INTO codes VALUES (0, 'a', NULL), (1, NULL, 'a'), (2, 'b', NULL), (3, NULL, 'b')",
+                "CREATE TABLE days (day date) DISTRIBUTED REPLICATED",
                 "INSERT INTO days VALUES ('2023-02-01')",
                 "CREATE TABLE terms (id integer, months integer, days integer) DISTRIBUTED REPLICATED",
                 "INSERT INTO terms VALUES (1, 0, 0), (90, 1, -29)",
@@ -132,15 +132,18 @@ final class BoundEdgeCaseTest {
   }
 
   @Test
-void listsAnUnseenGroupOnceAlthoughItsPaddingVaries() {
- String sql = "SELECT DISTINCT coalesce(short, wide) FROM sales JOIN codes ON codes.id = amount % 2";
+  void listsAnUnseenGroupOnceAlthoughItsPaddingVaries() {
+    String sql =
+        "SELECT DISTINCT coalesce(short, wide) FROM sales JOIN codes ON codes.id = amount % 2";
 
- ResultTable answer = warehouse.prepareQuery(sql).runSample(50, new SplittableRandom(1)).table();
+    ResultTable answer = warehouse.prepareQuery(sql).runSample(50, new SplittableRandom(1)).table();
 
- assertThat(answer.rows()).map(row -> requireNonNull(row.getFirst()).strip()).containsExactly("a", "b");
-}
+    assertThat(answer.rows())
+        .map(row -> requireNonNull(row.getFirst()).strip())
+        .containsExactly("a", "b");
+  }
 
-/** The row with the NULL precedes each NaN, so no answer without it is complete. */
+  /** The row with the NULL precedes each NaN, so no answer without it is complete. */
   @ParameterizedTest
   @ValueSource(strings = {"DESC", "NULLS FIRST"})
   void flagsRowsThatPrecedeANaN(String order) {
