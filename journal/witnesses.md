@@ -65,6 +65,19 @@ once a majority has stored a version. A log of formats 1 to 3 has no witnesses e
 
 - Only a decommission removed a witness. In 3 of 200 seeds of `CommitFaultSimulationTest`, nodes were destroyed and replaced one by one, until the dead ones were the majority. Lost nodes now leave too.
 - The first start ended when the coordinator trusted its log. A table could then be created, and the coordinator restarted, before any node had stored a version; two tests hung on that.
+- `ACCEPT METADATA` cleared a recorded rollback if no running node had a later version. A model, testing independently, paused that node for one poll, and got an exact answer without its batch.
+  The recorded node must now report without that version, unless it was decommissioned.
+
+## Tests
+
+`RestoredLogSimulationTest` replaces the log by a random earlier copy six times in each of 100 seeds, and starts exactly the nodes that do not contradict it. Each part of the rule was removed in turn:
+
+| Removed | Failing seeds |
+|---|--:|
+| Empty disks do not count | 9 |
+| Only a stored version counts toward a write quorum | 5 |
+| A proposal waits for a write quorum | 2 |
+| A read quorum includes the proposed set | 1 |
 
 ## What remains
 

@@ -1,5 +1,7 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
@@ -30,6 +32,7 @@ public record MembershipCommands(
     Predicate<Duration> confirmation,
     Supplier<ReplicaInventory> inventorySupplier) {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Long enough for an election, and for running nodes to confirm a restarted coordinator. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
@@ -53,12 +56,12 @@ public record MembershipCommands(
 
   /**
    * Declares that the log is current, and makes the running nodes its witnesses. Has no effect if
-   * batches can be acknowledged without that. Fails with 55000 if a running node has a version that
+   * batches can be acknowledged without that. Fails with 55000 if a node is known to have a version that
    * the log lacks, or if none runs.
    */
   public List<String> acceptMetadata() {
     boolean isConfirmed = confirmation.test(CONFIRMATION_TIMEOUT);
-    ReplicaInventory inventory = inventorySupplier.get();
+    ReplicaInventory inventory = pollWitnesses();
     checkNoLaterVersion(inventory);
     Witnesses witnesses = inventory.state().resolveWitnesses();
     Set<Integer> nodeIds = inventory.findWritableNodeIds();
@@ -79,7 +82,7 @@ public record MembershipCommands(
     MetadataState state =
         submitCommand(
             new Command.ReplaceWitnesses(
-                witnesses.catalogVersion(), List.copyOf(nodeIds), emptyProcessIds));
+                witnesses.catalogVersion(), inventory.state().rollback(), List.copyOf(nodeIds), emptyProcessIds));
     if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
         || !confirmation.test(CONSENSUS_TIMEOUT)) {
       consensus.getLocalState().checkNoRollback();
@@ -102,6 +105,19 @@ public record MembershipCommands(
     return List.copyOf(notices);
   }
 
+  /** Polls again while a witness is absent, so that a short pause does not count as its loss. */
+  private ReplicaInventory pollWitnesses() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      ReplicaInventory inventory = inventorySupplier.get();
+      if (inventory.reports().keySet().containsAll(inventory.state().resolveWitnesses().listAllNodeIds())
+          || stopwatch.elapsed().compareTo(CONFIRMATION_TIMEOUT) > 0) {
+        return inventory;
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
   private void checkNoLaterVersion(ReplicaInventory inventory) {
     MetadataState state = consensus.getLocalState();
     Set<Integer> nodeIds =
@@ -113,6 +129,12 @@ public record MembershipCommands(
           "the metadata ends at load version %d, and nodes %s have a version that it lacks"
               .formatted(state.getLoadVersion(), nodeIds),
           "Restore the newest coordinator disk; see docs/operations.md.");
+    }
+    Command.RecordRollback rollback = state.rollback();
+    if (rollback != null
+        && !inventory.reports().containsKey(rollback.nodeId())
+        && !state.membership().decommissionedNodeIds().contains(rollback.nodeId())) {
+      state.checkNoRollback();
     }
   }
 

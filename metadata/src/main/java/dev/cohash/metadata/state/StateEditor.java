@@ -189,6 +189,9 @@ final class StateEditor {
   }
 
   void changeWitnesses(Command.ChangeWitnesses change) {
+    if (change instanceof Command.ReplaceWitnesses replacement && !Objects.equals(replacement.expectedRollback(), rollback)) {
+      return;
+    }
     witnesses = original.resolveWitnesses().applyChange(change, catalogVersion + 1);
     if (change instanceof Command.ReplaceWitnesses && witnesses.catalogVersion() > catalogVersion) {
       rollback = null;

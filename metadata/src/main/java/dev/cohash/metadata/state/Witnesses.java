@@ -72,7 +72,7 @@ public record Witnesses(
                   acceptedProcessIds)
               : this;
       case Command.ReplaceWitnesses(
-              long expectedVersion,
+              long expectedVersion, _,
               List<Integer> ids,
               List<Long> processIds) ->
           expectedVersion == catalogVersion

@@ -1,5 +1,7 @@
 package dev.cohash.metadata.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.simulation.SimulatedTransport;
@@ -72,14 +74,14 @@ class WithheldVersionTest {
     assertThat(cluster.disks.get(1).readVersion().loadVersion()).isEqualTo(1);
   }
 
-  @Test
-  void nodesLearnAVersionFromAnotherCoordinatorAfterTheAnnouncingOneIsKilled() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void nodesLearnAVersionAfterAnyCoordinatorIsKilled(int killedIndex) {
     startCluster(1);
     loader.sendFullBatch(cluster.coordinators.get(0));
     assertThat(cluster.simulation.runUntil(() -> cluster.getState().getLoadVersion() == 1, TIMEOUT))
         .isTrue();
-    cluster.coordinators.get(0).transport().close();
-    cluster.coordinators.get(1).transport().close();
+    cluster.coordinators.get(killedIndex).transport().close();
 
     CompletableFuture<Void> version = cluster.services.get(1).awaitVersion(1);
 

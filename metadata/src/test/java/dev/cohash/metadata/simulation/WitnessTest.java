@@ -61,7 +61,7 @@ class WitnessTest {
         IntStream.range(0, 2)
             .mapToObj(id -> cluster.getState().membership().getIncarnation(id).processId())
             .toList();
-    cluster.log.appendCommand(new Command.ReplaceWitnesses(0, List.of(0, 1), processIds));
+    cluster.log.appendCommand(new Command.ReplaceWitnesses(0, null, List.of(0, 1), processIds));
     assertLogTrusted(true);
 
     IntStream.range(0, 2).forEach(this::startWipedNode);
