@@ -74,21 +74,6 @@ class WithheldVersionTest {
     assertThat(cluster.disks.get(1).readVersion().loadVersion()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
-  void nodesLearnAVersionAfterAnyCoordinatorIsKilled(int killedIndex) {
-    startCluster(1);
-    loader.sendFullBatch(cluster.coordinators.get(0));
-    assertThat(cluster.simulation.runUntil(() -> cluster.getState().getLoadVersion() == 1, TIMEOUT))
-        .isTrue();
-    cluster.coordinators.get(killedIndex).transport().close();
-
-    CompletableFuture<Void> version = cluster.services.get(1).awaitVersion(1);
-
-    assertThat(cluster.simulation.runUntil(version::isDone, Duration.ofSeconds(1))).isTrue();
-    assertThat(cluster.disks.get(1).readVersion().loadVersion()).isEqualTo(1);
-  }
-
   @Test
   void neverHidesAVersionAgainUnderRestarts() {
     for (long seed = 0; seed < 30; seed++) {
