@@ -63,6 +63,7 @@ The author of the change wrote the first table.
 | `copied_log_omits_added_nodes.py` | The insertion may end with an `08007` that names `ACCEPT METADATA` | It required an acknowledgement that no rule can make safe. Acknowledged rows must still be in every exact answer, and the control must be acknowledged. |
 | `DivergedLogTest`: the two restarts with half or all of the disks wiped | They assert that the log is not confirmed, and then recover with `acceptMetadata` | The recovery that they required is the bug of `rolled_back_disk_is_exact_after_wipe.py`. The final assertions remain. |
 | `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Only the case of the undetected copy remains | Every copy is now undetected. |
+| `ZoneTest` | After the zone with two of four nodes is wiped and two coordinators restart, it asserts that there is no quorum, and runs `ACCEPT METADATA` | Its faults, workload and final assertions remain. |
 | `ReplacedDirectoryTest`, `CopyDetectorTest` | Replaced by `WitnessTest` and `RestoredLogSimulationTest` | One node of two no longer confirms any log. Three of four now confirm a copy, which the simulation shows to be safe. |
 
 Another model then reviewed every test of restores, acknowledgements, placement or Raft that changed after 095798ba. It read the diffs,

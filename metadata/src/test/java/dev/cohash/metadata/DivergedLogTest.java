@@ -89,7 +89,8 @@ class DivergedLogTest {
     assertSqlState(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
     cluster.stopNode(returnedId);
-    assertSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
+    assertSqlState(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
     startWipedNode(returnedId);
     cluster.getCoordinator(0).acceptMetadata();
     cluster.loadBatch(0, "accepted");

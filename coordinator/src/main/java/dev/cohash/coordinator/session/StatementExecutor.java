@@ -453,6 +453,12 @@ final class StatementExecutor {
   private void checkAdministration(String commandName, Execution execution) {
     checkRequirement(new Requirement.Superuser(commandName), execution);
     transaction.checkWritable(commandName);
+    if (settings.isCheckOnly()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s cannot be undone, and so cannot run while cohash.check_only is on"
+              .formatted(commandName));
+    }
   }
 
   private static void checkRequirement(Requirement requirement, Execution execution) {

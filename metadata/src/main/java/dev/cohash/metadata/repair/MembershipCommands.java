@@ -1,9 +1,9 @@
 package dev.cohash.metadata.repair;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
@@ -56,8 +56,8 @@ public record MembershipCommands(
 
   /**
    * Declares that the log is current, and makes the running nodes its witnesses. Has no effect if
-   * batches can be acknowledged without that. Fails with 55000 if a node is known to have a version that
-   * the log lacks, or if none runs.
+   * batches can be acknowledged without that. Fails with 55000 if a node is known to have a version
+   * that the log lacks, or if none runs.
    */
   public List<String> acceptMetadata() {
     boolean isConfirmed = confirmation.test(CONFIRMATION_TIMEOUT);
@@ -82,7 +82,10 @@ public record MembershipCommands(
     MetadataState state =
         submitCommand(
             new Command.ReplaceWitnesses(
-                witnesses.catalogVersion(), inventory.state().rollback(), List.copyOf(nodeIds), emptyProcessIds));
+                witnesses.catalogVersion(),
+                inventory.state().rollback(),
+                List.copyOf(nodeIds),
+                emptyProcessIds));
     if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
         || !confirmation.test(CONSENSUS_TIMEOUT)) {
       consensus.getLocalState().checkNoRollback();
@@ -110,7 +113,10 @@ public record MembershipCommands(
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
       ReplicaInventory inventory = inventorySupplier.get();
-      if (inventory.reports().keySet().containsAll(inventory.state().resolveWitnesses().listAllNodeIds())
+      if (inventory
+              .reports()
+              .keySet()
+              .containsAll(inventory.state().resolveWitnesses().listAllNodeIds())
           || stopwatch.elapsed().compareTo(CONFIRMATION_TIMEOUT) > 0) {
         return inventory;
       }

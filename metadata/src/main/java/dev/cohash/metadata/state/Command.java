@@ -51,7 +51,11 @@ public sealed interface Command {
    * has accepted the log. Has no effect unless their catalog version is {@code expectedVersion},
    * and the recorded rollback is {@code expectedRollback}.
    */
-  record ReplaceWitnesses(long expectedVersion, @Nullable RecordRollback expectedRollback, List<Integer> nodeIds, List<Long> acceptedProcessIds)
+  record ReplaceWitnesses(
+      long expectedVersion,
+      @Nullable RecordRollback expectedRollback,
+      List<Integer> nodeIds,
+      List<Long> acceptedProcessIds)
       implements ChangeWitnesses {}
 
   record ChangeCatalog(long requestId, CatalogChange change) implements Command {}

@@ -189,7 +189,8 @@ final class StateEditor {
   }
 
   void changeWitnesses(Command.ChangeWitnesses change) {
-    if (change instanceof Command.ReplaceWitnesses replacement && !Objects.equals(replacement.expectedRollback(), rollback)) {
+    if (change instanceof Command.ReplaceWitnesses replacement
+        && !Objects.equals(replacement.expectedRollback(), rollback)) {
       return;
     }
     witnesses = original.resolveWitnesses().applyChange(change, catalogVersion + 1);

@@ -72,7 +72,8 @@ public record Witnesses(
                   acceptedProcessIds)
               : this;
       case Command.ReplaceWitnesses(
-              long expectedVersion, _,
+              long expectedVersion,
+              _,
               List<Integer> ids,
               List<Long> processIds) ->
           expectedVersion == catalogVersion

@@ -1,7 +1,5 @@
 package dev.cohash.metadata.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.simulation.SimulatedTransport;

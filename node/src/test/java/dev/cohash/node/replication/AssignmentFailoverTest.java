@@ -3,12 +3,11 @@ package dev.cohash.node.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
-import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.replication.AssignmentRequest;
-import dev.cohash.rpc.replication.CopyAssignment;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.storage.ReplicaStore;
@@ -42,7 +41,13 @@ class AssignmentFailoverTest {
         killed.registerBlockingHandler(AssignmentRequest.class, _ -> assignment);
         service =
             ReplicationService.start(
-                new ReplicationContext(0, Location.NONE, node, new DiskReplicaStorage(0, directory.resolve("identity"), store), node.getEventLoop(), new SplittableRandom(1)),
+                new ReplicationContext(
+                    0,
+                    Location.NONE,
+                    node,
+                    new DiskReplicaStorage(0, directory.resolve("identity"), store),
+                    node.getEventLoop(),
+                    new SplittableRandom(1)),
                 List.of(killed.getLocalAddress(), survivor.getLocalAddress()));
         assertThat(service.awaitVersion(0)).succeedsWithin(TIMEOUT);
       }

@@ -1,8 +1,11 @@
 package dev.cohash.system.promise;
 
+import static dev.cohash.system.Sql.assertSqlState;
+import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.cohash.launcher.ClusterSpec;
 import dev.cohash.launcher.LocalCluster;
@@ -12,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,10 +58,31 @@ class ZoneTest {
       for (String processId : listProcessIds(cluster, "zone-0")) {
         cluster.wipeProcess(processId);
       }
-      cluster.restartProcesses(cluster.getAllIds().toArray(String[]::new));
+      // That zone had half of the nodes, and a majority of the coordinators restarts.
+      List<String> startedIds = cluster.processes().startProcesses(cluster.getAllIds());
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .pollInterval(Duration.ofSeconds(1))
+          .untilAsserted(() -> assertAllProcessesReachable(cluster));
+      try (Connection connection = cluster.openConnection(2)) {
+        execute(connection, "SET cohash.check_only = on");
+        assertSqlState("0A000", () -> execute(connection, "ACCEPT METADATA"));
+        assertThat(readClusterRow(cluster)).containsEntry("quorum_available", "f");
+        execute(connection, "RESET cohash.check_only");
+        execute(connection, "ACCEPT METADATA");
+      }
+      cluster.processes().awaitStarted(startedIds);
       cluster.awaitReplication();
       workload.resumeLoads();
       workload.awaitProgress();
+    }
+  }
+
+  private static void assertAllProcessesReachable(ProcessCluster cluster)
+      throws IOException, SQLException {
+    assertThat(readClusterRow(cluster)).containsEntry("reachable_coordinator_count", "3");
+    try (Connection connection = cluster.openConnection(2)) {
+      assertThat(queryColumn(connection, "SELECT reachable FROM cohash.nodes")).containsOnly("t");
     }
   }
 
