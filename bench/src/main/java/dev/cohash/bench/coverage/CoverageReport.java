@@ -1,5 +1,6 @@
 package dev.cohash.bench.coverage;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -113,10 +114,12 @@ public final class CoverageReport {
 
   public String formatReport() {
     TextTable queries = createTable("coverage % (median half-width %)");
-    tallies.columnKeySet().stream()
-        .sorted()
-        .forEach(query -> addRow(queries, query, level -> formatCell(getTally(query, level))));
-    return "%s\n%s\n%,d queries were refused.\n".formatted(queries, formatSummary(), refusalCount);
+    TextTable ratios = createTable("half-width / true 95% error (values without an estimate %)");
+    for (String query : new TreeSet<>(tallies.columnKeySet())) {
+      addRow(queries, query, level -> formatCell(getTally(query, level)));
+      addRow(ratios, query, level -> formatWidthRatio(getTally(query, level).getErrors()));
+    }
+    return "%s\n%s\n%s\n%,d queries were refused.\n".formatted(queries, ratios, formatSummary(), refusalCount);
   }
 
   /** Returns the coverage of each query that has an approximate answer. */
@@ -144,7 +147,8 @@ public final class CoverageReport {
         "lowest coverage of a query, %",
         level -> formatPercent(1 - findMaximum(level, tally -> 1 - tally.getCoverage())));
     addShare(table, "coverage of all closed intervals, %", CoverageTally::getCoverage);
-    addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
+    addRow(table, "half-width / true error, median of the queries", level -> formatNumber(ErrorTally.findPercentile(listTallies(level).stream().mapToDouble(tally -> tally.getErrors().getWidthRatio()), 50)));
+addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
     addRow(
         table,
         "the same, mean of the queries, %",
@@ -203,15 +207,24 @@ public final class CoverageReport {
     if (tally.getAnswerCount() == 0) {
       return "";
     }
-    double halfWidth = 100 * tally.getMedianHalfWidth();
+    
     return "%s (%s)%s%s"
         .formatted(
             formatPercent(tally.getCoverage()),
-            Double.isFinite(halfWidth)
-                ? new BigDecimal(halfWidth).round(new MathContext(3)).toPlainString()
-                : "inf",
+            formatNumber(100 * tally.getMedianHalfWidth()),
             tally.getOpenShare() > 0.005 ? " " + formatPercent(tally.getOpenShare()) + " open" : "",
             tally.getCoverage() < MIN_COVERAGE ? " LOW of " + tally.getAnswerCount() : "");
+  }
+
+  private static String formatWidthRatio(ErrorTally errors) {
+    return formatNumber(errors.getWidthRatio()) + (errors.getNullShare() > 0 ? " (" + formatPercent(errors.getNullShare()) + ")" : "");
+  }
+
+  private static String formatNumber(double value) {
+    if (Double.isNaN(value)) {
+      return "";
+    }
+    return Double.isFinite(value) ? new BigDecimal(value).round(new MathContext(3)).toPlainString() : "inf";
   }
 
   private static String formatPercent(double share) {

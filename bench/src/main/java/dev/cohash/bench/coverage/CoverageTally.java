@@ -12,7 +12,8 @@ import java.util.Set;
 public final class CoverageTally {
   private final List<Double> medianHalfWidths = new ArrayList<>();
   private final Set<String> violations = new LinkedHashSet<>();
-  private long intervalCount;
+  private final ErrorTally errors = new ErrorTally();
+private long intervalCount;
   private long coveringCount;
   private long openCount;
   private long presentRowCount;
@@ -38,7 +39,8 @@ public final class CoverageTally {
         return;
       }
       medianHalfWidths.add(check.getMedianHalfWidth());
-      intervalCount += check.getIntervalCount();
+      errors.addAnswer(check.getIntervals(), truth.rows().size());
+intervalCount += check.getIntervalCount();
       coveringCount += check.getCoveringIntervalCount();
       openCount += check.getOpenIntervalCount();
       presentRowCount += check.getPresentRowCount();
@@ -67,6 +69,11 @@ public final class CoverageTally {
     wrongPresentShareSum += other.wrongPresentShareSum;
     flagCount += other.flagCount;
     needlessFlagCount += other.needlessFlagCount;
+  }
+
+  /** Returns the errors of the answers, which must have one true result; {@link #addTally} adds none. */
+  public ErrorTally getErrors() {
+    return errors;
   }
 
   public synchronized int getAnswerCount() {

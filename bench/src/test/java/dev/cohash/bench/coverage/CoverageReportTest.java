@@ -39,6 +39,23 @@ final class CoverageReportTest {
         .containsExactly("90.0% of the intervals at 5% are open");
   }
 
+  @Test
+  void reportsTheHalfWidthPerTrueError() {
+    addAnswers(2, "98,80,120,present");
+    addAnswers(1, "104,84,124,present");
+    addAnswers(1, ",80,120,uncertain");
+
+    assertThat(report.formatReport()).contains("5 (25.0)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"115, true", "105, false"})
+  void detectsABiasOfOverTenPercent(int estimate, boolean isBiased) {
+    addAnswers(10, estimate + ",0,200,present");
+
+    assertThat(report.getTally("query", "5%").getErrors().findBias().isPresent()).isEqualTo(isBiased);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "'0,0,200,present', 1",

@@ -108,11 +108,11 @@ record CoverageSweep(
         tally.getCoverage(),
         tally.getWrongPresentRate(),
         tally.getAnswers().getOpenShare(),
-        tally.getNullShare(),
+        tally.getAnswers().getErrors().getNullShare(),
         tally.getAnswers().getMedianHalfWidth(),
-        tally.getTrueError(),
-        tally.getWidthRatio(),
-        tally.getMeanEstimate());
+        tally.getAnswers().getErrors().getTrueError(),
+        tally.getAnswers().getErrors().getWidthRatio(),
+        tally.getAnswers().getErrors().getMeanEstimate());
   }
 
   private static boolean isInconclusive(SampleTally tally, int drawCount) {

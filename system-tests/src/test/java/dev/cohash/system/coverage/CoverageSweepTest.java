@@ -1,5 +1,6 @@
 package dev.cohash.system.coverage;
 
+import dev.cohash.bench.coverage.ErrorTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.demo.retail.PricingQuery;
@@ -198,7 +199,7 @@ final class CoverageSweepTest {
                       (result.queryName().equals("category_elasticity") ? 8 : 4)
                           * result.trueError());
             });
-    assertThat(SampleTally.findPercentile(results.stream().map(Result::widthRatio), 50))
+    assertThat(ErrorTally.findPercentile(results.stream().mapToDouble(Result::widthRatio), 50))
         .isLessThan(2);
   }
 

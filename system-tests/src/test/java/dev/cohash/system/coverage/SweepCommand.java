@@ -1,5 +1,6 @@
 package dev.cohash.system.coverage;
 
+import dev.cohash.bench.coverage.ErrorTally;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -262,8 +263,7 @@ final class SweepCommand implements Callable<Integer> {
           level.stream().filter(result -> result.nullShare() > 0.5).count(),
           level.stream().filter(result -> result.halfWidth() <= 0.05).count(),
           formatNumber(
-              SampleTally.findPercentile(
-                  level.stream().map(Result::widthRatio).filter(ratio -> !ratio.isNaN()), 50)));
+              ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 50)));
     }
     System.out.println(table);
   }
