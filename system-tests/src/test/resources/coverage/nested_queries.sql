@@ -47,3 +47,7 @@ SELECT count(*) AS v FROM sales JOIN by_item USING (item) WHERE amount = largest
 SELECT count(*) AS v FROM sales s WHERE NOT EXISTS (SELECT 1 FROM refunds r WHERE r.item = s.item);
 SELECT price / 30 AS band, count(*) AS v FROM sales JOIN prices USING (item) GROUP BY 1;
 SELECT avg(amount) AS v FROM (SELECT DISTINCT ON (item) amount FROM sales ORDER BY item, amount) AS f;
+SELECT sum(coalesce(total, 500)) AS v FROM (SELECT sum(amount) FILTER (WHERE amount > 200) AS total FROM sales GROUP BY day) AS d;
+SELECT sum(CASE WHEN n = 0 THEN total ELSE 0 END) AS v FROM (SELECT sum(amount) AS total, count(*) FILTER (WHERE amount > 150) AS n FROM sales GROUP BY day) AS d;
+SELECT avg(growth) AS v FROM (SELECT sum(amount) / lag(sum(amount)) OVER (ORDER BY day)::float8 - 1 AS growth FROM sales GROUP BY day) AS d;
+SELECT percentile_cont(0.9999) WITHIN GROUP (ORDER BY amount) AS v FROM sales;

@@ -219,7 +219,7 @@ public final class GroupGather implements GatherTask {
         if (rows != RowType.COMPLETE && hasEveryGroup(support.getGroups(), context)) {
           rows = RowType.COMPLETE;
         } else if (isOnlyCounted() && support.estimateGroupWeight().isPresent()) {
-          rows = RowType.WEIGHTED_SAMPLE;
+          rows = RowType.COUNTED_GROUPS;
         }
         return deriveGroupType(sample.getRowType(), support.describeSupport(rows), context);
       }

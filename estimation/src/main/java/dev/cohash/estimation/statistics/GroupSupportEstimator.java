@@ -19,7 +19,7 @@ import java.util.Set;
  */
 public final class GroupSupportEstimator {
   /** With fewer units, the relative error of a group's total exceeds a third. */
-  private static final int MIN_DENSE_SUPPORT = 10;
+  private static final int MIN_DENSE_SUPPORT = 9;
 
   /** The most unseen groups that are expected of {@link RowType#COMPLETE}. */
   private static final double MAX_NEGLIGIBLE_COUNT = 0.1;
@@ -74,21 +74,34 @@ public final class GroupSupportEstimator {
 
   public GroupSupport describeSupport(RowType rows) {
     Set<Variable> totals = new HashSet<>();
-    Set<Variable> roundedTotals = new HashSet<>();
+    Set<Variable> sparseTotals = new HashSet<>();
+Set<Variable> roundedTotals = new HashSet<>();
     Set<Variable> distinctCounts = new HashSet<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
       Optional<Measure> measure = decomposition.findMeasure(call.output());
       if (measure.isPresent() || ValueSetEstimator.countsSplitKeys(call, sample)) {
         totals.add(call.output());
-        measure.filter(this::hasRoundingBias).ifPresent(_ -> roundedTotals.add(call.output()));
+        measure.map(this::countContributors).filter(this::isSparse).ifPresent(_ -> sparseTotals.add(call.output()));
+measure.filter(this::hasRoundingBias).ifPresent(_ -> roundedTotals.add(call.output()));
       } else if (call.function() == AggregateFunction.COUNT) {
         distinctCounts.add(call.output());
       }
     }
-    boolean isSparse =
-        sample.getRowWeights().getMissingShare() > MAX_UNSEEN_SHARE
-            && Arrays.stream(supports).anyMatch(support -> support < MIN_DENSE_SUPPORT);
-    return new GroupSupport(rows, isSparse, totals, roundedTotals, distinctCounts);
+    return new GroupSupport(rows, isSparse(supports), totals, sparseTotals, roundedTotals, distinctCounts);
+  }
+
+  /** If little is missing, even the estimates from one unit are mostly right. */
+  private boolean isSparse(double[] unitCounts) {
+    return sample.getRowWeights().getMissingShare() > MAX_UNSEEN_SHARE
+        && Arrays.stream(unitCounts).anyMatch(count -> !(count >= MIN_DENSE_SUPPORT));
+  }
+
+  /** Returns the effective number of units in each total, (Σy)²/Σy². */
+  private double[] countContributors(Measure measure) {
+    double[] counts = groups.readSums(decomposition.getPartial(measure.total()));
+    double[] squares = groups.readSums(decomposition.getPartial(measure.squares()));
+    Arrays.setAll(counts, group -> counts[group] * counts[group] / squares[group]);
+    return counts;
   }
 
   private int countGroups(int unitCount) {

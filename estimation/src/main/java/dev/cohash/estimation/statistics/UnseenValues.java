@@ -36,7 +36,8 @@ record UnseenValues(double singletonCount, double doubletonCount, PartitionSampl
     double lowCount =
         new UnseenValues(singletonCount, (doubletonCount + 1) * unitCount / (unitCount - 1), sample)
             .estimateCount();
-    return seenCount + lowCount
+    // The count is shown as an integer.
+return seenCount + Math.min(lowCount, Math.rint(estimateCount()))
         >= (1 - MAX_BIAS) * (seenCount + Math.min(maxUnseenCount, estimateMaxCount()));
   }
 }

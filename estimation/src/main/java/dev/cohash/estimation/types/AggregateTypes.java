@@ -55,7 +55,8 @@ public record AggregateTypes(
         || !term.isAtMost(Kind.SMOOTH)) {
       return ValueType.BOUNDED;
     }
-    if (members == RowType.COMPLETE && term.isExact()) {
+    if (members == RowType.COUNTED_GROUPS) { return term.widenTo(Kind.EXTRAPOLATED); }
+ if (members == RowType.COMPLETE && term.isExact()) {
       return term;
     }
     return members.isSample() ? aggregateSample(call, term) : aggregateGroups(call, term, members);
@@ -89,7 +90,7 @@ public record AggregateTypes(
     if (!term.isAtMost(Kind.TOTAL) && term.hasTrait(Trait.SPARSE)) {
       return ValueType.BOUNDED;
     }
-    ValueType result = term.setTrait(Trait.SPARSE, support.isSparse());
+    ValueType result = term.setTrait(Trait.SPARSE, support.isSparse() || support.sparseTotals().contains(call.output()));
     boolean isPlainSample = input.rows() == RowType.SAMPLE && term.isExact();
     if (isPlainTotal(call) || (isPlainSample && support.totals().contains(call.output()))) {
       boolean isLinear = term.isExact() && !support.roundedTotals().contains(call.output());
@@ -103,8 +104,7 @@ public record AggregateTypes(
       return result.widenTo(Kind.EXTRAPOLATED).setTrait(Trait.VALIDATED_BY_ROW, true);
     }
     return isPlainSample && isInnerPercentile(call)
-        ? createPercentileType(support.isSparse())
-        : ValueType.BOUNDED;
+        ? createPercentileType(call, support.isSparse()).setTrait(Trait.VALIDATED_BY_ROW, true) : result.widenTo(Kind.BOUNDED);
   }
 
   private ValueType aggregateGroups(AggregateCall call, ValueType term, RowType members) {
@@ -124,13 +124,14 @@ public record AggregateTypes(
             && Expressions.getVariables(call.arguments().getLast()).stream()
                 .allMatch(weight -> input.getValueType(weight).kind() == Kind.TOTAL);
     return term.isExact() && hasScaledWeights && isInnerPercentile(call)
-        ? createPercentileType(true)
+        ? createPercentileType(call, true)
         : ValueType.BOUNDED;
   }
 
-  private static ValueType createPercentileType(boolean isSparse) {
+  private static ValueType createPercentileType(AggregateCall call, boolean isSparse) {
+ boolean isMedian = call.arguments().get(1) instanceof Literal(_, Number fraction) && Math.abs(fraction.doubleValue()) == 0.5;
     return ValueType.EXACT
-        .widenTo(isSparse ? Kind.SMOOTH : Kind.ADDITIVE)
+        .widenTo(isMedian && !isSparse ? Kind.ADDITIVE : Kind.SMOOTH)
         .setTrait(Trait.SPARSE, isSparse);
   }
 

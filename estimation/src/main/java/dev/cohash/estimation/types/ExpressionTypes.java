@@ -33,11 +33,15 @@ record ExpressionTypes(RelationType input) {
       }
     }
     return switch (call.function()) {
-      case COALESCE, EXACT_NUMERIC, SATURATED_DOUBLE -> merged;
-      case ADD, SUBTRACT, NEGATE ->
-          merged.kind() == Kind.EXTRAPOLATED ? merged.widenTo(Kind.BOUNDED) : merged;
+      case NEGATE, EXACT_NUMERIC, SATURATED_DOUBLE -> merged;
+case COALESCE -> merged.isAtMost(Kind.TOTAL) ? merged : merged.widenTo(chooseNonlinearKind(merged));
+case ADD -> addValues(merged, operands);
+case SUBTRACT -> addValues(merged, operands).setTrait(Trait.DIFFERENCE, !merged.isExact());
       case MULTIPLY -> merged.replaceKind(multiplyKinds(operands.getFirst(), operands.getLast()));
-      case DIVIDE -> merged.replaceKind(divideKinds(operands.getFirst(), operands.getLast()));
+      case DIVIDE -> {
+ ValueType quotient = merged.replaceKind(divideKinds(operands.getFirst(), operands.getLast()));
+ yield call.type().kind().isInteger() ? applyFunction(quotient, Kind.SMOOTH) : quotient;
+}
       case CASE -> merged.replaceKind(deriveCaseKind(call.arguments(), operands));
       case REQUIRE_SINGLE_ROW -> operands.getLast();
       case CAST ->
@@ -47,8 +51,8 @@ record ExpressionTypes(RelationType input) {
                       && !call.arguments().getFirst().type().kind().isInteger()
                   ? applyFunction(merged, Kind.SMOOTH)
                   : merged;
-      case ROUND, TRUNC, FLOOR, CEIL, SQRT, CBRT, EXP, LN, LOG10, LOG, POWER ->
-          applyFunction(merged, Kind.SMOOTH);
+      case ROUND, TRUNC, FLOOR, CEIL, SQRT, CBRT -> applyFunction(merged, Kind.SMOOTH);
+case EXP, LN, LOG10, LOG, POWER -> applyFunction(merged, merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
       default -> applyFunction(merged, Kind.BOUNDED);
     };
   }
@@ -72,8 +76,20 @@ record ExpressionTypes(RelationType input) {
     if (divisor.isExact()) {
       return dividend.kind();
     }
-    Kind minKind = divisor.hasTrait(Trait.SPARSE) ? Kind.SMOOTH : Kind.ADDITIVE;
-    return dividend.widenTo(divisor.kind()).widenTo(minKind).kind();
+    return dividend.widenTo(divisor.kind()).widenTo(chooseNonlinearKind(divisor)).kind();
+  }
+
+  /** A divisor or a guard biases a sum of the results only if {@code operand} is noisy. */
+  private static Kind chooseNonlinearKind(ValueType operand) {
+    return operand.hasTrait(Trait.SPARSE) ? Kind.SMOOTH : Kind.ADDITIVE;
+  }
+
+  /** Terms may cancel, which magnifies any relative bias of {@code operands}. */
+  private static ValueType addValues(ValueType merged, List<ValueType> operands) {
+    if (operands.stream().allMatch(operand -> operand.isAtMost(Kind.TOTAL))) {
+      return merged;
+    }
+    return merged.widenTo(merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
   }
 
   /** A condition on an estimate is a step, unless it only guards a formula against 0 or NULL. */
@@ -94,7 +110,7 @@ record ExpressionTypes(RelationType input) {
       return result.kind();
     }
     boolean isIndicator = result.isExact() && arguments.stream().noneMatch(ExpressionTypes::hasNaN);
-    return result.widenTo(isIndicator ? Kind.BOUNDED : Kind.ADDITIVE).kind();
+    return result.widenTo(isIndicator ? Kind.BOUNDED : chooseNonlinearKind(ValueType.mergeTypes(operands))).kind();
   }
 
   /** Returns whether {@code condition} compares estimates only with 0 or NULL. */
@@ -108,6 +124,8 @@ record ExpressionTypes(RelationType input) {
                   ConstantComparison.matchPredicate(call)
                       .filter(comparison -> isZero(comparison.constant()))
                       .filter(comparison -> !deriveType(comparison.operand()).isBounded())
+// The sign of a difference is a threshold.
+.filter(comparison -> comparison.isLowerBound() == comparison.isUpperBound() || !deriveType(comparison.operand()).hasTrait(Trait.DIFFERENCE))
                       .isPresent();
             });
   }

@@ -9,6 +9,7 @@ import java.util.Set;
  * @param rows whether all, most or only some of the groups were seen
  * @param isSparse see {@link ValueType.Trait#SPARSE}
  * @param totals the outputs that are scaled, which include the distinct counts of a family's keys
+ * @param sparseTotals those of {@code totals} that have that trait, even if the groups do not
  * @param roundedTotals those of {@code totals} whose sum is biased by rounding each to its type
  * @param distinctCounts the outputs that are extrapolated, and validated in each group
  */
@@ -16,9 +17,9 @@ public record GroupSupport(
     RowType rows,
     boolean isSparse,
     Set<Variable> totals,
-    Set<Variable> roundedTotals,
+    Set<Variable> sparseTotals, Set<Variable> roundedTotals,
     Set<Variable> distinctCounts) {
   /** For groups whose sampling units were not counted. */
   public static final GroupSupport UNKNOWN =
-      new GroupSupport(RowType.SEEN_GROUPS, true, Set.of(), Set.of(), Set.of());
+      new GroupSupport(RowType.SEEN_GROUPS, true, Set.of(), Set.of(), Set.of(), Set.of());
 }

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.types;
 
+import dev.cohash.common.plan.SortKey;
 import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.analysis.PlanProperties;
@@ -112,13 +113,12 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
                         input.values(),
                         value -> value.isExact() ? value : value.widenTo(Kind.ADDITIVE))))
             : input.replaceRows(RowType.BOUNDED);
-    // The true groups that are small lack the fewest rows, so their scaled totals are too high.
-    return Expressions.splitConjuncts(predicate).stream()
-            .anyMatch(conjunct -> maySelectSmallGroups(input, conjunct))
-        ? selected.addValues(
-            Maps.transformValues(
-                input.values(), value -> value.hasTrait(Trait.SPARSE) ? ValueType.BOUNDED : value))
-        : selected;
+    return Expressions.splitConjuncts(predicate).stream().anyMatch(conjunct -> maySelectSmallGroups(input, conjunct)) ? selectSmallGroups(selected) : selected;
+  }
+
+  /** The true groups that are small lack the fewest rows, so their scaled totals are too high. */
+  private static RelationType selectSmallGroups(RelationType groups) {
+    return groups.addValues(Maps.transformValues(groups.values(), value -> value.hasTrait(Trait.SPARSE) ? ValueType.BOUNDED : value));
   }
 
   private static boolean maySelectSmallGroups(RelationType input, Expression conjunct) {
@@ -130,17 +130,18 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
               default -> conjunct;
             }
             : conjunct;
-    return input.deriveType(limited).hasTrait(Trait.SPARSE);
+    return input.deriveType(limited).hasTrait(Trait.SPARSE)
+ || Expressions.getOperands(conjunct).stream().map(input::deriveType).anyMatch(operand -> operand.isBounded() && operand.hasTrait(Trait.SPARSE));
   }
 
   private RelationType limitRows(PlanNode.Limit limit) {
     RelationType input = deriveType(limit.input());
-    boolean hasExactOrder =
-        !(limit.input() instanceof PlanNode.Sort sort)
-            || input.areExact(Plans.getSortVariables(sort.keys()));
-    return input.rows() == RowType.COMPLETE && hasExactOrder
-        ? input
-        : input.replaceRows(RowType.BOUNDED);
+    List<SortKey> order = limit.input() instanceof PlanNode.Sort sort ? sort.keys() : List.of();
+    if (input.rows() == RowType.COMPLETE && input.areExact(Plans.getSortVariables(order))) {
+      return input;
+    }
+    RelationType selected = input.replaceRows(RowType.BOUNDED);
+    return order.stream().limit(1).anyMatch(key -> !key.descending() && input.getValueType(key.variable()).hasTrait(Trait.SPARSE)) ? selectSmallGroups(selected) : selected;
   }
 
   private RelationType deriveAggregatedType(PlanNode.Aggregate aggregate) {

@@ -18,7 +18,7 @@ public record ValueType(Kind kind, Set<Trait> traits) {
     EXACT,
     /** A scaled total. Its sum over the seen groups is unbiased, however many are unseen. */
     TOTAL,
-    /** An estimate whose bias is so small that sums and differences of it are estimates too. */
+    /** An estimate whose bias is so small that its sum over groups is an estimate too. */
     ADDITIVE,
     /** A smooth formula of estimates. Its second-order bias does not cancel in a sum. */
     SMOOTH,
@@ -36,10 +36,12 @@ public record ValueType(Kind kind, Set<Trait> traits) {
 
   /** An expression has the traits of all its operands. */
   public enum Trait {
-    /** Some groups were seen in so few units that their estimates are mostly noise. */
+    /** So few units contribute to some groups that their estimates are mostly noise. */
     SPARSE,
     /** A condition selects the rows that contribute, so a 0 may mean that none was seen. */
     CONDITIONAL,
+/** Estimates are subtracted, so a 0 may be a coincidence of their errors. */
+DIFFERENCE,
     /** The value is unknown in the placeholder of an unseen match, which thus has no group. */
     BROADCAST,
     /** The estimate is sound only in the rows in which its estimator has validated it. */

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.types;
 
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.WindowCall;
@@ -13,7 +14,10 @@ import java.util.stream.Collectors;
  * @param isLocal whether each window partition belongs to one family
  */
 record WindowTypes(PlanNode.Window window, RelationType input, boolean isLocal) {
-  RelationType deriveType() {
+  /** With more tiles, the outer ones of a small sample are its extremes. */
+private static final int MAX_TILE_COUNT = 20;
+
+RelationType deriveType() {
     RowType members = isLocal && input.rows() == RowType.SAMPLE ? RowType.COMPLETE : input.rows();
     return input.addValues(
         window.calls().stream()
@@ -55,7 +59,7 @@ record WindowTypes(PlanNode.Window window, RelationType input, boolean isLocal) 
               : ValueType.BOUNDED;
       // The limits of the tiles of a whole sample are percentiles.
       case NTILE ->
-          members == RowType.SAMPLE && window.partitionBy().isEmpty() ? term : ValueType.BOUNDED;
+          members == RowType.SAMPLE && window.partitionBy().isEmpty() && call.arguments().getFirst() instanceof Literal(_, Long tileCount) && tileCount <= MAX_TILE_COUNT ? term : ValueType.BOUNDED;
       case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, MIN, MAX -> ValueType.BOUNDED;
     };
   }

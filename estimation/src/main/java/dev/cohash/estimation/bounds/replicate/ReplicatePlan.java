@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds.replicate;
 
+import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
@@ -381,6 +382,11 @@ public record ReplicatePlan(
           call.function() == AggregateFunction.COUNT
               ? keepWhere(negatePredicate(isAbsent(value)), ONE)
               : encodeProbedValue(value));
+      // A default that resembles the scaled totals hides their loss from the probe of the value.
+      if (Expressions.stripLosslessCasts(value) instanceof Call coalesce && coalesce.function() == ScalarFunction.COALESCE
+          && RangeEvaluator.evaluateRange(coalesce.arguments().getLast(), Map.of()).getMagnitude() > 0) {
+        values.add(keepWhere(negatePredicate(isAbsent(coalesce.arguments().getFirst())), ONE));
+      }
     }
     return values;
   }
