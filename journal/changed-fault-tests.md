@@ -52,6 +52,7 @@ With [types](estimate-types.md), such a value is NULL beside its bounds. These t
 | `SmallestSampleTest` | Joins with a group sample, and distinct counts from one partition, must be NULL with covering bounds; the three expected failures are among them. Extremes, distinct aggregates and a count of sparse groups need bounds instead of an estimate. The scaled total is linear. | Their estimators were deleted, with the test that a single group's matches are not weighted. Distinct counts from seven partitions are new cases. |
 | `CoverageSweepTest.estimatesRowsThatAreNoPlainSample`, `UnseenRowCoverageTest`, `WindowCoverageTest`, `HeldGroupsTest` | No estimate is required of first rows, of outer, anti and triple self-joins, or of a threshold on a running share of sampled groups. | Every query of `first_rows`, `self_joins` and `broadcast_joins` is now judged for bias, at 10% instead of 25%. |
 | `ApproximateAnswerTest` | A wide maximum, an unscaled count of named keys and an unmet `FILTER` are NULL, with the same bounds. | As strict |
+| `FinalPlanDeadlineTest`, `BroadcastLimitTest` | The count of a triple self-join, and of an outer join with a broadcast sample, is NULL in an `uncertain` row, and its lower bound must be positive. Before, any positive estimate passed. | As strict; the deadlines and the bounds' checks are unchanged. |
 | `StageSchedulerTest` | The mock's size error has the hint of a real one. | As strict; a case for the limit of one value is new. |
 
 ## Tests of the automatic recovery that [witnesses](witnesses.md) replaced

@@ -15,8 +15,8 @@ window partition, the matches of a broadcast group sample, and a distinct count 
 | A flag in each row, set by every bounder | It would touch all of `bounds`, and an operator that forgets the flag shows a biased value. |
 | One pass over the plan after its rounds, with facts of the sample at the leaves | Chosen. It runs only if a value's interval is wider than ±5%. |
 
-The facts are the expected number of unseen groups, the fewest units of a group, and the bias of rounding scaled integers. Four estimators also validate single rows, through `BoundedValue.unvalidated`:
-distinct counts, outer percentiles, conditional totals and replicates. The type says whether that flag matters.
+The facts are the expected number of unseen groups, the fewest units of a group, and the bias of rounding scaled integers. Five estimators also validate single rows, through `BoundedValue.unvalidated`:
+distinct counts, outer percentiles, spreads, conditional totals and replicates. The type says whether that flag matters.
 
 The three sets of weights are deleted. The weights of a join with a broadcast sample stay, because the probability of a pair is known. They were wrong for pairs of one customer in different orders or tables,
 so `FamilyHashes` now hashes the root key, through a join with the parent where needed. Exact answers to such a join pay for that too, unless they run in `exact` mode. Two roots count as related if their
@@ -32,6 +32,8 @@ distribution columns have the same names; hashing in every broadcast join would 
   A new term for that raised it to 99.5% or more in 200 draws.
 - A second survey, of 57 queries that were written against the rules, found that a conditional total can be sparse in dense groups (1.43 times the truth), that `a / lag(a) - 1` magnifies the bias of the quotient (1.10),
   and that small distinct counts are rounded down (0.87). It also found `sum(coalesce(total, 500))` covering 13%, since a lost total looked like the default to the replicates. All four are fixed.
+- An independent tester showed that ignoring the few rows of split keys was wrong for sums (0.3 and 8 times the truth), and that outer joins and unions make pivots too. It also listed 13 queries that had been unbiased on its data and were now NULL.
+  Steps that the bounds decide are shown again. Still NULL unless narrow: rows above a subquery's mean or maximum, which is biased if many rows are at that threshold; sums after `HAVING`; `ntile` and `lag` with split keys; `count(DISTINCT CASE ...)` of customers.
 
 ## Measurements
 
@@ -48,6 +50,6 @@ A sum over `CUBE` groups had once missed in 4 of 20 draws at 50%. Forty such sum
 ## What remains biased
 
 - A listed group that was seen in one or two units is too high, since it is listed only when it is lucky. So is a conditional total that is hidden whenever it is 0. Hiding by support only moves that selection to the threshold.
-- A deviation of a group with few rows is too low: 0.026 for 0.033 at 5% of 20,000 lines.
+- A share or an interquartile range within a group of a few rows, and an R² whose true value is near 0, have the bias of any small sample.
 - Rare groups of which the sample has no trace are taken not to exist, so a `lag` can skip them.
-- The few rows of split and NULL keys are ignored in a type, even in a group that has no other rows.
+- The few rows of split and NULL keys are ignored in the type of a count, even in a group that has no other rows.

@@ -35,6 +35,8 @@ SELECT sum(quantity * price) AS estimated FROM sales JOIN prices USING (item);
 SELECT count(*) AS estimated FROM sales s WHERE NOT EXISTS (SELECT 1 FROM prices p WHERE p.item = s.item);
 SELECT count(*) AS estimated FROM payments a JOIN payments b ON a.card = b.card AND a.payment_id <= b.payment_id;
 SELECT sum(amount) AS estimated FROM sales JOIN reviews USING (sale_id);
+SELECT store, CASE WHEN count(*) >= 5 THEN abs(sum(-amount)) / greatest(count(*), 1)::float8 END AS estimated FROM sales GROUP BY store;
+SELECT sum(total) AS estimated FROM (SELECT sum(amount) AS total FROM sales GROUP BY account_id) AS a WHERE total > 300;
 
 -- The plain scaling of each of these is biased.
 SELECT count(*) AS v FROM by_item WHERE n < 3;
@@ -51,3 +53,6 @@ SELECT sum(coalesce(total, 500)) AS v FROM (SELECT sum(amount) FILTER (WHERE amo
 SELECT sum(CASE WHEN n = 0 THEN total ELSE 0 END) AS v FROM (SELECT sum(amount) AS total, count(*) FILTER (WHERE amount > 150) AS n FROM sales GROUP BY day) AS d;
 SELECT avg(growth) AS v FROM (SELECT sum(amount) / lag(sum(amount)) OVER (ORDER BY day)::float8 - 1 AS growth FROM sales GROUP BY day) AS d;
 SELECT percentile_cont(0.9999) WITHIN GROUP (ORDER BY amount) AS v FROM sales;
+SELECT sum(total) AS v FROM (SELECT sum(amount) AS total FROM sales GROUP BY account_id HAVING max(amount) > 200 AND count(*) > 6) AS a;
+SELECT store, abs(mean - 40) AS v FROM by_store;
+SELECT store, var_pop(amount) AS v FROM sales WHERE day < 12 GROUP BY store;

@@ -83,14 +83,21 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
     return !listRelatedTables(left, right).isEmpty();
   }
 
-  /**
-   * Returns the pairs of a left and a right table whose roots are hashed on columns of the same
-   * names. The root keys of any other pair are equal only by chance.
-   */
+  
   private List<List<Table>> listRelatedTables(PlanNode left, PlanNode right) {
     return Lists.cartesianProduct(List.of(listTables(left), listTables(right))).stream()
-        .filter(pair -> listRootKeyNames(pair.getFirst()).equals(listRootKeyNames(pair.getLast())))
+        .filter(pair -> areRelated(pair.getFirst(), pair.getLast()))
         .toList();
+  }
+
+  /**
+   * Returns whether two tables have one root, or roots that are hashed on columns of the same
+   * names, other than the generic {@code id}. Any other root keys are equal only by chance.
+   */
+  private boolean areRelated(Table first, Table second) {
+    List<String> names = listRootKeyNames(first);
+    return catalog.getRootTable(first).id() == catalog.getRootTable(second).id()
+        || (names.equals(listRootKeyNames(second)) && !names.equals(List.of("id")));
   }
 
   private List<Table> listTables(PlanNode plan) {

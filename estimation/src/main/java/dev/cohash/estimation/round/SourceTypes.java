@@ -1,5 +1,8 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.bounds.PlanBounder;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
@@ -38,6 +41,16 @@ record SourceTypes(
   public boolean hasUnbiasedWeights(PlanNode.Join join) {
     return sources.get(join.right()) instanceof BroadcastSource right
         && right.hasUnbiasedWeights(join);
+  }
+
+  /** Runs {@code plan} again, unless it is a part of a fragment. */
+  @Override
+  public boolean hasCertainRows(PlanNode plan) {
+    if (sources.values().stream().allMatch(BroadcastSource.class::isInstance)) {
+      return false;
+    }
+    BoundedPlan rows = new PlanBounder(context, sources::get).boundPlan(plan);
+    return context.countRows(rows.node(), Expressions.createNot(rows.state().certain())) == 0;
   }
 
   @Override

@@ -42,6 +42,9 @@ public final class GroupEstimator {
   /** Exceeds the relative error of a total that was converted to a double. */
   private static final double ROUNDING_ERROR = 1e-9;
 
+  /** A variance or regression of n seen rows has a relative bias near the missing share over n. */
+  private static final double MAX_SPREAD_BIAS = 0.05;
+
   /**
    * One SUM or COUNT.
    *
@@ -397,7 +400,8 @@ public final class GroupEstimator {
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
     }
-    IntFunction<Range> sampled = createIntervals(estimator);
+    List<double[]> spreadRowCounts = formulas.findSquaredDeviations(expression).values().stream().map(comoment -> groups.readSums(comoment.count().output())).toList();
+IntFunction<Range> sampled = createIntervals(estimator);
     IntFunction<Range> ranges =
         group ->
             areNull[group] || isRecorded
@@ -409,8 +413,9 @@ public final class GroupEstimator {
         new DoubleVector(estimates, areNull),
         ranges,
         isUnseen,
-        group -> operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0));
-  }
+        group -> operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0)
+ || spreadRowCounts.stream().anyMatch(counts -> MAX_SPREAD_BIAS * counts[group] < sample.getRowWeights().getMissingShare()));
+}
 
   private SampledTotal scaleByRowCount(Total total) {
     Covariate rows = sample.getSource().getRowCovariate();

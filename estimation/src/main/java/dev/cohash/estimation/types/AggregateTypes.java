@@ -55,7 +55,7 @@ public record AggregateTypes(
         || !term.isAtMost(Kind.SMOOTH)) {
       return ValueType.BOUNDED;
     }
-    if (members == RowType.COUNTED_GROUPS) { return term.widenTo(Kind.EXTRAPOLATED); }
+    if (members == RowType.COUNTED_GROUPS) { return term.widenTo(Kind.FINAL); }
  if (members == RowType.COMPLETE && term.isExact()) {
       return term;
     }
@@ -101,7 +101,7 @@ public record AggregateTypes(
               term.hasTrait(Trait.CONDITIONAL) && support.totals().contains(call.output()));
     }
     if (isPlainSample && support.distinctCounts().contains(call.output())) {
-      return result.widenTo(Kind.EXTRAPOLATED).setTrait(Trait.VALIDATED_BY_ROW, true);
+      return result.widenTo(Kind.FINAL).setTrait(Trait.VALIDATED_BY_ROW, true);
     }
     return isPlainSample && isInnerPercentile(call)
         ? createPercentileType(call, support.isSparse()).setTrait(Trait.VALIDATED_BY_ROW, true) : result.widenTo(Kind.BOUNDED);

@@ -37,12 +37,21 @@ record ExpressionTypes(RelationType input) {
 case COALESCE -> merged.isAtMost(Kind.TOTAL) ? merged : merged.widenTo(chooseNonlinearKind(merged));
 case ADD -> addValues(merged, operands);
 case SUBTRACT -> addValues(merged, operands).setTrait(Trait.DIFFERENCE, !merged.isExact());
-      case MULTIPLY -> merged.replaceKind(multiplyKinds(operands.getFirst(), operands.getLast()));
+      case MULTIPLY -> {
+ ValueType product = merged.replaceKind(multiplyKinds(operands.getFirst(), operands.getLast()));
+ // Such products make up variances and regressions, which need enough rows.
+ yield operands.stream().allMatch(operand -> operand.hasTrait(Trait.SPARSE)) ? product.setTrait(Trait.VALIDATED_BY_ROW, true) : product;
+}
       case DIVIDE -> {
  ValueType quotient = merged.replaceKind(divideKinds(operands.getFirst(), operands.getLast()));
  yield call.type().kind().isInteger() ? applyFunction(quotient, Kind.SMOOTH) : quotient;
 }
-      case CASE -> merged.replaceKind(deriveCaseKind(call.arguments(), operands));
+      case CASE -> {
+ ValueType result = merged.replaceKind(deriveCaseKind(call.arguments(), operands));
+ yield result.kind() == Kind.FINAL ? applyStep(result) : result;
+}
+case ABS -> applyStep(merged);
+case GREATEST, LEAST -> applyStep(merged).setTrait(Trait.CONDITIONAL, true);
       case REQUIRE_SINGLE_ROW -> operands.getLast();
       case CAST ->
           !call.type().kind().isNumber()
@@ -62,7 +71,12 @@ case EXP, LN, LOG10, LOG, POWER -> applyFunction(merged, merged.isAtMost(Kind.SM
     return operands.widenTo(operands.isExact() ? Kind.EXACT : estimateKind);
   }
 
-  private static Kind multiplyKinds(ValueType left, ValueType right) {
+  /** A step is smooth in the rows whose bounds are on one side of it. */
+private static ValueType applyStep(ValueType operands) {
+ return applyFunction(operands, Kind.FINAL).setTrait(Trait.VALIDATED_BY_ROW, !operands.isExact());
+}
+
+private static Kind multiplyKinds(ValueType left, ValueType right) {
     if (left.kind() == Kind.ZERO || right.kind() == Kind.ZERO) {
       return Kind.ZERO;
     }
@@ -95,12 +109,10 @@ case EXP, LN, LOG10, LOG, POWER -> applyFunction(merged, merged.isAtMost(Kind.SM
   /** A condition on an estimate is a step, unless it only guards a formula against 0 or NULL. */
   private Kind deriveCaseKind(List<Expression> arguments, List<ValueType> operands) {
     List<ValueType> results = new ArrayList<>(List.of(operands.getLast()));
-    boolean hasGuard = false;
+    boolean hasGuard = false; boolean hasStep = false;
     for (int index = 0; index + 1 < arguments.size(); index += 2) {
       if (!operands.get(index).isExact()) {
-        if (!isGuard(arguments.get(index))) {
-          return Kind.BOUNDED;
-        }
+        hasStep |= !isGuard(arguments.get(index));
         hasGuard = true;
       }
       results.add(operands.get(index + 1));
@@ -109,7 +121,8 @@ case EXP, LN, LOG10, LOG, POWER -> applyFunction(merged, merged.isAtMost(Kind.SM
     if (!hasGuard) {
       return result.kind();
     }
-    boolean isIndicator = result.isExact() && arguments.stream().noneMatch(ExpressionTypes::hasNaN);
+    if (hasStep) { return result.widenTo(Kind.FINAL).kind(); }
+boolean isIndicator = result.isExact() && arguments.stream().noneMatch(ExpressionTypes::hasNaN);
     return result.widenTo(isIndicator ? Kind.BOUNDED : chooseNonlinearKind(ValueType.mergeTypes(operands))).kind();
   }
 

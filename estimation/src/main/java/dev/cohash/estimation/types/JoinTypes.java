@@ -86,12 +86,11 @@ record JoinTypes(
    */
   private ValueType joinValue(
       ValueType value, RowType rows, RowType otherRows, boolean isKeptOnce, boolean isOptional) {
-    ValueType joined = value;
+    ValueType joined = isOptional ? value.setTrait(Trait.CONDITIONAL, true) : value;
     if (isOptional && rows != RowType.COMPLETE && !(rows.isSample() && otherRows.isSample())) {
       // A NULL may stand for an unseen row.
       joined =
-          rows.isUnscaled()
-              ? value
+          rows.isUnscaled() ? joined
                   .widenTo(value.kind() == Kind.TOTAL ? Kind.TOTAL : Kind.SMOOTH)
                   .setTrait(Trait.SPARSE, true)
               : ValueType.BOUNDED;

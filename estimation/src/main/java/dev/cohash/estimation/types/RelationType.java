@@ -35,7 +35,7 @@ public record RelationType(RowType rows, Map<Expression, ValueType> values) {
   /** Returns this type if {@code counts} are scaled from a hash sample of their distinct values. */
   public RelationType sampleValues(List<Variable> counts) {
     return addValues(
-        Maps.toMap(counts, count -> getValueType(count).widenTo(ValueType.Kind.EXTRAPOLATED)));
+        Maps.toMap(counts, count -> getValueType(count).widenTo(ValueType.Kind.FINAL)));
   }
 
   public RelationType replaceRows(RowType newRows) {

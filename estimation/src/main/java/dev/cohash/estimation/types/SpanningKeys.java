@@ -1,5 +1,7 @@
 package dev.cohash.estimation.types;
 
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.analysis.RankLimit;
 import dev.cohash.common.plan.AggregateCall;
@@ -14,7 +16,7 @@ import java.util.List;
 /**
  * Recognizes the branch that an operator by root key has for the split keys and the NULL key, whose
  * rows span partitions, if it has only a few rows per key. Beside the rows of all other keys, such
- * a branch biases no aggregate, whatever its own type.
+ * a branch biases no count or percentile, whatever its own type. It can dominate a sum.
  */
 record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
   /** Returns whether {@code node} has a few rows for each such key, or aggregates such rows. */
@@ -37,6 +39,17 @@ record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
       case PlanNode.Filter _, PlanNode.Project _, PlanNode.UnionAll _ ->
           node.getInputs().stream().allMatch(this::hasFewRows);
       default -> false;
+    };
+  }
+
+  /** Returns false if {@code output} of {@code branch} is a group key, or counts rows. */
+  static boolean isSumOfValues(PlanNode branch, Expression output) {
+    return switch (branch) {
+      case PlanNode.Project project -> project.assignments().stream().filter(item -> item.output().equals(output))
+          .flatMap(item -> Expressions.getVariables(item.expression()).stream()).anyMatch(operand -> isSumOfValues(project.input(), operand));
+      case PlanNode.Aggregate aggregate -> aggregate.calls().stream()
+          .anyMatch(call -> call.output().equals(output) && call.function() != AggregateFunction.COUNT && !(call.arguments().getFirst() instanceof Literal));
+      default -> true;
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.types;
 
+import com.google.common.collect.Iterables;
 import dev.cohash.common.plan.SortKey;
 import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
@@ -31,7 +32,10 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
     /** Returns whether the weights of {@code join} make up for what its broadcast sample lacks. */
     boolean hasUnbiasedWeights(PlanNode.Join join);
 
-    /** Returns the most groups that {@code keys} form in {@code plan}, which may be infinity. */
+    /** Returns whether the bounds show that each seen row of {@code plan} is a true row. */
+boolean hasCertainRows(PlanNode plan);
+
+/** Returns the most groups that {@code keys} form in {@code plan}, which may be infinity. */
     double getMaxGroupCount(PlanNode plan, List<Variable> keys);
   }
 
@@ -95,7 +99,10 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
                 Expressions.createIsNotNull(join.keys().getFirst().right())))) {
       return filterRows(deriveType(join.right()), Expressions.createAnd(conjuncts));
     }
-    return filterRows(deriveType(filter.input()), filter.predicate());
+    RelationType input = deriveType(filter.input());
+    boolean isDecided = input.rows() == RowType.COMPLETE && !input.areExact(conjuncts)
+        && new SpanningKeys(properties, inputs).hasFewRows(filter) && inputs.hasCertainRows(filter);
+    return isDecided ? input : filterRows(input, filter.predicate());
   }
 
   private static RelationType filterRows(RelationType input, Expression predicate) {
@@ -145,13 +152,22 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
   }
 
   private RelationType deriveAggregatedType(PlanNode.Aggregate aggregate) {
-    if (aggregate.input() instanceof PlanNode.UnionAll union) {
-      SpanningKeys keys = new SpanningKeys(properties, inputs);
-      List<PlanNode> branches =
-          union.inputs().stream().filter(branch -> !keys.hasFewRows(branch)).toList();
-      return uniteBranches(union, branches.isEmpty() ? union.inputs() : branches);
+    SpanningKeys keys = new SpanningKeys(properties, inputs);
+    if (!(aggregate.input() instanceof PlanNode.UnionAll union) || keys.hasFewRows(union)) {
+      return deriveType(aggregate.input());
     }
-    return deriveType(aggregate.input());
+    RelationType type = uniteBranches(union, union.inputs().stream().filter(branch -> !keys.hasFewRows(branch)).toList());
+    for (PlanNode branch : Iterables.filter(union.inputs(), keys::hasFewRows)) {
+      RelationType branchType = deriveType(branch);
+      for (int index = 0; index < union.outputs().size(); index++) {
+        Variable output = branch.getOutputs().get(index);
+        ValueType value = branchType.getValueType(output);
+        if (SpanningKeys.isSumOfValues(branch, output) && !value.isAtMost(value.hasTrait(Trait.SPARSE) ? Kind.TOTAL : Kind.SMOOTH)) {
+          type = type.addValues(Map.of(union.outputs().get(index), ValueType.BOUNDED));
+        }
+      }
+    }
+    return type;
   }
 
   private RelationType uniteBranches(PlanNode.UnionAll union, List<PlanNode> branches) {
@@ -159,6 +175,12 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
         union.outputs(),
         branches.stream().map(this::deriveType).toList(),
         branches.stream().map(PlanNode::getOutputs).toList());
+  }
+
+  /** A branch of zeros makes the union a pivot. */
+  private static ValueType uniteValues(ValueType first, ValueType second) {
+    ValueType united = ValueType.mergeTypes(List.of(first, second));
+    return first.kind() == Kind.ZERO || second.kind() == Kind.ZERO ? united.setTrait(Trait.CONDITIONAL, true) : united;
   }
 
   /** Each of {@code rows} defines {@code outputs} over the corresponding one of the branches. */
@@ -172,7 +194,7 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
         values.merge(
             outputs.get(index),
             branches.get(branch).deriveType(rows.get(branch).get(index)),
-            (first, second) -> ValueType.mergeTypes(List.of(first, second)));
+            TypeChecker::uniteValues);
       }
     }
     return new RelationType(

@@ -22,8 +22,8 @@ public record ValueType(Kind kind, Set<Trait> traits) {
     ADDITIVE,
     /** A smooth formula of estimates. Its second-order bias does not cancel in a sum. */
     SMOOTH,
-    /** An extrapolated distinct count, whose bias may dominate a difference. */
-    EXTRAPOLATED,
+    /** Sound only by itself or as a factor: a distinct count, or a step that the bounds decide. */
+    FINAL,
     /** No sound estimator is known, and only the bounds hold. */
     BOUNDED;
 

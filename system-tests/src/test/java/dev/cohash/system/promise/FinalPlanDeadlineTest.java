@@ -77,8 +77,8 @@ class FinalPlanDeadlineTest {
       assertThat(row)
           .containsEntry("_answer", "approximate")
           .containsEntry("_partitions_included", "3");
-      assertThat(Double.parseDouble(row.get("count"))).isPositive();
-      assertThat(parseBound(row.get("count_low"), 0)).isLessThanOrEqualTo(trueCount);
+      assertThat(row).containsEntry("count", null).containsEntry("_status", "uncertain");
+      assertThat(parseBound(row.get("count_low"), 0)).isPositive().isLessThanOrEqualTo(trueCount);
       assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
           .isGreaterThanOrEqualTo(trueCount);
       await().atMost(Duration.ofMinutes(1)).until(() -> !isPlanRunning());

@@ -98,7 +98,8 @@ final class BroadcastLimitTest {
     assertThat(row)
         .containsEntry("_answer", "approximate")
         .containsEntry("_partitions_included", "1");
-    assertThat(Long.parseLong(row.get("count"))).isPositive();
+    assertThat(row).containsEntry("count", null).containsEntry("_status", "uncertain");
+assertThat(Long.parseLong(row.get("count_low"))).isPositive();
     assertThat(200_000L)
         .isBetween(Long.parseLong(row.get("count_low")), Long.parseLong(row.get("count_high")));
   }
