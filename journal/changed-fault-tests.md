@@ -44,12 +44,12 @@ With [the fix for contrasts of estimated groups](correlated-errors.md), `Coverag
 
 ## Values without a sound estimate
 
-With [types](estimate-types.md), such a value is NULL beside its bounds. These tests required a number there. No data, draw count or coverage limit changed. The review by another model is pending.
+With [types](estimate-types.md), such a value is NULL beside its bounds. These tests required a number there. No data, draw count or coverage limit changed. Another model reviewed the first version: a control now requires an estimate, and two deleted cases are back as checks of their bounds. It has not seen the row of `FinalPlanDeadlineTest`.
 
 | Test | Change | Strictness |
 |---|---|---|
 | `rows_at_group_maximum_scaled`, `unmatched_rows_estimate_too_high` | Each value is within 20% of the truth, or NULL in an `uncertain` row whose bounds cover. Before, the mean of ten had to be within 20%, and a NULL raised a `TypeError`. | Stricter for a number; accepts NULL. Both still fail on the previous release. |
-| `SmallestSampleTest` | Joins with a group sample, and distinct counts from one partition, must be NULL with covering bounds; the three expected failures are among them. Extremes, distinct aggregates and a count of sparse groups need bounds instead of an estimate. The scaled total is linear. | Their estimators were deleted, with the test that a single group's matches are not weighted. Distinct counts from seven partitions are new cases. |
+| `SmallestSampleTest` | Joins with a group sample, and distinct counts from one partition, must be NULL with covering bounds; the three expected failures are among them. Extremes, distinct aggregates and a count of sparse groups need bounds instead of an estimate. The scaled total is linear. | Their estimators were deleted. Distinct counts from seven partitions are new cases. |
 | `CoverageSweepTest.estimatesRowsThatAreNoPlainSample`, `UnseenRowCoverageTest`, `WindowCoverageTest`, `HeldGroupsTest` | No estimate is required of first rows, of outer, anti and triple self-joins, or of a threshold on a running share of sampled groups. | Every query of `first_rows`, `self_joins` and `broadcast_joins` is now judged for bias, at 10% instead of 25%. |
 | `ApproximateAnswerTest` | A wide maximum, an unscaled count of named keys and an unmet `FILTER` are NULL, with the same bounds. | As strict |
 | `FinalPlanDeadlineTest`, `BroadcastLimitTest` | The count of a triple self-join, and of an outer join with a broadcast sample, is NULL in an `uncertain` row, and its lower bound must be positive. Before, any positive estimate passed. | As strict; the deadlines and the bounds' checks are unchanged. |

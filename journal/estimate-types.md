@@ -32,7 +32,7 @@ distribution columns have the same names; hashing in every broadcast join would 
   A new term for that raised it to 99.5% or more in 200 draws.
 - A second survey, of 57 queries that were written against the rules, found that a conditional total can be sparse in dense groups (1.43 times the truth), that `a / lag(a) - 1` magnifies the bias of the quotient (1.10),
   and that small distinct counts are rounded down (0.87). It also found `sum(coalesce(total, 500))` covering 13%, since a lost total looked like the default to the replicates. All four are fixed.
-- An independent tester showed that ignoring the few rows of split keys was wrong for sums (0.3 and 8 times the truth), and that outer joins and unions make pivots too. It also listed 13 queries that had been unbiased on its data and were now NULL.
+- An independent tester showed that ignoring the few rows of split keys was wrong for sums (0.3 and 8 times the truth), that outer joins and unions make pivots too, and that a mean of daily totals passed as validated where replicates had not run (1.27). It also listed 13 queries that had been unbiased on its data and were now NULL.
   Steps that the bounds decide are shown again. Still NULL unless narrow: rows above a subquery's mean or maximum, which is biased if many rows are at that threshold; sums after `HAVING`; `ntile` and `lag` with split keys; `count(DISTINCT CASE ...)` of customers.
 
 ## Measurements
@@ -46,6 +46,8 @@ distribution columns have the same names; hashing in every broadcast join would 
 | 10% | 5 | 5 | 8 |
 
 A sum over `CUBE` groups had once missed in 4 of 20 draws at 50%. Forty such sums, of five aggregates over dense and sparse groups, covered in all of 100 draws each. The original query was not recorded.
+
+A shed query that joins a broadcast group sample gets only hard bounds, which were already open. With its estimate gone, that answer has nothing but its label.
 
 ## What remains biased
 

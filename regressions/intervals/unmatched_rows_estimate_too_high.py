@@ -1,6 +1,6 @@
 """P2: the estimate of the rows without a match in a broadcast is near the true value.
 
-With --control, the broadcast table is distributed by the join key.
+With --control, the broadcast table is distributed by the join key, and every answer must have an estimate.
 
 Expected: at 50% of the partitions, each estimate is within 20% of the true value, or else NULL in an `uncertain` row
 whose bounds contain that value. With the bug, it is at least 1.4 times the true value, inside valid bounds.
@@ -24,5 +24,7 @@ with start_cluster(2, 50) as cluster, open_session(cluster) as connection:
         connection.execute(statement)
     expected = fetch_exact(connection, QUERY)[0]["value"]
     rows = [row for (row,) in fetch_samples(connection, QUERY, 50, DRAW_COUNT)]
-wrong_values = [row["value"] for row in rows if not is_close_or_only_bounded(row, expected)]
+wrong_values = [
+    row["value"] for row in rows if not is_close_or_only_bounded(row, expected) or (IS_CONTROL and row["value"] is None)
+]
 report_result(not wrong_values, f"the wrong estimates of a true {expected} are {wrong_values}")

@@ -1,6 +1,5 @@
 package dev.cohash.bench.coverage;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -119,7 +119,8 @@ public final class CoverageReport {
       addRow(queries, query, level -> formatCell(getTally(query, level)));
       addRow(ratios, query, level -> formatWidthRatio(getTally(query, level).getErrors()));
     }
-    return "%s\n%s\n%s\n%,d queries were refused.\n".formatted(queries, ratios, formatSummary(), refusalCount);
+    return "%s\n%s\n%s\n%,d queries were refused.\n"
+        .formatted(queries, ratios, formatSummary(), refusalCount);
   }
 
   /** Returns the coverage of each query that has an approximate answer. */
@@ -147,8 +148,16 @@ public final class CoverageReport {
         "lowest coverage of a query, %",
         level -> formatPercent(1 - findMaximum(level, tally -> 1 - tally.getCoverage())));
     addShare(table, "coverage of all closed intervals, %", CoverageTally::getCoverage);
-    addRow(table, "half-width / true error, median of the queries", level -> formatNumber(ErrorTally.findPercentile(listTallies(level).stream().mapToDouble(tally -> tally.getErrors().getWidthRatio()), 50)));
-addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
+    addRow(
+        table,
+        "half-width / true error, median of the queries",
+        level ->
+            formatNumber(
+                ErrorTally.findPercentile(
+                    listTallies(level).stream()
+                        .mapToDouble(tally -> tally.getErrors().getWidthRatio()),
+                    50)));
+    addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
     addRow(
         table,
         "the same, mean of the queries, %",
@@ -207,7 +216,7 @@ addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
     if (tally.getAnswerCount() == 0) {
       return "";
     }
-    
+
     return "%s (%s)%s%s"
         .formatted(
             formatPercent(tally.getCoverage()),
@@ -217,14 +226,17 @@ addShare(table, "intervals with an open end, %", CoverageTally::getOpenShare);
   }
 
   private static String formatWidthRatio(ErrorTally errors) {
-    return formatNumber(errors.getWidthRatio()) + (errors.getNullShare() > 0 ? " (" + formatPercent(errors.getNullShare()) + ")" : "");
+    return formatNumber(errors.getWidthRatio())
+        + (errors.getNullShare() > 0 ? " (" + formatPercent(errors.getNullShare()) + ")" : "");
   }
 
   private static String formatNumber(double value) {
     if (Double.isNaN(value)) {
       return "";
     }
-    return Double.isFinite(value) ? new BigDecimal(value).round(new MathContext(3)).toPlainString() : "inf";
+    return Double.isFinite(value)
+        ? new BigDecimal(value).round(new MathContext(3)).toPlainString()
+        : "inf";
   }
 
   private static String formatPercent(double share) {

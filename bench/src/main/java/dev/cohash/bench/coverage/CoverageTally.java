@@ -13,7 +13,7 @@ public final class CoverageTally {
   private final List<Double> medianHalfWidths = new ArrayList<>();
   private final Set<String> violations = new LinkedHashSet<>();
   private final ErrorTally errors = new ErrorTally();
-private long intervalCount;
+  private long intervalCount;
   private long coveringCount;
   private long openCount;
   private long presentRowCount;
@@ -40,7 +40,7 @@ private long intervalCount;
       }
       medianHalfWidths.add(check.getMedianHalfWidth());
       errors.addAnswer(check.getIntervals(), truth.rows().size());
-intervalCount += check.getIntervalCount();
+      intervalCount += check.getIntervalCount();
       coveringCount += check.getCoveringIntervalCount();
       openCount += check.getOpenIntervalCount();
       presentRowCount += check.getPresentRowCount();
@@ -71,7 +71,10 @@ intervalCount += check.getIntervalCount();
     needlessFlagCount += other.needlessFlagCount;
   }
 
-  /** Returns the errors of the answers, which must have one true result; {@link #addTally} adds none. */
+  /**
+   * Returns the errors of the answers, which must have one true result; {@link #addTally} adds
+   * none.
+   */
   public ErrorTally getErrors() {
     return errors;
   }

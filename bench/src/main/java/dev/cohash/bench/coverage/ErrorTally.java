@@ -1,19 +1,22 @@
 package dev.cohash.bench.coverage;
 
-import java.util.Objects;
-import java.util.Optional;
-import com.google.common.primitives.ImmutableDoubleArray;
+import com.google.common.math.Stats;
 import com.google.common.primitives.Doubles;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.stream.DoubleStream;
+import com.google.common.primitives.ImmutableDoubleArray;
+import dev.cohash.bench.check.AnswerCheck.CheckedInterval;
 import java.util.HashMap;
 import java.util.List;
-import dev.cohash.bench.check.AnswerCheck.CheckedInterval;
-import com.google.common.math.Stats;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
-/** Compares the estimates and intervals in the answers to one query with their true errors. Thread-safe. */
+/**
+ * Compares the estimates and intervals in the answers to one query with their true errors.
+ * Thread-safe.
+ */
 public final class ErrorTally {
   /** Errors are kept for at most this many rows of the true result. */
   private static final int MAX_MEASURED_ROW_COUNT = 50;
@@ -28,14 +31,18 @@ public final class ErrorTally {
   private static final double MIN_LISTED_SHARE = 0.95;
 
   /** The estimates, where there are any, and the half-widths of one value of the true result. */
-  private record Cell(double expected, ImmutableDoubleArray.Builder estimates, ImmutableDoubleArray.Builder halfWidths) {
+  private record Cell(
+      double expected,
+      ImmutableDoubleArray.Builder estimates,
+      ImmutableDoubleArray.Builder halfWidths) {
     Stats summarizeEstimates() {
       return Stats.of(estimates.build().toArray());
     }
 
     /** Returns the half-width that would just cover in 95% of the samples. */
     double computeTrueError() {
-      return findPercentile(estimates.build().stream().map(estimate -> Math.abs(estimate - expected)), 95);
+      return findPercentile(
+          estimates.build().stream().map(estimate -> Math.abs(estimate - expected)), 95);
     }
 
     Optional<String> describeBias() {
@@ -46,9 +53,12 @@ public final class ErrorTally {
               && Math.abs(stats.mean() - expected)
                   > Math.max(
                       MAX_RELATIVE_BIAS * Math.abs(expected),
-                      MAX_BIAS_IN_STANDARD_ERRORS * Math.sqrt(stats.sampleVariance() / stats.count()));
+                      MAX_BIAS_IN_STANDARD_ERRORS
+                          * Math.sqrt(stats.sampleVariance() / stats.count()));
       return isBiased
-          ? Optional.of("the mean of %d estimates is %.4g for a true %.4g".formatted(stats.count(), stats.mean(), expected))
+          ? Optional.of(
+              "the mean of %d estimates is %.4g for a true %.4g"
+                  .formatted(stats.count(), stats.mean(), expected))
           : Optional.empty();
     }
   }
@@ -60,18 +70,24 @@ public final class ErrorTally {
     answerCount++;
     for (CheckedInterval interval : intervals) {
       double expected = parseNumber(interval.expected(), Double.NaN);
-      if (Double.isNaN(expected) || interval.trueRowIndex() % Math.ceilDiv(trueRowCount, MAX_MEASURED_ROW_COUNT) != 0) {
+      if (Double.isNaN(expected)
+          || interval.trueRowIndex() % Math.ceilDiv(trueRowCount, MAX_MEASURED_ROW_COUNT) != 0) {
         continue;
       }
       Cell cell =
           cells.computeIfAbsent(
               List.of(interval.column(), interval.trueRowIndex()),
-              _ -> new Cell(expected, ImmutableDoubleArray.builder(), ImmutableDoubleArray.builder()));
+              _ ->
+                  new Cell(
+                      expected, ImmutableDoubleArray.builder(), ImmutableDoubleArray.builder()));
       double estimate = parseNumber(interval.estimate(), Double.NaN);
       if (!Double.isNaN(estimate)) {
         cell.estimates.add(estimate);
       }
-      cell.halfWidths.add((parseNumber(interval.high(), Double.POSITIVE_INFINITY) - parseNumber(interval.low(), Double.NEGATIVE_INFINITY)) / 2);
+      cell.halfWidths.add(
+          (parseNumber(interval.high(), Double.POSITIVE_INFINITY)
+                  - parseNumber(interval.low(), Double.NEGATIVE_INFINITY))
+              / 2);
     }
   }
 
@@ -86,14 +102,16 @@ public final class ErrorTally {
   /** Returns the share of the values that have bounds but no estimate. */
   public synchronized double getNullShare() {
     return cells.values().stream()
-        .mapToDouble(cell -> 1 - (double) cell.estimates.build().length() / cell.halfWidths.build().length())
+        .mapToDouble(
+            cell -> 1 - (double) cell.estimates.build().length() / cell.halfWidths.build().length())
         .average()
         .orElse(0);
   }
 
   /** Returns the median over the values of their median half-width divided by their true error. */
   public double getWidthRatio() {
-    return findMedian(cell -> findPercentile(cell.halfWidths.build().stream(), 50) / cell.computeTrueError());
+    return findMedian(
+        cell -> findPercentile(cell.halfWidths.build().stream(), 50) / cell.computeTrueError());
   }
 
   /** Returns the median over the values of their true error relative to the true value. */
@@ -107,16 +125,25 @@ public final class ErrorTally {
   }
 
   private synchronized double findMedian(ToDoubleFunction<Cell> statistic) {
-    return findPercentile(cells.values().stream().filter(cell -> !cell.estimates.build().isEmpty()).mapToDouble(statistic), 50);
+    return findPercentile(
+        cells.values().stream()
+            .filter(cell -> !cell.estimates.build().isEmpty())
+            .mapToDouble(statistic),
+        50);
   }
 
-  /** Ignores NaN, and returns it if nothing else is left. Does not interpolate, since values may be infinite. */
+  /**
+   * Ignores NaN, and returns it if nothing else is left. Does not interpolate, since values may be
+   * infinite.
+   */
   public static double findPercentile(DoubleStream values, int percent) {
     double[] sorted = values.filter(value -> !Double.isNaN(value)).sorted().toArray();
     return sorted.length == 0 ? Double.NaN : sorted[sorted.length * percent / 100];
   }
 
   private static double parseNumber(@Nullable String text, double defaultValue) {
-    return text == null ? defaultValue : Objects.requireNonNullElse(Doubles.tryParse(text), Double.NaN);
+    return text == null
+        ? defaultValue
+        : Objects.requireNonNullElse(Doubles.tryParse(text), Double.NaN);
   }
 }

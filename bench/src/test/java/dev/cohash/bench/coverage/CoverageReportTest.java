@@ -53,7 +53,8 @@ final class CoverageReportTest {
   void detectsABiasOfOverTenPercent(int estimate, boolean isBiased) {
     addAnswers(10, estimate + ",0,200,present");
 
-    assertThat(report.getTally("query", "5%").getErrors().findBias().isPresent()).isEqualTo(isBiased);
+    assertThat(report.getTally("query", "5%").getErrors().findBias().isPresent())
+        .isEqualTo(isBiased);
   }
 
   @ParameterizedTest

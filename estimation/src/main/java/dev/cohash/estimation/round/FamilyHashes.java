@@ -83,7 +83,6 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
     return !listRelatedTables(left, right).isEmpty();
   }
 
-  
   private List<List<Table>> listRelatedTables(PlanNode left, PlanNode right) {
     return Lists.cartesianProduct(List.of(listTables(left), listTables(right))).stream()
         .filter(pair -> areRelated(pair.getFirst(), pair.getLast()))

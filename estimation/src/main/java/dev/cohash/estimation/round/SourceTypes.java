@@ -1,10 +1,10 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.common.plan.Expressions;
-import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.estimation.bounds.PlanBounder;
+import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.types.RelationType;

@@ -400,8 +400,11 @@ public final class GroupEstimator {
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
     }
-    List<double[]> spreadRowCounts = formulas.findSquaredDeviations(expression).values().stream().map(comoment -> groups.readSums(comoment.count().output())).toList();
-IntFunction<Range> sampled = createIntervals(estimator);
+    List<double[]> spreadRowCounts =
+        formulas.findSquaredDeviations(expression).values().stream()
+            .map(comoment -> groups.readSums(comoment.count().output()))
+            .toList();
+    IntFunction<Range> sampled = createIntervals(estimator);
     IntFunction<Range> ranges =
         group ->
             areNull[group] || isRecorded
@@ -413,9 +416,14 @@ IntFunction<Range> sampled = createIntervals(estimator);
         new DoubleVector(estimates, areNull),
         ranges,
         isUnseen,
-        group -> operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0)
- || spreadRowCounts.stream().anyMatch(counts -> MAX_SPREAD_BIAS * counts[group] < sample.getRowWeights().getMissingShare()));
-}
+        group ->
+            operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0)
+                || spreadRowCounts.stream()
+                    .anyMatch(
+                        counts ->
+                            MAX_SPREAD_BIAS * counts[group]
+                                < sample.getRowWeights().getMissingShare()));
+  }
 
   private SampledTotal scaleByRowCount(Total total) {
     Covariate rows = sample.getSource().getRowCovariate();

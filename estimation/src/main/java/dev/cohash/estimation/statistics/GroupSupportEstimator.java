@@ -75,19 +75,23 @@ public final class GroupSupportEstimator {
   public GroupSupport describeSupport(RowType rows) {
     Set<Variable> totals = new HashSet<>();
     Set<Variable> sparseTotals = new HashSet<>();
-Set<Variable> roundedTotals = new HashSet<>();
+    Set<Variable> roundedTotals = new HashSet<>();
     Set<Variable> distinctCounts = new HashSet<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
       Optional<Measure> measure = decomposition.findMeasure(call.output());
       if (measure.isPresent() || ValueSetEstimator.countsSplitKeys(call, sample)) {
         totals.add(call.output());
-        measure.map(this::countContributors).filter(this::isSparse).ifPresent(_ -> sparseTotals.add(call.output()));
-measure.filter(this::hasRoundingBias).ifPresent(_ -> roundedTotals.add(call.output()));
+        measure
+            .map(this::countContributors)
+            .filter(this::isSparse)
+            .ifPresent(_ -> sparseTotals.add(call.output()));
+        measure.filter(this::hasRoundingBias).ifPresent(_ -> roundedTotals.add(call.output()));
       } else if (call.function() == AggregateFunction.COUNT) {
         distinctCounts.add(call.output());
       }
     }
-    return new GroupSupport(rows, isSparse(supports), totals, sparseTotals, roundedTotals, distinctCounts);
+    return new GroupSupport(
+        rows, isSparse(supports), totals, sparseTotals, roundedTotals, distinctCounts);
   }
 
   /** If little is missing, even the estimates from one unit are mostly right. */

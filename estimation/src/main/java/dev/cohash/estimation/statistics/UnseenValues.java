@@ -37,7 +37,7 @@ record UnseenValues(double singletonCount, double doubletonCount, PartitionSampl
         new UnseenValues(singletonCount, (doubletonCount + 1) * unitCount / (unitCount - 1), sample)
             .estimateCount();
     // The count is shown as an integer.
-return seenCount + Math.min(lowCount, Math.rint(estimateCount()))
+    return seenCount + Math.min(lowCount, Math.rint(estimateCount()))
         >= (1 - MAX_BIAS) * (seenCount + Math.min(maxUnseenCount, estimateMaxCount()));
   }
 }

@@ -40,9 +40,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates the calls that read a value set: percentiles and DISTINCT across partitions. */
 final class ValueSetEstimator {
-  /** With fewer seen rows beyond it, per missing share, an outer percentile is biased as an extreme is. */
+  /**
+   * With fewer seen rows beyond it, per missing share, an outer percentile is biased as an extreme
+   * is.
+   */
   private static final int MIN_TAIL_ROW_COUNT = 3;
-
 
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
@@ -152,9 +154,14 @@ final class ValueSetEstimator {
     double[] highs = groups.readValues(helpers.get(1));
     double[] upperSeen = groups.readValues(helpers.getLast());
     Range missingRange = getMissingRange(call);
-double[] rowCounts = groups.readSums(decomposition.findValueSet(call).orElseThrow().rowCount());
-double fraction = ExtremeCalls.findFraction(call).orElseThrow();
-double minRowCount = ExtremeCalls.selectsOuterValue(call) ? MIN_TAIL_ROW_COUNT * sample.getRowWeights().getMissingShare() / Math.min(fraction, 1 - fraction) : 0;
+    double[] rowCounts = groups.readSums(decomposition.findValueSet(call).orElseThrow().rowCount());
+    double fraction = ExtremeCalls.findFraction(call).orElseThrow();
+    double minRowCount =
+        ExtremeCalls.selectsOuterValue(call)
+            ? MIN_TAIL_ROW_COUNT
+                * sample.getRowWeights().getMissingShare()
+                / Math.min(fraction, 1 - fraction)
+            : 0;
     return new CallEstimate(
         group -> seen[group],
         group -> {
@@ -167,7 +174,8 @@ double minRowCount = ExtremeCalls.selectsOuterValue(call) ? MIN_TAIL_ROW_COUNT *
               Double.isNaN(lows[group])
                   ? bin
                   : bin.spanRange(new Range(lows[group], highs[group])));
-}, group -> rowCounts[group] < minRowCount);
+        },
+        group -> rowCounts[group] < minRowCount);
   }
 
   private AggregateCall findMinimum(Expression term) {

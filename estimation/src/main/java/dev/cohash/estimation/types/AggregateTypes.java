@@ -55,8 +55,10 @@ public record AggregateTypes(
         || !term.isAtMost(Kind.SMOOTH)) {
       return ValueType.BOUNDED;
     }
-    if (members == RowType.COUNTED_GROUPS) { return term.widenTo(Kind.FINAL); }
- if (members == RowType.COMPLETE && term.isExact()) {
+    if (members == RowType.COUNTED_GROUPS) {
+      return term.widenTo(Kind.FINAL);
+    }
+    if (members == RowType.COMPLETE && term.isExact()) {
       return term;
     }
     return members.isSample() ? aggregateSample(call, term) : aggregateGroups(call, term, members);
@@ -90,7 +92,9 @@ public record AggregateTypes(
     if (!term.isAtMost(Kind.TOTAL) && term.hasTrait(Trait.SPARSE)) {
       return ValueType.BOUNDED;
     }
-    ValueType result = term.setTrait(Trait.SPARSE, support.isSparse() || support.sparseTotals().contains(call.output()));
+    ValueType result =
+        term.setTrait(
+            Trait.SPARSE, support.isSparse() || support.sparseTotals().contains(call.output()));
     boolean isPlainSample = input.rows() == RowType.SAMPLE && term.isExact();
     if (isPlainTotal(call) || (isPlainSample && support.totals().contains(call.output()))) {
       boolean isLinear = term.isExact() && !support.roundedTotals().contains(call.output());
@@ -104,7 +108,8 @@ public record AggregateTypes(
       return result.widenTo(Kind.FINAL).setTrait(Trait.VALIDATED_BY_ROW, true);
     }
     return isPlainSample && isInnerPercentile(call)
-        ? createPercentileType(call, support.isSparse()).setTrait(Trait.VALIDATED_BY_ROW, true) : result.widenTo(Kind.BOUNDED);
+        ? createPercentileType(call, support.isSparse()).setTrait(Trait.VALIDATED_BY_ROW, true)
+        : result.widenTo(Kind.BOUNDED);
   }
 
   private ValueType aggregateGroups(AggregateCall call, ValueType term, RowType members) {
@@ -129,7 +134,9 @@ public record AggregateTypes(
   }
 
   private static ValueType createPercentileType(AggregateCall call, boolean isSparse) {
- boolean isMedian = call.arguments().get(1) instanceof Literal(_, Number fraction) && Math.abs(fraction.doubleValue()) == 0.5;
+    boolean isMedian =
+        call.arguments().get(1) instanceof Literal(_, Number fraction)
+            && Math.abs(fraction.doubleValue()) == 0.5;
     return ValueType.EXACT
         .widenTo(isMedian && !isSparse ? Kind.ADDITIVE : Kind.SMOOTH)
         .setTrait(Trait.SPARSE, isSparse);

@@ -34,24 +34,29 @@ record ExpressionTypes(RelationType input) {
     }
     return switch (call.function()) {
       case NEGATE, EXACT_NUMERIC, SATURATED_DOUBLE -> merged;
-case COALESCE -> merged.isAtMost(Kind.TOTAL) ? merged : merged.widenTo(chooseNonlinearKind(merged));
-case ADD -> addValues(merged, operands);
-case SUBTRACT -> addValues(merged, operands).setTrait(Trait.DIFFERENCE, !merged.isExact());
+      case COALESCE ->
+          merged.isAtMost(Kind.TOTAL) ? merged : merged.widenTo(chooseNonlinearKind(merged));
+      case ADD -> addValues(merged, operands);
+      case SUBTRACT -> addValues(merged, operands).setTrait(Trait.DIFFERENCE, !merged.isExact());
       case MULTIPLY -> {
- ValueType product = merged.replaceKind(multiplyKinds(operands.getFirst(), operands.getLast()));
- // Such products make up variances and regressions, which need enough rows.
- yield operands.stream().allMatch(operand -> operand.hasTrait(Trait.SPARSE)) ? product.setTrait(Trait.VALIDATED_BY_ROW, true) : product;
-}
+        ValueType product =
+            merged.replaceKind(multiplyKinds(operands.getFirst(), operands.getLast()));
+        // Such products make up variances and regressions, which need enough rows.
+        yield operands.stream().allMatch(operand -> operand.hasTrait(Trait.SPARSE))
+            ? product.setTrait(Trait.VALIDATED_BY_ROW, true)
+            : product;
+      }
       case DIVIDE -> {
- ValueType quotient = merged.replaceKind(divideKinds(operands.getFirst(), operands.getLast()));
- yield call.type().kind().isInteger() ? applyFunction(quotient, Kind.SMOOTH) : quotient;
-}
+        ValueType quotient =
+            merged.replaceKind(divideKinds(operands.getFirst(), operands.getLast()));
+        yield call.type().kind().isInteger() ? applyFunction(quotient, Kind.SMOOTH) : quotient;
+      }
       case CASE -> {
- ValueType result = merged.replaceKind(deriveCaseKind(call.arguments(), operands));
- yield result.kind() == Kind.FINAL ? applyStep(result) : result;
-}
-case ABS -> applyStep(merged);
-case GREATEST, LEAST -> applyStep(merged).setTrait(Trait.CONDITIONAL, true);
+        ValueType result = merged.replaceKind(deriveCaseKind(call.arguments(), operands));
+        yield result.kind() == Kind.FINAL ? result.setTrait(Trait.VALIDATED_BY_ROW, true) : result;
+      }
+      case ABS -> applyStep(merged);
+      case GREATEST, LEAST -> applyStep(merged).setTrait(Trait.CONDITIONAL, true);
       case REQUIRE_SINGLE_ROW -> operands.getLast();
       case CAST ->
           !call.type().kind().isNumber()
@@ -61,7 +66,8 @@ case GREATEST, LEAST -> applyStep(merged).setTrait(Trait.CONDITIONAL, true);
                   ? applyFunction(merged, Kind.SMOOTH)
                   : merged;
       case ROUND, TRUNC, FLOOR, CEIL, SQRT, CBRT -> applyFunction(merged, Kind.SMOOTH);
-case EXP, LN, LOG10, LOG, POWER -> applyFunction(merged, merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
+      case EXP, LN, LOG10, LOG, POWER ->
+          applyFunction(merged, merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
       default -> applyFunction(merged, Kind.BOUNDED);
     };
   }
@@ -71,12 +77,16 @@ case EXP, LN, LOG10, LOG, POWER -> applyFunction(merged, merged.isAtMost(Kind.SM
     return operands.widenTo(operands.isExact() ? Kind.EXACT : estimateKind);
   }
 
-  /** A step is smooth in the rows whose bounds are on one side of it. */
-private static ValueType applyStep(ValueType operands) {
- return applyFunction(operands, Kind.FINAL).setTrait(Trait.VALIDATED_BY_ROW, !operands.isExact());
-}
+  /**
+   * A step is smooth in the rows whose bounds are on one side of it. Those of a difference mostly
+   * are by luck.
+   */
+  private static ValueType applyStep(ValueType operands) {
+    return applyFunction(operands, operands.hasTrait(Trait.DIFFERENCE) ? Kind.BOUNDED : Kind.FINAL)
+        .setTrait(Trait.VALIDATED_BY_ROW, !operands.isExact());
+  }
 
-private static Kind multiplyKinds(ValueType left, ValueType right) {
+  private static Kind multiplyKinds(ValueType left, ValueType right) {
     if (left.kind() == Kind.ZERO || right.kind() == Kind.ZERO) {
       return Kind.ZERO;
     }
@@ -109,9 +119,12 @@ private static Kind multiplyKinds(ValueType left, ValueType right) {
   /** A condition on an estimate is a step, unless it only guards a formula against 0 or NULL. */
   private Kind deriveCaseKind(List<Expression> arguments, List<ValueType> operands) {
     List<ValueType> results = new ArrayList<>(List.of(operands.getLast()));
-    boolean hasGuard = false; boolean hasStep = false;
+    boolean hasGuard = false;
+    boolean hasStep = false;
+    boolean comparesDifference = false;
     for (int index = 0; index + 1 < arguments.size(); index += 2) {
       if (!operands.get(index).isExact()) {
+        comparesDifference |= operands.get(index).hasTrait(Trait.DIFFERENCE);
         hasStep |= !isGuard(arguments.get(index));
         hasGuard = true;
       }
@@ -121,9 +134,13 @@ private static Kind multiplyKinds(ValueType left, ValueType right) {
     if (!hasGuard) {
       return result.kind();
     }
-    if (hasStep) { return result.widenTo(Kind.FINAL).kind(); }
-boolean isIndicator = result.isExact() && arguments.stream().noneMatch(ExpressionTypes::hasNaN);
-    return result.widenTo(isIndicator ? Kind.BOUNDED : chooseNonlinearKind(ValueType.mergeTypes(operands))).kind();
+    if (hasStep) {
+      return result.widenTo(comparesDifference ? Kind.BOUNDED : Kind.FINAL).kind();
+    }
+    boolean isIndicator = result.isExact() && arguments.stream().noneMatch(ExpressionTypes::hasNaN);
+    return result
+        .widenTo(isIndicator ? Kind.BOUNDED : chooseNonlinearKind(ValueType.mergeTypes(operands)))
+        .kind();
   }
 
   /** Returns whether {@code condition} compares estimates only with 0 or NULL. */
@@ -137,8 +154,11 @@ boolean isIndicator = result.isExact() && arguments.stream().noneMatch(Expressio
                   ConstantComparison.matchPredicate(call)
                       .filter(comparison -> isZero(comparison.constant()))
                       .filter(comparison -> !deriveType(comparison.operand()).isBounded())
-// The sign of a difference is a threshold.
-.filter(comparison -> comparison.isLowerBound() == comparison.isUpperBound() || !deriveType(comparison.operand()).hasTrait(Trait.DIFFERENCE))
+                      // The sign of a difference is a threshold.
+                      .filter(
+                          comparison ->
+                              comparison.isLowerBound() == comparison.isUpperBound()
+                                  || !deriveType(comparison.operand()).hasTrait(Trait.DIFFERENCE))
                       .isPresent();
             });
   }

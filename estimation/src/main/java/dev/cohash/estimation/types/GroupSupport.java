@@ -17,7 +17,8 @@ public record GroupSupport(
     RowType rows,
     boolean isSparse,
     Set<Variable> totals,
-    Set<Variable> sparseTotals, Set<Variable> roundedTotals,
+    Set<Variable> sparseTotals,
+    Set<Variable> roundedTotals,
     Set<Variable> distinctCounts) {
   /** For groups whose sampling units were not counted. */
   public static final GroupSupport UNKNOWN =

@@ -90,7 +90,8 @@ record JoinTypes(
     if (isOptional && rows != RowType.COMPLETE && !(rows.isSample() && otherRows.isSample())) {
       // A NULL may stand for an unseen row.
       joined =
-          rows.isUnscaled() ? joined
+          rows.isUnscaled()
+              ? joined
                   .widenTo(value.kind() == Kind.TOTAL ? Kind.TOTAL : Kind.SMOOTH)
                   .setTrait(Trait.SPARSE, true)
               : ValueType.BOUNDED;

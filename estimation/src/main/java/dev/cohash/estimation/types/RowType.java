@@ -14,9 +14,9 @@ public enum RowType {
   SAMPLE,
   /** A sample with unequal weights, or of parts of families, which serves only for totals. */
   WEIGHTED_SAMPLE,
-/** The seen groups, weighted so that their count, which is all that is read, is extrapolated. */
-COUNTED_GROUPS,
- /** Rows that estimates or unseen rows select. Each has a status, but no aggregate is sound. */
+  /** The seen groups, weighted so that their count, which is all that is read, is extrapolated. */
+  COUNTED_GROUPS,
+  /** Rows that estimates or unseen rows select. Each has a status, but no aggregate is sound. */
   BOUNDED;
 
   boolean isSample() {

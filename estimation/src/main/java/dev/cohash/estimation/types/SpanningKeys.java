@@ -1,13 +1,13 @@
 package dev.cohash.estimation.types;
 
-import dev.cohash.common.plan.Literal;
-import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.analysis.RankLimit;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import java.util.Collections;
@@ -45,10 +45,18 @@ record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
   /** Returns false if {@code output} of {@code branch} is a group key, or counts rows. */
   static boolean isSumOfValues(PlanNode branch, Expression output) {
     return switch (branch) {
-      case PlanNode.Project project -> project.assignments().stream().filter(item -> item.output().equals(output))
-          .flatMap(item -> Expressions.getVariables(item.expression()).stream()).anyMatch(operand -> isSumOfValues(project.input(), operand));
-      case PlanNode.Aggregate aggregate -> aggregate.calls().stream()
-          .anyMatch(call -> call.output().equals(output) && call.function() != AggregateFunction.COUNT && !(call.arguments().getFirst() instanceof Literal));
+      case PlanNode.Project project ->
+          project.assignments().stream()
+              .filter(item -> item.output().equals(output))
+              .flatMap(item -> Expressions.getVariables(item.expression()).stream())
+              .anyMatch(operand -> isSumOfValues(project.input(), operand));
+      case PlanNode.Aggregate aggregate ->
+          aggregate.calls().stream()
+              .anyMatch(
+                  call ->
+                      call.output().equals(output)
+                          && call.function() != AggregateFunction.COUNT
+                          && !(call.arguments().getFirst() instanceof Literal));
       default -> true;
     };
   }

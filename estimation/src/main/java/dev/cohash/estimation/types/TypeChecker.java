@@ -1,7 +1,6 @@
 package dev.cohash.estimation.types;
 
 import com.google.common.collect.Iterables;
-import dev.cohash.common.plan.SortKey;
 import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.analysis.PlanProperties;
@@ -12,6 +11,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.types.ValueType.Kind;
 import dev.cohash.estimation.types.ValueType.Trait;
@@ -33,9 +33,9 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
     boolean hasUnbiasedWeights(PlanNode.Join join);
 
     /** Returns whether the bounds show that each seen row of {@code plan} is a true row. */
-boolean hasCertainRows(PlanNode plan);
+    boolean hasCertainRows(PlanNode plan);
 
-/** Returns the most groups that {@code keys} form in {@code plan}, which may be infinity. */
+    /** Returns the most groups that {@code keys} form in {@code plan}, which may be infinity. */
     double getMaxGroupCount(PlanNode plan, List<Variable> keys);
   }
 
@@ -100,8 +100,11 @@ boolean hasCertainRows(PlanNode plan);
       return filterRows(deriveType(join.right()), Expressions.createAnd(conjuncts));
     }
     RelationType input = deriveType(filter.input());
-    boolean isDecided = input.rows() == RowType.COMPLETE && !input.areExact(conjuncts)
-        && new SpanningKeys(properties, inputs).hasFewRows(filter) && inputs.hasCertainRows(filter);
+    boolean isDecided =
+        input.rows() == RowType.COMPLETE
+            && !input.areExact(conjuncts)
+            && new SpanningKeys(properties, inputs).hasFewRows(filter)
+            && inputs.hasCertainRows(filter);
     return isDecided ? input : filterRows(input, filter.predicate());
   }
 
@@ -120,12 +123,17 @@ boolean hasCertainRows(PlanNode plan);
                         input.values(),
                         value -> value.isExact() ? value : value.widenTo(Kind.ADDITIVE))))
             : input.replaceRows(RowType.BOUNDED);
-    return Expressions.splitConjuncts(predicate).stream().anyMatch(conjunct -> maySelectSmallGroups(input, conjunct)) ? selectSmallGroups(selected) : selected;
+    return Expressions.splitConjuncts(predicate).stream()
+            .anyMatch(conjunct -> maySelectSmallGroups(input, conjunct))
+        ? selectSmallGroups(selected)
+        : selected;
   }
 
   /** The true groups that are small lack the fewest rows, so their scaled totals are too high. */
   private static RelationType selectSmallGroups(RelationType groups) {
-    return groups.addValues(Maps.transformValues(groups.values(), value -> value.hasTrait(Trait.SPARSE) ? ValueType.BOUNDED : value));
+    return groups.addValues(
+        Maps.transformValues(
+            groups.values(), value -> value.hasTrait(Trait.SPARSE) ? ValueType.BOUNDED : value));
   }
 
   private static boolean maySelectSmallGroups(RelationType input, Expression conjunct) {
@@ -138,7 +146,9 @@ boolean hasCertainRows(PlanNode plan);
             }
             : conjunct;
     return input.deriveType(limited).hasTrait(Trait.SPARSE)
- || Expressions.getOperands(conjunct).stream().map(input::deriveType).anyMatch(operand -> operand.isBounded() && operand.hasTrait(Trait.SPARSE));
+        || Expressions.getOperands(conjunct).stream()
+            .map(input::deriveType)
+            .anyMatch(operand -> operand.isBounded() && operand.hasTrait(Trait.SPARSE));
   }
 
   private RelationType limitRows(PlanNode.Limit limit) {
@@ -148,7 +158,13 @@ boolean hasCertainRows(PlanNode plan);
       return input;
     }
     RelationType selected = input.replaceRows(RowType.BOUNDED);
-    return order.stream().limit(1).anyMatch(key -> !key.descending() && input.getValueType(key.variable()).hasTrait(Trait.SPARSE)) ? selectSmallGroups(selected) : selected;
+    return order.stream()
+            .limit(1)
+            .anyMatch(
+                key ->
+                    !key.descending() && input.getValueType(key.variable()).hasTrait(Trait.SPARSE))
+        ? selectSmallGroups(selected)
+        : selected;
   }
 
   private RelationType deriveAggregatedType(PlanNode.Aggregate aggregate) {
@@ -156,13 +172,16 @@ boolean hasCertainRows(PlanNode plan);
     if (!(aggregate.input() instanceof PlanNode.UnionAll union) || keys.hasFewRows(union)) {
       return deriveType(aggregate.input());
     }
-    RelationType type = uniteBranches(union, union.inputs().stream().filter(branch -> !keys.hasFewRows(branch)).toList());
+    RelationType type =
+        uniteBranches(
+            union, union.inputs().stream().filter(branch -> !keys.hasFewRows(branch)).toList());
     for (PlanNode branch : Iterables.filter(union.inputs(), keys::hasFewRows)) {
       RelationType branchType = deriveType(branch);
       for (int index = 0; index < union.outputs().size(); index++) {
         Variable output = branch.getOutputs().get(index);
         ValueType value = branchType.getValueType(output);
-        if (SpanningKeys.isSumOfValues(branch, output) && !value.isAtMost(value.hasTrait(Trait.SPARSE) ? Kind.TOTAL : Kind.SMOOTH)) {
+        if (SpanningKeys.isSumOfValues(branch, output)
+            && !value.isAtMost(value.hasTrait(Trait.SPARSE) ? Kind.TOTAL : Kind.SMOOTH)) {
           type = type.addValues(Map.of(union.outputs().get(index), ValueType.BOUNDED));
         }
       }
@@ -180,7 +199,9 @@ boolean hasCertainRows(PlanNode plan);
   /** A branch of zeros makes the union a pivot. */
   private static ValueType uniteValues(ValueType first, ValueType second) {
     ValueType united = ValueType.mergeTypes(List.of(first, second));
-    return first.kind() == Kind.ZERO || second.kind() == Kind.ZERO ? united.setTrait(Trait.CONDITIONAL, true) : united;
+    return first.kind() == Kind.ZERO || second.kind() == Kind.ZERO
+        ? united.setTrait(Trait.CONDITIONAL, true)
+        : united;
   }
 
   /** Each of {@code rows} defines {@code outputs} over the corresponding one of the branches. */

@@ -40,8 +40,8 @@ public record ValueType(Kind kind, Set<Trait> traits) {
     SPARSE,
     /** A condition selects the rows that contribute, so a 0 may mean that none was seen. */
     CONDITIONAL,
-/** Estimates are subtracted, so a 0 may be a coincidence of their errors. */
-DIFFERENCE,
+    /** Estimates are subtracted, so a 0 may be a coincidence of their errors. */
+    DIFFERENCE,
     /** The value is unknown in the placeholder of an unseen match, which thus has no group. */
     BROADCAST,
     /** The estimate is sound only in the rows in which its estimator has validated it. */

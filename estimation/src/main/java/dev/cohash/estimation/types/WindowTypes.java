@@ -15,9 +15,9 @@ import java.util.stream.Collectors;
  */
 record WindowTypes(PlanNode.Window window, RelationType input, boolean isLocal) {
   /** With more tiles, the outer ones of a small sample are its extremes. */
-private static final int MAX_TILE_COUNT = 20;
+  private static final int MAX_TILE_COUNT = 20;
 
-RelationType deriveType() {
+  RelationType deriveType() {
     RowType members = isLocal && input.rows() == RowType.SAMPLE ? RowType.COMPLETE : input.rows();
     return input.addValues(
         window.calls().stream()
@@ -59,7 +59,12 @@ RelationType deriveType() {
               : ValueType.BOUNDED;
       // The limits of the tiles of a whole sample are percentiles.
       case NTILE ->
-          members == RowType.SAMPLE && window.partitionBy().isEmpty() && call.arguments().getFirst() instanceof Literal(_, Long tileCount) && tileCount <= MAX_TILE_COUNT ? term : ValueType.BOUNDED;
+          members == RowType.SAMPLE
+                  && window.partitionBy().isEmpty()
+                  && call.arguments().getFirst() instanceof Literal(_, Long tileCount)
+                  && tileCount <= MAX_TILE_COUNT
+              ? term
+              : ValueType.BOUNDED;
       case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, MIN, MAX -> ValueType.BOUNDED;
     };
   }

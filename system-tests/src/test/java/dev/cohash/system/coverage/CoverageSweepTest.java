@@ -1,8 +1,8 @@
 package dev.cohash.system.coverage;
 
-import dev.cohash.bench.coverage.ErrorTally;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.bench.coverage.ErrorTally;
 import dev.cohash.demo.retail.PricingQuery;
 import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.system.coverage.CoverageSweep.Result;

@@ -167,6 +167,23 @@ final class HeldGroupsTest {
   }
 
   @Test
+  void fallbackAnswerOnlyBoundsAThresholdOnARunningShare() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            GROUPS
+                + "SELECT count(*) AS n FROM (SELECT sum(least(units, 10)) OVER (ORDER BY revenue) / sum(least(units, 10)) OVER ()::float8 AS share FROM g) s WHERE share < 0.8");
+    SampleTally tally = new SampleTally(query.computeTruth());
+    query.holdResults();
+    query.sampleGroups(GroupSampler.DEFAULT_BYTE_COUNT);
+    LabeledAnswer answer = query.runQuery(Map.of());
+    tally.addAnswer(answer);
+
+    assertThat(answer.table().getValue(0, "n")).isNull();
+    assertThat(answer.table().getValue(0, "n_low")).isNotNull();
+    assertThat(tally.listFailures()).isEmpty();
+  }
+
+  @Test
   void fallbackAnswerHasAReasonEvenIfItsSampleHasEveryGroup() {
     InProcessWarehouse.RepeatedQuery query =
         warehouse.prepareQuery(

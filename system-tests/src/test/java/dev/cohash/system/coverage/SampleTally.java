@@ -1,24 +1,17 @@
 package dev.cohash.system.coverage;
 
-import com.google.common.math.Stats;
-import com.google.common.primitives.Doubles;
 import dev.cohash.bench.check.AnswerCheck;
 import dev.cohash.bench.check.AnswerCheck.CheckedInterval;
 import dev.cohash.bench.coverage.CoverageTally;
 import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.commons.statistics.distribution.BinomialDistribution;
-import org.jspecify.annotations.Nullable;
 
 /** The answers to one query on samples of one size. Each column is judged by itself. */
 final class SampleTally {
@@ -30,8 +23,6 @@ final class SampleTally {
 
   /** Of a column with too few intervals for a conclusive rate. */
   private static final double SIGNIFICANCE_LEVEL = 0.01;
-
-  
 
   private static final class ColumnCounts {
     int answerCount;
@@ -48,7 +39,6 @@ final class SampleTally {
   private final boolean judgesBias;
   private final CoverageTally answers = new CoverageTally();
   private final Map<String, ColumnCounts> columns = new TreeMap<>();
-  
 
   SampleTally(ResultTable truth) {
     this(truth, false);
@@ -80,7 +70,6 @@ final class SampleTally {
                     interval.high(),
                     truth.rows().get(interval.trueRowIndex()));
       }
-      
     }
   }
 
@@ -122,7 +111,9 @@ final class SampleTally {
           "%.1f%% of %d present rows are wrong"
               .formatted(100 * getWrongPresentRate(), answers.getPresentRowCount()));
     }
-    if (judgesBias) {answers.getErrors().findBias().ifPresent(failures::add);}
-return failures;
+    if (judgesBias) {
+      answers.getErrors().findBias().ifPresent(failures::add);
+    }
+    return failures;
   }
 }

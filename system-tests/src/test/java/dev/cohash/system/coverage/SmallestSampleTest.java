@@ -113,6 +113,20 @@ final class SmallestSampleTest {
   }
 
   @Test
+  void coversTheMatchesOfEachSampledGroup() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT product_id, count(*) AS n FROM lines JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id) WHERE amount > mean GROUP BY 1");
+    SampleTally tally = new SampleTally(query.computeTruth());
+    query.sampleGroups(16 * SAMPLE_BYTES);
+    LabeledAnswer answer = query.runSample(90, new SplittableRandom(1));
+    tally.addAnswer(answer);
+
+    assertThat(answer.table().getValue(0, "n_low")).isNotNull();
+    assertThat(tally.listFailures()).isEmpty();
+  }
+
+  @Test
   void hidesAnUnseenCountUnderHardBounds() {
     InProcessWarehouse.RepeatedQuery query =
         warehouse.prepareQuery(
@@ -149,12 +163,18 @@ final class SmallestSampleTest {
   private static void assertHasOnlyBounds(String sql, double percent) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
     SampleTally tally = new SampleTally(query.computeTruth());
-    query.filterGroups(SAMPLE_BYTES, true);
-    LabeledAnswer answer = query.runSample(percent, new SplittableRandom(1));
-    tally.addAnswer(answer);
+    for (boolean prefersHardBounds : List.of(true, false)) {
+      query.filterGroups(SAMPLE_BYTES, prefersHardBounds);
+      LabeledAnswer answer = query.runSample(percent, new SplittableRandom(1));
+      tally.addAnswer(answer);
 
-    assertThat(answer.table().getValue(0, "n")).isNull();
-    assertThat(answer.table().getValue(0, "_status")).isEqualTo("uncertain");
+      assertThat(answer.table().getValue(0, "n")).isNull();
+      assertThat(answer.table().getValue(0, "_status")).isEqualTo("uncertain");
+      // Nothing is proven after an estimated broadcast, and nothing bounds the unsampled means.
+      if (!prefersHardBounds && !sql.contains("sum(mean)")) {
+        assertThat(answer.table().getValue(0, "n_low")).isNotNull();
+      }
+    }
     assertThat(tally.listFailures()).isEmpty();
   }
 

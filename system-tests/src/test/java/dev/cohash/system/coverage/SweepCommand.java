@@ -1,9 +1,9 @@
 package dev.cohash.system.coverage;
 
-import dev.cohash.bench.coverage.ErrorTally;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.cohash.bench.coverage.ErrorTally;
 import dev.cohash.demo.client.TextTable;
 import dev.cohash.demo.retail.PricingQuery;
 import dev.cohash.demo.retail.RetailSpec;

@@ -99,7 +99,7 @@ final class BroadcastLimitTest {
         .containsEntry("_answer", "approximate")
         .containsEntry("_partitions_included", "1");
     assertThat(row).containsEntry("count", null).containsEntry("_status", "uncertain");
-assertThat(Long.parseLong(row.get("count_low"))).isPositive();
+    assertThat(Long.parseLong(row.get("count_low"))).isPositive();
     assertThat(200_000L)
         .isBetween(Long.parseLong(row.get("count_low")), Long.parseLong(row.get("count_high")));
   }

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds.relation;
 
-import java.util.HashMap;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
@@ -38,6 +37,7 @@ import dev.cohash.estimation.bounds.value.RoundingErrors;
 import dev.cohash.estimation.bounds.value.Truth;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -47,8 +47,8 @@ public final class ExpressionBounder {
   private final Map<Expression, BoundedValue> values;
   private final UnaryOperator<Expression> binder;
 
-/** For each call that selects a branch, the rows in which the bounds allow several. */
-private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
+  /** For each call that selects a branch, the rows in which the bounds allow several. */
+  private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
 
   /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
   private Expression guard = Literal.TRUE;
@@ -100,7 +100,13 @@ private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
     BoundedValue value = values.get(expression);
     return value != null
         ? value.unvalidated()
-        : createOr(undecidedSteps.getOrDefault(expression, Literal.FALSE), createOr(Expressions.getOperands(expression).stream().map(this::isUnvalidated).distinct().toList()));
+        : createOr(
+            undecidedSteps.getOrDefault(expression, Literal.FALSE),
+            createOr(
+                Expressions.getOperands(expression).stream()
+                    .map(this::isUnvalidated)
+                    .distinct()
+                    .toList()));
   }
 
   /** Opens {@code result} where it is an uncertain interval, and an operand has months. */
@@ -261,11 +267,13 @@ private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
       return boundSingleRow(call, arguments.getFirst(), arguments.getLast());
     }
     switch (call.function()) {
- case ABS -> undecidedSteps.put(call, mayOverlap(List.of(arguments.getFirst(), BoundedValue.createCertain(ZERO))));
- case GREATEST, LEAST -> undecidedSteps.put(call, mayOverlap(arguments));
- default -> {}
-}
-List<Expression> estimates = new ArrayList<>();
+      case ABS ->
+          undecidedSteps.put(
+              call, mayOverlap(List.of(arguments.getFirst(), BoundedValue.createCertain(ZERO))));
+      case GREATEST, LEAST -> undecidedSteps.put(call, mayOverlap(arguments));
+      default -> {}
+    }
+    List<Expression> estimates = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       Expression estimate = arguments.get(index).estimate();
       estimates.add(
@@ -282,11 +290,16 @@ List<Expression> estimates = new ArrayList<>();
         arguments);
   }
 
-  /** Returns whether the order of {@code operands} may be unknown, as it is assumed to be for more than two. */
+  /**
+   * Returns whether the order of {@code operands} may be unknown, as it is assumed to be for more
+   * than two.
+   */
   private static Expression mayOverlap(List<BoundedValue> operands) {
     BoundedValue first = operands.getFirst();
     BoundedValue last = operands.getLast();
-    return operands.size() > 2 ? Literal.TRUE : isTrue(createAnd(isLess(first.low(), last.high()), isLess(last.low(), first.high())));
+    return operands.size() > 2
+        ? Literal.TRUE
+        : isTrue(createAnd(isLess(first.low(), last.high()), isLess(last.low(), first.high())));
   }
 
   /** The estimate of a row count is scaled, so only its lower bound can show a second row. */
@@ -351,10 +364,10 @@ List<Expression> estimates = new ArrayList<>();
     Expression high =
         createGreatest(keepWhere(mayTakeFirst, first.high()), keepWhere(mayTakeRest, rest.high()));
     Expression mayDiffer = createAnd(mayTakeFirst, mayTakeRest);
-// A choice between NULL and an estimate, as in NULLIF, does not bias that estimate.
-if (!isAbsent(arguments.get(index + 1)).equals(Literal.TRUE)) {
-  undecidedSteps.merge(call, mayDiffer, (later, own) -> createOr(later, own));
-}
+    // A choice between NULL and an estimate, as in NULLIF, does not bias that estimate.
+    if (!isAbsent(arguments.get(index + 1)).equals(Literal.TRUE)) {
+      undecidedSteps.merge(call, mayDiffer, (later, own) -> createOr(later, own));
+    }
     if (ValueEncoding.isOpaque(call.type())) {
       low = selectCase(mayDiffer, MINUS_INFINITY, low);
       high = selectCase(mayDiffer, PLUS_INFINITY, high);

@@ -215,7 +215,7 @@ public record ReplicateBounder(
               BoundedValue fallback =
                   result instanceof Variable output
                       ? worstCase.getValue(output)
-                      : BoundedValue.createUnbounded(NULL_DOUBLE);
+                      : BoundedValue.createUnbounded(NULL_DOUBLE).replaceUnvalidated(Literal.TRUE);
               List<Expression> parts =
                   Streams.zip(
                           value.getParts().stream(),

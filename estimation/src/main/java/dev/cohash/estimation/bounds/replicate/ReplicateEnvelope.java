@@ -304,8 +304,16 @@ public final class ReplicateEnvelope {
             + Math.abs(biasChanges[result][row])
             + Math.abs(roundingChanges[result][row])
             + boundTieBias(result, row);
-
-    return !computeInterval(result, row).equals(Range.UNBOUNDED)
+    // A group that vanishes takes its totals along, whereas those of an unseen one are in the seen
+    // ones.
+    int firstProbe = plan.results().size();
+    double unseenShare =
+        Math.abs(sumChanges(firstProbe, row, change -> change))
+            / replicates.size()
+            / values[firstProbe][row]
+            / (1 - missingShare);
+    return unseenShare <= MAX_RELATIVE_BIAS
+        && !computeInterval(result, row).equals(Range.UNBOUNDED)
         && bias * getSampleScale(result) <= MAX_RELATIVE_BIAS * Math.abs(fullValues[result][row]);
   }
 

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds.replicate;
 
-import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
@@ -32,6 +31,7 @@ import dev.cohash.estimation.bounds.aggregate.Reduction;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ExtremeCalls;
+import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
@@ -383,8 +383,10 @@ public record ReplicatePlan(
               ? keepWhere(negatePredicate(isAbsent(value)), ONE)
               : encodeProbedValue(value));
       // A default that resembles the scaled totals hides their loss from the probe of the value.
-      if (Expressions.stripLosslessCasts(value) instanceof Call coalesce && coalesce.function() == ScalarFunction.COALESCE
-          && RangeEvaluator.evaluateRange(coalesce.arguments().getLast(), Map.of()).getMagnitude() > 0) {
+      if (Expressions.stripLosslessCasts(value) instanceof Call coalesce
+          && coalesce.function() == ScalarFunction.COALESCE
+          && RangeEvaluator.evaluateRange(coalesce.arguments().getLast(), Map.of()).getMagnitude()
+              > 0) {
         values.add(keepWhere(negatePredicate(isAbsent(coalesce.arguments().getFirst())), ONE));
       }
     }
