@@ -39,9 +39,10 @@ more than its share of partitions, and at exactly 2,000 nodes there is no slack:
 | The existing one (the sum of squared replica counts falls), plus moves that leave it equal and even out scans | Stuck with a node at 3 scans after labeling 2,000 nodes, and in month 45 of the history |
 | Separate moves for surplus scans, and replica moves that may never add a surplus | Blocked replica moves: 2,266 to 2,667 replicas on five nodes |
 | One lexicographic objective (`BalanceObjective`) | Stuck in month 9. The surplus sat on a node with few replicas, which could give none away. |
-| The same, with reordering that pushes a surplus to the node with most replicas | Kept |
+| The same, with reordering that pushes a surplus to the node with most replicas | Stuck in 2 of 8 further seeds, in the first year: once all partners were at the least tolerated load, and once every spare node was in the partner's zone |
+| The same, with a lower least load, and a partner that also moves if its zone is the target's | Kept. 6 seeds pass five years, and 24 pass the 11 months without slack. |
 
-**A wrong guess:** the tie-break of the last row was in the first version too, and was removed as unnecessary once scans had their own moves.
+**A wrong guess:** the tie-break of the fourth row was in the first version too, and was removed as unnecessary once scans had their own moves.
 
 `PlacementHistoryTest` runs five years: 4% of the nodes fail each year, two racks a year, and one rack is added each year. Every move keeps two zones. After each
 month's replacements, no node scans over 1.1 times the mean, or stores more than one replica above the mean, rounded up.

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
  * over the nodes, in falling priority: the squared distance of the load from the tolerated range,
  * the scans above their limit, and the squared load. A node's load is its replica count.
  *
- * @param minLoad one less than the mean load, rounded down
+ * @param minLoad two less than the mean load, rounded down, since a partition that leaves for its
+ *     scan takes a replica from each of its nodes
  * @param maxLoad one more than the mean load, rounded up
  * @param maxScanCount the mean scan count, rounded up
  */
@@ -20,7 +21,7 @@ record BalanceObjective(ReplicaLayout layout, int minLoad, int maxLoad, int maxS
     int totalLoad = nodeIds.stream().mapToInt(layout::getLoad).sum();
     return new BalanceObjective(
         layout,
-        totalLoad / nodeCount - 1,
+        totalLoad / nodeCount - 2,
         Math.ceilDiv(totalLoad, nodeCount) + 1,
         Math.ceilDiv(nodeIds.stream().mapToInt(layout::getScanCount).sum(), nodeCount));
   }

@@ -287,7 +287,9 @@ public final class Rebalancer {
    */
   private int selectCompanion(int nodeId, List<Integer> nodeIds, List<Integer> targetIds) {
     int cellIndex = getCellIndex(targetIds.getFirst());
-    boolean mustMove = getCellIndex(nodeId) != cellIndex;
+    boolean mustMove =
+        getCellIndex(nodeId) != cellIndex
+            || (domains.isFullySpread(nodeIds) && !domains.isIdealAddition(nodeId, targetIds));
     Comparator<Integer> bySpread = domains.compareAdditions(targetIds);
     return findCandidates(cells.get(cellIndex), targetIds)
         .filter(id -> !nodeIds.contains(id))

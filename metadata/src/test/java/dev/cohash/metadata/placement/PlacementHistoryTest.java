@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -32,6 +33,16 @@ class PlacementHistoryTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void zonesStaySeparateAndScansEven(long seed) {
+    runMonths(seed, MONTH_COUNT);
+  }
+
+  /** In month 9 of this seed, the node with a surplus scan has only partners with few replicas. */
+  @Test
+  void surplusScanMovesAtTheCostOfItsPartnersReplica() {
+    runMonths(4, 9);
+  }
+
+  private void runMonths(long seed, int monthCount) {
     RandomGenerator random = new SplittableRandom(seed);
     while (rackCount < 50) {
       addRack();
@@ -39,7 +50,7 @@ class PlacementHistoryTest {
     model.placePartitions(2);
     model.rowCount = 187_500_000;
     model.moveInvariant = ids -> model.countDomains(ids, Location::zone) == 2;
-    for (int month = 1; month <= MONTH_COUNT; month++) {
+    for (int month = 1; month <= monthCount; month++) {
       failNodes(random, month % 6 == 3);
       model.runSteps();
       assertRepaired("after the failures of month " + month);
