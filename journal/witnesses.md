@@ -79,8 +79,16 @@ once a majority has stored a version. A log of formats 1 to 3 has no witnesses e
 | A proposal waits for a write quorum | 2 |
 | A read quorum includes the proposed set | 1 |
 
+The complete rule passed 1,500 seeds.
+
+## Cost
+
+A schema change now waits for half of the nodes to store its version. With two nodes on three busy cores, the median of 100 `CREATE OR REPLACE VIEW` statements rose from
+17, 10, 6 and 5 ms to 37, 23, 12 and 13 ms in four alternating rounds. That of a one-row `INSERT` went from 94, 64, 40 and 48 ms to 73, 55, 41 and 48 ms. The two builds also differ in other changes.
+
 ## What remains
 
+Quorums count nodes, not zones. If a zone with half of the nodes loses its disks while a majority of the coordinators restarts, the operator must accept the log.
 A node that is rolled back together with the coordinators is a false witness. If all disks return to one moment, no rule can notice.
 So is a node that an operator gave up: a model, testing independently, had three of five confirm a copy from before `ACCEPT METADATA`. No running disk has evidence then, so the notice and the runbook say to delete such copies.
 A change of the membership that an earlier release made was not witnessed, so a copy from before it is protected only as far as the old nodes heard of it.

@@ -6,6 +6,6 @@
   No query may then read the previous version, which lacks an acknowledged batch.
 - **Tried.** With `MIN_WITHHELD_ROW_COUNT = 0`, which withholds every batch, the script passes. No fault run or system test was run with it.
 - **Why it is open.** By the code, every commit would then have the costs of a large one. It needs a second log entry, and ends with `08007` if the quorum is lost in between.
-  It waits for all partitions, not only its own, so one slow pair delays every write for up to 5 minutes. The nodes do not confirm `PublishVersion` before the acknowledgement,
-  so coordinators restored to a state between the two entries might hide an acknowledged batch from exact answers until the leader publishes it again.
+  It waits for all partitions, not only its own, so one slow pair delays every write for up to 5 minutes. Statements read the visible version, so concurrent small updates would probably conflict more often too.
+  Waiting longer before the acknowledgement would help only the writer, and leave the queries of other sessions refused.
 - **Test.** The script `slow_replicas_refuse_new_version.py`.
