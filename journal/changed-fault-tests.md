@@ -78,7 +78,7 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 | `ReplacedDirectoryTest` | As strict on safety | Its four scenarios are in `WitnessTest`. Two outcomes are reversed on purpose: one node of two confirms no restart, and three of four confirm a copy. The simulation that justifies the latter runs no `ACCEPT METADATA`, and its batches have no rows. |
 | `ZoneTest` | Stricter on safety, **looser** on recovery | Its zone has half of the nodes, so the rule requires the operator. It no longer shows that a smaller zone recovers from a wipe without one. |
 | `CopyDetectorTest` | Deleted with its class | The scripts that restore real copies are otherwise unchanged. |
-| `unchanged_write_has_one_copy.py`, `SimulatedCluster`, `FormatCompatibilityTest`, `MetadataStoreTest` | Stricter | Cases or conditions were added. |
+| `unchanged_write_has_one_copy.py`, `SimulatedCluster`, `FormatCompatibilityTest`, `MetadataStoreTest`, `PlacementHistoryTest` | Stricter | Cases or conditions were added. |
 | `ReplicationSimulationTest`, `SimulatedLoader`, `SimulatedConsensus` | As strict | The existing case has the same settings and faults; only the new ones have more substitutes and a longer grace period. |
 | `PlacementTest`, `LastCopyTest`, `CommitFaultSimulationTest`, `StagingTest`, `StoredMetadataTest`, `BackupTest`, `PausedCommitTest` | As strict | Functions moved, or signatures changed. |
 | The other scripts on these subjects | As strict | They were renamed, or import identical functions. None of the 40 that became scenario files injected a fault; the reviewer did not compare their SQL. |
