@@ -18,6 +18,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** Reads the files of a batch, and sends them as one transaction. Thread-safe. */
@@ -25,8 +27,8 @@ final class BatchSender {
   /** An open transaction that holds the rows of a batch. */
   record Upload(String batchId, Map<String, Long> rowCountsByTable) {}
 
-  private interface FileReader {
-    long readFile(FileRows rows) throws IOException, SQLException;
+  private interface FileReader<T> {
+    T readFile(FileRows rows) throws IOException, SQLException;
   }
 
   private final TargetCatalog catalog;
@@ -130,22 +132,41 @@ final class BatchSender {
     }
   }
 
+  /**
+   * Returns the values that the path of {@code file} supplies for columns that its header lacks.
+   */
+  List<@Nullable String> readPathValues(BatchFiles.TableFile file) {
+    try {
+      return openFile(file, _ -> {}, FileRows::listPathValues);
+    } catch (SQLException e) {
+      throw new AssertionError("reading a header uses no connection", e);
+    }
+  }
+
+  private long readFile(BatchFiles.TableFile file, FileReader<Long> reader) throws SQLException {
+    return openFile(
+        file,
+        bytes -> progress.setPosition(file, bytes),
+        rows -> {
+          List<String> absentNames = rows.listAbsentColumns().stream().map(Column::name).toList();
+          if (!absentNames.isEmpty()) {
+            progress.printWarning(
+                "%s: the columns %s are absent, and NULL or their default"
+                    .formatted(file.path(), absentNames));
+          }
+          long rowCount = reader.readFile(rows);
+          progress.setPosition(file, file.byteCount());
+          return rowCount;
+        });
+  }
+
   /** Opens {@code file}, and names it in every failure that its content causes. */
-  private long readFile(BatchFiles.TableFile file, FileReader reader) throws SQLException {
+  private <T> T openFile(
+      BatchFiles.TableFile file, LongConsumer positionListener, FileReader<T> reader)
+      throws SQLException {
     Table table = catalog.getTable(file);
-    try (RowSource source =
-        RowSource.openFile(
-            file.path(), table, options, bytes -> progress.setPosition(file, bytes))) {
-      FileRows rows = new FileRows(source, file.path(), table, options);
-      List<String> absentNames = rows.listAbsentColumns().stream().map(Column::name).toList();
-      if (!absentNames.isEmpty()) {
-        progress.printWarning(
-            "%s: the columns %s are absent, and NULL or their default"
-                .formatted(file.path(), absentNames));
-      }
-      long rowCount = reader.readFile(rows);
-      progress.setPosition(file, file.byteCount());
-      return rowCount;
+    try (RowSource source = RowSource.openFile(file.path(), table, options, positionListener)) {
+      return reader.readFile(new FileRows(source, file.path(), table, options));
     } catch (SqlException e) {
       throw BadRows.addFile(file, e);
     } catch (UncheckedIOException e) {

@@ -93,6 +93,14 @@ final class FileRows {
     return Stream.concat(listFileColumns().stream(), pathValues.keySet().stream()).toList();
   }
 
+  /** Returns the values that the path supplies, in the order of the table's columns. */
+  List<@Nullable String> listPathValues() {
+    return table.columns().stream()
+        .filter(pathValues::containsKey)
+        .<@Nullable String>map(pathValues::get)
+        .toList();
+  }
+
   private List<Column> listFileColumns() {
     return loadedFieldIndexes.stream().map(layout.columns()::get).toList();
   }

@@ -129,7 +129,8 @@ public final class LoadCommand implements Callable<Integer> {
                     catalog,
                     stages.stream().flatMap(List::stream).toList(),
                     duplicateAction,
-                    upsert);
+                    upsert,
+                    sender::readPathValues);
             return new LoadScheduler(coordinators, planner, sender, upsert, progress)
                 .loadStages(stages, jobCount);
           };

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Funnels;
@@ -26,7 +25,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,21 +62,43 @@ final class ResumePlanner {
   /** Separates a load version from the name, in the id of a directory whose files changed back. */
   private static final String VERSION_MARK = "~";
 
+  /** With its separator, the hash fits the shortest name that an id retains. */
+  private static final int PARTITION_HASH_CHARS = 11;
+
+  /** Precedes the name in the id of a directory whose path supplies column values. */
+  private static final Pattern PARTITION_PREFIX =
+      Pattern.compile(
+          "(?:\\d+%s)?(\\p{XDigit}{%d}#)".formatted(VERSION_MARK, PARTITION_HASH_CHARS));
+
   private record CommittedId(String text, DirectoryBatchId id) {
-    boolean hasName(String name) {
+    boolean hasName(String directoryName) {
+      String name = getPartitionPrefix() + directoryName;
       String versionPrefix = text.substring(0, text.indexOf(VERSION_MARK) + 1);
       return text.equals(id.formatId(name)) || text.equals(id.formatId(versionPrefix + name));
+    }
+
+    String getPartitionPrefix() {
+      Matcher prefix = PARTITION_PREFIX.matcher(text);
+      return prefix.lookingAt() ? prefix.group(1) : "";
     }
   }
 
   /** Reads the files when a hash is first needed. */
-  private record Directory(BatchFiles batch, Supplier<DirectoryBatchId> id) {}
+  private record Directory(
+      BatchFiles batch, Supplier<DirectoryBatchId> id, Supplier<String> partitionPrefix) {
+    String formatName() {
+      return partitionPrefix.get() + batch.name();
+    }
+  }
 
   private final TargetCatalog catalog;
   private final long lastKnownVersion;
   private final List<BatchFiles> batches;
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
+  private final Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader;
+  private final Map<Directory, List<CommittedId>> relevantIdsByDirectory =
+      new ConcurrentHashMap<>();
   private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
@@ -82,16 +109,21 @@ final class ResumePlanner {
   /** For each name, the directories of each fingerprint in load order. */
   private final Map<String, Supplier<Map<String, List<Directory>>>> duplicates = new HashMap<>();
 
+  /**
+   * @param pathValueReader returns the column values that the path of a file supplies
+   */
   ResumePlanner(
       TargetCatalog catalog,
       List<BatchFiles> batches,
       @Nullable DuplicateAction duplicateAction,
-      boolean upsert) {
+      boolean upsert,
+      Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader) {
     this.catalog = catalog;
     lastKnownVersion = catalog.committedVersions().values().stream().reduce(0L, Math::max);
     this.batches = batches;
     this.duplicateAction = duplicateAction;
     this.upsert = upsert;
+    this.pathValueReader = pathValueReader;
     catalog.committedVersions().entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
@@ -118,11 +150,13 @@ final class ResumePlanner {
     }
     DirectoryBatchId id = directory.id().get();
     String location = id.location();
-    List<CommittedId> relevantIds = listMatchingIds(id);
+    List<CommittedId> relevantIds = getRelevantIds(directory);
     if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
         && !relevantIds.isEmpty()) {
       // Each earlier load that no duplicate of this command accounts for stands for one of them.
-      List<String> ownLocations = listDuplicateLocations(directory);
+      List<String> ownLocations =
+          listDuplicateLocations(
+              directory, other -> getRelevantIds(other).stream().anyMatch(relevantIds::contains));
       List<String> loadedLocations =
           relevantIds.stream().map(committed -> committed.id().location()).distinct().toList();
       List<String> foreignLocations = subtractLocations(loadedLocations, ownLocations);
@@ -136,33 +170,60 @@ final class ResumePlanner {
     }
     Plan plan =
         upsert && location.equals(id.location()) && isReverted(batch, id, relevantIds)
-            ? new Plan(id.formatId(lastKnownVersion + VERSION_MARK + batch.name()), batch)
+            ? new Plan(id.formatId(lastKnownVersion + VERSION_MARK + directory.formatName()), batch)
             : planTables(
-                batch,
+                directory,
                 new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
                 relevantIds);
     if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
       return plan;
     }
+    boolean isUnchanged =
+        relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
     Set<BatchFiles.TableFile> loadedFiles =
-        upsert || !relevantIds.isEmpty() ? Set.of() : findLoadedFiles(batch, id);
+        upsert || isUnchanged ? Set.of() : findLoadedFiles(batch, id);
     if (duplicateAction == null && !loadedFiles.isEmpty()) {
       throw createAdditionError(batch, loadedFiles.size());
     }
     return new Plan(
         plan.batchId(),
         plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
-        id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory)));
+        id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory, _ -> true)));
   }
 
   /** Returns a planner for the same batches and tables that knows {@code committedVersions}. */
   ResumePlanner withCommittedVersions(Map<String, Long> committedVersions) {
     return new ResumePlanner(
-        new TargetCatalog(catalog.tables(), committedVersions), batches, duplicateAction, upsert);
+        new TargetCatalog(catalog.tables(), committedVersions),
+        batches,
+        duplicateAction,
+        upsert,
+        pathValueReader);
   }
 
   long getCommittedVersion(String batchId) {
     return requireNonNull(catalog.committedVersions().get(batchId));
+  }
+
+  private List<CommittedId> getRelevantIds(Directory directory) {
+    return relevantIdsByDirectory.computeIfAbsent(directory, this::selectRelevantIds);
+  }
+
+  /**
+   * Returns the matching ids of the directory's location, or else those of its partition values, or
+   * else those that record no partition values.
+   */
+  private List<CommittedId> selectRelevantIds(Directory directory) {
+    DirectoryBatchId id = directory.id().get();
+    List<CommittedId> matchingIds = listMatchingIds(id);
+    return Stream.<Predicate<CommittedId>>of(
+            committed -> committed.id().location().equals(id.location()),
+            committed -> committed.getPartitionPrefix().equals(directory.partitionPrefix().get()),
+            committed -> committed.getPartitionPrefix().isEmpty())
+        .map(filter -> matchingIds.stream().filter(filter).toList())
+        .filter(ids -> !ids.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   /** Returns the committed ids that have a fingerprint and a table of {@code id}. */
@@ -192,39 +253,57 @@ final class ResumePlanner {
   }
 
   /**
-   * Returns the files with which the directory was loaded, if it has since only gained newer ones.
-   * An id has no hash of a single file, so this tries each prefix in order of modification time.
+   * Returns the files with which the directory was loaded, or none if it provably contains the
+   * files of no earlier load in full.
+   *
+   * @throws SqlException if it cannot be determined which files were added
    */
   private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
-    Set<String> fingerprints =
+    List<String> fingerprints =
         listLoadedIds(batch, id).stream()
             .map(committed -> committed.id().oidFingerprint())
-            .collect(toSet());
+            .toList();
     if (fingerprints.isEmpty()) {
       return Set.of();
     }
-    Map<BatchFiles.TableFile, Long> modificationTimes =
-        Maps.toMap(batch.files(), file -> file.path().toFile().lastModified());
-    List<BatchFiles.TableFile> files =
-        batch.files().stream().sorted(Comparator.comparing(modificationTimes::get)).toList();
-    for (int fileCount = files.size() - 1; fileCount > 0; fileCount--) {
-      Set<BatchFiles.TableFile> prefix = Set.copyOf(files.subList(0, fileCount));
-      if (fingerprints.contains(computeId(batch.selectFiles(prefix::contains)).oidFingerprint())) {
-        return prefix;
-      }
+    SubsetSearch.Result result =
+        new SubsetSearch(
+                Set.copyOf(fingerprints),
+                files -> computeId(batch.selectFiles(files::contains)).oidFingerprint())
+            .findSubsets(batch.files());
+    boolean isReplaced = result.isComplete() && result.subsets().isEmpty();
+    if (!isReplaced && !result.subsets().containsKey(fingerprints.getLast())) {
+      throw createUnknownChangeError(batch);
     }
-    return Set.of();
+    // Subsets may differ in their choice among identical files, so each content counts as often as
+    // in the subset that has it most.
+    Map<List<Object>, List<BatchFiles.TableFile>> filesByContent = new HashMap<>();
+    for (Set<BatchFiles.TableFile> subset : result.subsets().values()) {
+      subset.stream()
+          .collect(
+              groupingBy(
+                  file ->
+                      List.<Object>of(
+                          catalog.getTable(file).id(), requireNonNull(contentHashes.get(file)))))
+          .forEach(
+              (content, files) ->
+                  filesByContent.merge(
+                      content, files, BinaryOperator.maxBy(Comparator.comparingInt(List::size))));
+    }
+    return filesByContent.values().stream().flatMap(List::stream).collect(toSet());
   }
 
   /** Keeps the files whose tables were created after the directory was loaded. */
-  private Plan planTables(BatchFiles batch, DirectoryBatchId id, List<CommittedId> committedIds) {
-    Plan plan = new Plan(id.formatId(batch.name()), batch);
+  private Plan planTables(
+      Directory directory, DirectoryBatchId id, List<CommittedId> committedIds) {
+    BatchFiles batch = directory.batch();
     for (CommittedId committed : committedIds) {
       if (committed.id().location().equals(id.location())
           && committed.id().tables().equals(id.tables())) {
         return new Plan(committed.text(), batch.selectFiles(_ -> false));
       }
     }
+    Plan plan = new Plan(id.formatId(directory.formatName()), batch);
     for (CommittedId committed : committedIds) {
       if (committed.id().location().equals(id.location())) {
         Set<Integer> loadedOids =
@@ -250,10 +329,11 @@ final class ResumePlanner {
         || !Collections.disjoint(firstOids.get(), secondOids.get());
   }
 
-  private List<String> listDuplicateLocations(Directory directory) {
+  private List<String> listDuplicateLocations(Directory directory, Predicate<Directory> filter) {
     Map<String, List<Directory>> groups =
         requireNonNull(duplicates.get(directory.batch().name())).get();
     return requireNonNull(groups.get(directory.id().get().fingerprint())).stream()
+        .filter(filter)
         .map(other -> other.id().get().location())
         .distinct()
         .toList();
@@ -274,9 +354,26 @@ final class ResumePlanner {
   }
 
   private Directory addDirectory(BatchFiles batch) {
-    Directory directory = new Directory(batch, Suppliers.memoize(() -> computeId(batch)));
+    Directory directory =
+        new Directory(
+            batch,
+            Suppliers.memoize(() -> computeId(batch)),
+            Suppliers.memoize(() -> computePartitionPrefix(batch)));
     directories.put(batch, directory);
     return directory;
+  }
+
+  /** Returns an empty string if no path supplies a value. */
+  private String computePartitionPrefix(BatchFiles batch) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    boolean hasValue = false;
+    for (BatchFiles.TableFile file : batch.files()) {
+      for (String value : pathValueReader.apply(file)) {
+        hasher.putString(value == null ? "\0" : "=" + value + '\0', UTF_8);
+        hasValue = true;
+      }
+    }
+    return hasValue ? formatHash(hasher).substring(0, PARTITION_HASH_CHARS) + '#' : "";
   }
 
   private DirectoryBatchId computeId(BatchFiles batch) {
@@ -330,6 +427,14 @@ final class ResumePlanner {
         "%s was loaded when it had %d of its %d files"
             .formatted(batch.directory(), loadedCount, batch.files().size()),
         "Pass --duplicates skip to load only the added files, or --duplicates load to load all.");
+  }
+
+  private static SqlException createUnknownChangeError(BatchFiles batch) {
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "%s has changed since it was loaded, and it is unknown which of its %d files are new"
+            .formatted(batch.directory(), batch.files().size()),
+        "Move the new files to another directory, or pass --duplicates load to load all.");
   }
 
   private static SqlException createRecreationError(CommittedId committed) {

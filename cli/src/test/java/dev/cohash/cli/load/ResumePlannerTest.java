@@ -5,20 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import dev.cohash.cli.load.ResumePlanner.DuplicateAction;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ResumePlannerTest {
   @TempDir Path directory;
+
+  private final Map<String, Long> versionsByBatchId = new HashMap<>();
 
   @Test
   void stopsAtADuplicateThatAConcurrentCommandCommitted() throws IOException {
@@ -44,7 +49,8 @@ class ResumePlannerTest {
     for (String note : List.of("x", "y", "x", "y", "z", "x")) {
       Files.writeString(batch.files().getFirst().path(), "note\n" + note + "\n");
       ResumePlanner planner =
-          new ResumePlanner(createCatalog(committedVersions), List.of(batch), null, true);
+          new ResumePlanner(
+              createCatalog(committedVersions), List.of(batch), null, true, _ -> List.of());
       ResumePlanner.Plan plan = planner.planBatch(batch);
       assertThat(plan.remainingFiles()).isEqualTo(batch);
       assertThat(committedVersions.put(plan.batchId(), committedVersions.size() + 1L)).isNull();
@@ -59,6 +65,89 @@ class ResumePlannerTest {
     }
   }
 
+  @Test
+  void findsAddedFilesThatAreOlderThanTheLoadedOnes() throws IOException {
+    writeFiles(0, 1);
+    commitDirectory(null);
+    writeFiles(1, 2);
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("1.csv");
+    writeFiles(2, 4);
+    writeFiles(1, 2);
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("had 2 of its 4 files");
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("2.csv", "3.csv");
+    assertThat(commitDirectory(null)).isEmpty();
+  }
+
+  @Test
+  void stopsIfTheSearchForLoadedFilesIsIncomplete() throws IOException {
+    writeFiles(0, 21);
+    commitDirectory(null);
+    Files.delete(directory.resolve("0.csv"));
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("unknown which");
+    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(20);
+  }
+
+  @Test
+  void stopsIfOnlyTheFilesOfAnEarlierLoadRemain() throws IOException {
+    writeFiles(0, 1);
+    commitDirectory(null);
+    writeFiles(1, 3);
+    commitDirectory(DuplicateAction.SKIP);
+    Files.delete(directory.resolve("2.csv"));
+
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("unknown which");
+  }
+
+  @Test
+  void loadsReplacedFilesAsANewBatch() throws IOException {
+    writeFiles(0, 1);
+    commitDirectory(null);
+    Files.delete(directory.resolve("0.csv"));
+    writeFiles(1, 17);
+
+    assertThat(commitDirectory(null)).hasSize(16);
+  }
+
+  @Test
+  void recognizesAnIdThatRecordsNoPartitionValues() throws IOException {
+    writeFiles(0, 1);
+    commitDirectory(null);
+
+    assertThat(commitDirectory(null, "2024")).isEmpty();
+    writeFiles(1, 2);
+    assertThat(commitDirectory(DuplicateAction.SKIP, "2024")).containsExactly("1.csv");
+  }
+
+  /**
+   * Writes the files {@code INDEX.csv}. Those after the first two have the oldest modification
+   * time.
+   */
+  private void writeFiles(int startIndex, int endIndex) throws IOException {
+    for (int index = startIndex; index < endIndex; index++) {
+      Path file = Files.writeString(directory.resolve(index + ".csv"), "note\n" + index);
+      Files.setLastModifiedTime(file, FileTime.fromMillis(index < 2 ? 2000 : 1000));
+    }
+  }
+
+  /** Records the planned batch as committed, and returns the names of its files. */
+  private List<String> commitDirectory(@Nullable DuplicateAction action, String... pathValues)
+      throws IOException {
+    List<BatchFiles> batches = BatchFiles.resolveArguments(List.of("notes=" + directory), null);
+    ResumePlanner.Plan plan =
+        new ResumePlanner(
+                createCatalog(versionsByBatchId), batches, action, false, _ -> List.of(pathValues))
+            .planBatch(batches.getFirst());
+    versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
+    return plan.remainingFiles().files().stream()
+        .map(file -> file.path().getFileName().toString())
+        .toList();
+  }
+
   private BatchFiles writeBatch(String parentName) throws IOException {
     Path path = Files.createDirectories(directory.resolve(parentName).resolve("day"));
     Files.writeString(path.resolve("notes.csv"), "note\nx\n");
@@ -66,7 +155,7 @@ class ResumePlannerTest {
   }
 
   private static ResumePlanner createPlanner(BatchFiles batch) {
-    return new ResumePlanner(createCatalog(Map.of()), List.of(batch), null, false);
+    return new ResumePlanner(createCatalog(Map.of()), List.of(batch), null, false, _ -> List.of());
   }
 
   private static TargetCatalog createCatalog(Map<String, Long> committedVersions) {

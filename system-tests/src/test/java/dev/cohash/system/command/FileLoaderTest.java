@@ -524,6 +524,23 @@ class FileLoaderTest {
   }
 
   @Test
+  void distinguishesIdenticalFilesByTheirPartitionValues() throws Exception {
+    execute(connection, "DROP TABLE prices; CREATE TABLE prices (name text, id int, month int)");
+    for (String partition : List.of("a/id=1", "a/id=2", "a/id=3", "run=2/id=0", "run=2/id=2")) {
+      writeText(partition + "/month=1/prices.csv", "name\nx\n");
+    }
+
+    assertLoaded(runLoad(directory.resolve("a/id=1")));
+    assertLoaded(runLoad(directory.resolve("a/id=2")));
+    assertLoaded(runLoad(directory.resolve("a/id=3"), "--duplicates=skip"));
+    assertLoaded(runLoad(directory.resolve("a")));
+    assertThat(runLoad(directory.resolve("run=2/id=2")).errorOutput()).contains("another path");
+    assertLoaded(runLoad(directory.resolve("run=2"), "--duplicates=skip"));
+    assertThat(queryColumn(connection, "SELECT id FROM prices ORDER BY id"))
+        .containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
   void keepsTextUnchanged() throws Exception {
     assertLoaded(
         loadText(
