@@ -217,6 +217,11 @@ public final class MetadataService implements AutoCloseable {
     return store.countIncompletePartitions(loadVersion);
   }
 
+  /** Returns the last catalog while the recent {@code loadVersion} was the latest version. */
+  public Catalog getLastCatalog(long loadVersion) {
+    return store.getLastCatalog(loadVersion);
+  }
+
   /** Keeps {@code state}, which was just read, readable on the nodes until the result is closed. */
   public VersionLeaseSender.Registration leaseVersion(ClusterState state) {
     return leaseVersion(state.getLoadVersion(), state, System.nanoTime());

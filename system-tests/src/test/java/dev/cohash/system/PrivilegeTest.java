@@ -6,6 +6,7 @@ import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -224,6 +225,48 @@ final class PrivilegeTest {
     execute(admin, "UPDATE deals SET manager = 'ines' WHERE deal = 'closed'");
 
     assertSqlState("42501", () -> execute(maria, query));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          people | SELECT 1 | GRANT SELECT ON people TO maria
+          people | GRANT SELECT (id) ON people TO maria | GRANT SELECT (ssn) ON people TO maria
+          people | SELECT 1 | GRANT pg_read_all_data TO maria
+          people | SELECT 1 | ALTER TABLE people OWNER TO maria
+          people | GRANT SELECT ON people TO maria; REVOKE USAGE ON SCHEMA hr FROM maria | GRANT USAGE ON SCHEMA hr TO team
+          listed | CREATE VIEW listed AS TABLE people | GRANT SELECT ON listed TO maria
+          listed | CREATE VIEW listed AS SELECT id FROM people; GRANT SELECT ON listed TO maria | CREATE OR REPLACE VIEW listed AS TABLE people
+          """)
+  void pinsOnlyVersionsThatTheRoleCouldRead(String relation, String setupSql, String grantSql)
+      throws SQLException {
+    String query = "SELECT ssn FROM hr." + relation;
+    execute(
+        admin,
+        """
+        CREATE SCHEMA hr; SET search_path = hr; GRANT USAGE ON SCHEMA hr TO maria;
+        CREATE TABLE people (id integer PRIMARY KEY, ssn text, note text);
+        INSERT INTO people VALUES (1, 'secret')""");
+    try {
+      execute(admin, setupSql);
+      String secretVersion = queryRows(admin, "TABLE people").getFirst().get("_load_version");
+      execute(admin, "UPDATE people SET ssn = 'masked'");
+      execute(admin, grantSql);
+      String maskedVersion = queryRows(maria, query).getFirst().get("_load_version");
+      execute(admin, "UPDATE people SET ssn = 'latest'");
+
+      execute(maria, "SET cohash.load_version = " + secretVersion);
+      assertSqlState("42501", () -> execute(maria, query));
+      assertSqlState("42501", () -> execute(maria, "CREATE TEMP TABLE copied AS " + query));
+      execute(maria, "SET cohash.load_version = " + maskedVersion);
+      assertThat(queryColumn(maria, query)).containsExactly("masked");
+    } finally {
+      execute(
+          admin,
+          "DROP SCHEMA hr CASCADE; REVOKE pg_read_all_data FROM maria; SET search_path = finance");
+    }
   }
 
   @Test

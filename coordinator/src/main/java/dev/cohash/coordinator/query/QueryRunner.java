@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.query;
 
+import dev.cohash.common.catalog.Role;
+import java.util.function.Function;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
@@ -71,6 +73,9 @@ public final class QueryRunner {
   /** Adds the uncommitted schema changes of the session. */
   private final UnaryOperator<ClusterState> schemaOverlay;
 
+  /** Returns the role whose privileges apply to the session. */
+  private final Function<Catalog, Role> roleResolver;
+
   private String statementSql = "";
   private long statementReceiptNanos;
   private boolean isInRequest;
@@ -86,7 +91,9 @@ public final class QueryRunner {
       String user,
       ClientMemory.Account memory,
       WriteOverlayFunction writeOverlay,
-      UnaryOperator<ClusterState> schemaOverlay) {
+      UnaryOperator<ClusterState> schemaOverlay,
+      Function<Catalog, Role> roleResolver) {
+    this.roleResolver = roleResolver;
     this.schemaOverlay = schemaOverlay;
     this.writeOverlay = writeOverlay;
     this.metadata = metadata;
@@ -284,6 +291,14 @@ public final class QueryRunner {
                     .checkPlan(query.root()));
     new DisclosureGuard(query)
         .checkVersion(state.getLoadVersion(), latest.state().getLoadVersion());
+    if (state.getLoadVersion() < latest.state().getLoadVersion()) {
+      new PinnedAccessCheck(
+              state.catalog(),
+              metadata.getLastCatalog(state.getLoadVersion()),
+              state.getLoadVersion(),
+              roleResolver.apply(state.catalog()))
+          .checkPlan(query.root());
+    }
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid =
         runPlanningStep(

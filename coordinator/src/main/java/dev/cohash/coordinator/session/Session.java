@@ -139,7 +139,8 @@ public final class Session implements ClientSession {
             user,
             client.memory(),
             this::applyWrites,
-            this::applySchemaChanges);
+            this::applySchemaChanges,
+            current -> resolveCurrentRole(current).role());
     transaction =
         new Transaction(
             services.metadata(),

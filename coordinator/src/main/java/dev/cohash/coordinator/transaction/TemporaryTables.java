@@ -118,10 +118,19 @@ public final class TemporaryTables {
           && !definitionsByName.containsKey(name)
           && containsName(sql, name)) {
         View view = contents.view().definition();
-        definitionsByName.put(name, name + view.columnNames() + view.querySql());
+        definitionsByName.put(name, name + view.columnNames() + view.querySql() + formatSchemaDependencies(view));
         collectViewDefinitions(view.querySql(), definitionsByName);
       }
     }
+  }
+
+  /** Omits public and the system schemas, as the stored digests of format 3 do. */
+  private static String formatSchemaDependencies(View view) {
+    return view.listDependencyNames().stream()
+        .filter(name -> !name.schemaName().equals(Schema.PUBLIC))
+        .filter(name -> !Schema.isReservedName(name.schemaName()))
+        .map(name -> "\0" + name)
+        .collect(Collectors.joining());
   }
 
   private static boolean containsName(String sql, String name) {

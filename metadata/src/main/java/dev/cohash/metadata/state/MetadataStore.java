@@ -127,6 +127,11 @@ public final class MetadataStore {
         .orElseGet(() -> List.of(new TableWrite(tableId, KeyRanges.ALL, true)));
   }
 
+  /** Returns the last catalog while the recent {@code loadVersion} was the latest version. */
+  public Catalog getLastCatalog(long loadVersion) {
+    return recentManifests.getLastCatalog(loadVersion);
+  }
+
   /**
    * Returns the names whose table, or one of its columns, was replaced since {@code loadVersion}.
    */
@@ -240,7 +245,7 @@ public final class MetadataStore {
   }
 
   private void publishState(MetadataState nextState) {
-    recentManifests.addManifest(nextState.manifest(), nextState.countIncompletePartitions());
+    recentManifests.addManifest(nextState.manifest(), nextState.catalog(), nextState.countIncompletePartitions());
     replacedNames.recordChange(state.catalog(), nextState.catalog(), state.getLoadVersion());
     state = nextState;
   }

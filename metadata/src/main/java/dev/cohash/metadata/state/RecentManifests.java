@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -20,17 +21,17 @@ final class RecentManifests {
 
   /** {@code columnCount} counts only the entries that the previous manifest does not share. */
   private record RetainedManifest(
-      Manifest manifest, long columnCount, int incompletePartitionCount) {}
+      Manifest manifest, Catalog lastCatalog, long columnCount, int incompletePartitionCount) {}
 
   private final NavigableMap<Long, RetainedManifest> manifests = new TreeMap<>();
 
   @SuppressWarnings("ReferenceEquality") // Only identical entries share memory.
-  synchronized void addManifest(Manifest manifest, int incompletePartitionCount) {
+  synchronized void addManifest(Manifest manifest, Catalog catalog, int incompletePartitionCount) {
     RetainedManifest current = manifests.get(manifest.loadVersion());
     if (current != null && current.manifest() == manifest) {
       manifests.put(
           manifest.loadVersion(),
-          new RetainedManifest(manifest, current.columnCount(), incompletePartitionCount));
+          new RetainedManifest(manifest, catalog, current.columnCount(), incompletePartitionCount));
       return;
     }
     RetainedManifest previous = manifests.get(manifest.loadVersion() - 1);
@@ -46,7 +47,7 @@ final class RecentManifests {
     }
     manifests.put(
         manifest.loadVersion(),
-        new RetainedManifest(manifest, columnCount, incompletePartitionCount));
+        new RetainedManifest(manifest, catalog, columnCount, incompletePartitionCount));
     while (manifests.size() > MAX_VERSION_COUNT
         || (manifests.size() > 2 && countColumns() > MAX_COLUMN_COUNT)) {
       manifests.pollFirstEntry();
@@ -63,6 +64,10 @@ final class RecentManifests {
 
   synchronized Manifest getManifest(long loadVersion) {
     return getRetainedManifest(loadVersion).manifest();
+  }
+
+  synchronized Catalog getLastCatalog(long loadVersion) {
+    return getRetainedManifest(loadVersion).lastCatalog();
   }
 
   synchronized int countIncompletePartitions(long loadVersion) {

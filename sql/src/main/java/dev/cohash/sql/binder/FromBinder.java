@@ -4,6 +4,7 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.type.Constants.createInteger;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.cohash.sql.context.TemporaryView;
 import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
@@ -139,6 +140,7 @@ final class FromBinder {
     }
 
     View.Dependency dependency = resolveDependency(name);
+    checkNotReassigned(dependency.name());
     Optional<List<String>> originalNames = findOriginalColumnNames(dependency.name());
     Source source =
         bindRelation(
@@ -220,10 +222,27 @@ final class FromBinder {
    * was created. The relation may have been replaced since, so its column count means nothing.
    */
   private Optional<List<String>> findOriginalColumnNames(RelationName relationName) {
+    return findTemporaryView().map(view -> view.dependencyColumnNames().get(relationName));
+  }
+
+  /** Fails if a rename has changed what {@code name} means to the temporary view being bound. */
+  private void checkNotReassigned(RelationName name) {
+    TemporaryView view = findTemporaryView().orElse(null);
+    if (view != null
+        && new RenameDetector(view.creationCatalog(), context.getCatalog()).isReassigned(name)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "temporary view \"%s\" reads \"%s\", but a rename has given that name to another relation, or one of its column names to another column"
+              .formatted(view.definition().name(), name),
+          "Drop the view, and create it again.");
+    }
+  }
+
+  /** Returns the temporary view whose text is being bound. */
+  private Optional<TemporaryView> findTemporaryView() {
     return Optional.ofNullable(outer.view())
         .flatMap(view -> context.getSystemCatalog().findTable(view.name()))
-        .map(SystemTable::view)
-        .map(view -> view.dependencyColumnNames().get(relationName));
+        .map(SystemTable::view);
   }
 
   /** Returns those of {@code names} that {@code fields} still has. */

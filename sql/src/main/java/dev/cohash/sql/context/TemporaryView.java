@@ -1,5 +1,6 @@
 package dev.cohash.sql.context;
 
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.View;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
  *
  * @param dependencyColumnNames the columns, when the view was created, of each permanent table and
  *     view that it names
+ * @param creationCatalog the catalog when the view was created
  */
 public record TemporaryView(
-    View definition, Map<RelationName, List<String>> dependencyColumnNames) {}
+    View definition, Map<RelationName, List<String>> dependencyColumnNames, Catalog creationCatalog) {}

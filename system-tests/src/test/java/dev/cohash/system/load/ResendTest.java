@@ -267,6 +267,31 @@ class ResendTest {
   }
 
   @Test
+  void comparesTheSchemasThatATemporaryViewReads() throws SQLException {
+    String definition = "CREATE OR REPLACE TEMP VIEW selected AS TABLE stage";
+    String sql = "INSERT INTO prices TABLE selected";
+    execute(connection, "CREATE SCHEMA second; CREATE TABLE second.stage AS TABLE stage LIMIT 0");
+    execute(connection, definition);
+    assertThat(sendBatch(sql)).isFalse();
+
+    execute(connection, "SET search_path = second; " + definition + "; RESET search_path");
+    assertSqlState("23505", () -> sendBatch(sql));
+    execute(connection, "DROP SCHEMA second CASCADE");
+  }
+
+  @Test
+  void recognizesABatchThatSwappedTheTableOfItsTemporaryView() throws SQLException {
+    String sql =
+        """
+        INSERT INTO prices TABLE selected; ALTER TABLE stage RENAME TO swapped;
+        ALTER TABLE spare RENAME TO stage; ALTER TABLE swapped RENAME TO spare""";
+    execute(connection, "CREATE TABLE spare AS TABLE stage; CREATE TEMP VIEW selected AS TABLE stage");
+    assertThat(sendBatch(sql)).isFalse();
+    assertThat(sendBatch(sql)).isTrue();
+    execute(connection, "DROP TABLE spare");
+  }
+
+  @Test
   void recognizesCopyDataAndParametersForATableThatItDropped() throws SQLException, IOException {
     assertThat(publishRows("3\t30\n", 4)).isFalse();
     assertThat(publishRows("3\t30\n", 4)).isTrue();
