@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.cohash.common.codec.Cbor;
+import java.util.Map;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.View;
@@ -83,6 +85,28 @@ final class BinderTest {
                 Binder.describeStatement(
                     TestSchema.parseStatement(sql), schema.createContext(), List.of()))
         .hasMessage("inconsistent types deduced for parameter $1");
+  }
+
+  @Test
+  void keepsRelationsOfFormat3ViewWhoseTablesHaveSystemNames() {
+    schema.executeDdl(
+        "CREATE TABLE pg_auth_members (id integer); CREATE TABLE pg_default_acl (code integer)");
+    // Format 3 has pg_catalog.pg_auth_members, but no pg_catalog.pg_default_acl.
+    String query =
+        """
+        SELECT id FROM public.pg_auth_members own, pg_auth_members builtin, pg_default_acl
+        WHERE builtin.admin_option AND code = id""";
+    Map<String, Object> stored =
+        Map.ofEntries(
+            Map.entry("name", "stored"),
+            Map.entry("columns", List.of(new Column("id", DataType.INTEGER, true))),
+            Map.entry("querySql", query),
+            Map.entry("dependencyColumnCounts", Map.of("pg_auth_members", 1, "pg_default_acl", 1)));
+    schema.addView(Cbor.decodeValue(Cbor.encodeValue(stored), View.class));
+
+    assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
+        .extracting(Variable::name)
+        .containsExactly("id");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.cohash.common.catalog;
 
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.cohash.common.format.InputSettings;
@@ -24,6 +25,19 @@ public record View(
     List<Dependency> dependencies,
     List<String> searchPath,
     @Nullable InputSettings inputSettings) {
+  /** The relations of pg_catalog in format 1. Formats 2 and 3 also have pg_stat_activity. */
+  private static final Set<String> FORMAT_1_SYSTEM_NAMES =
+      Set.of(
+          """
+          pg_am pg_attrdef pg_attribute pg_auth_members pg_class pg_collation pg_constraint
+          pg_database pg_depend pg_description pg_enum pg_event_trigger pg_extension
+          pg_foreign_table pg_get_keywords pg_index pg_indexes pg_inherits pg_language
+          pg_matviews pg_namespace pg_opclass pg_partitioned_table pg_policy pg_proc
+          pg_publication pg_publication_namespace pg_publication_rel pg_range pg_rewrite
+          pg_roles pg_sequence pg_settings pg_shdescription pg_stat_user_tables
+          pg_statistic_ext pg_tables pg_tablespace pg_trigger pg_type pg_user pg_views
+          """.split("\\s"));
+
   /**
    * What a name in the query meant when the view was created, which no search path changes.
    *
@@ -58,7 +72,11 @@ public record View(
         .forEach(
             (text, columnCount) -> {
               RelationName relation = RelationName.createPublic(text);
-              migrated.add(new Dependency(relation, true, relation, columnCount));
+              // Without its schema, such a name meant the relation of pg_catalog.
+              boolean wasShadowed =
+                  FORMAT_1_SYSTEM_NAMES.contains(text)
+                      || (text.equals("pg_stat_activity") && inputSettings != null);
+              migrated.add(new Dependency(relation, !wasShadowed, relation, columnCount));
             });
     return new View(
         name,
