@@ -1,12 +1,12 @@
 package dev.cohash.common.catalog;
 
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.cohash.common.format.InputSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,8 @@ public record View(
           pg_publication pg_publication_namespace pg_publication_rel pg_range pg_rewrite
           pg_roles pg_sequence pg_settings pg_shdescription pg_stat_user_tables
           pg_statistic_ext pg_tables pg_tablespace pg_trigger pg_type pg_user pg_views
-          """.split("\\s"));
+          """
+              .split("\\s"));
 
   /**
    * What a name in the query meant when the view was created, which no search path changes.

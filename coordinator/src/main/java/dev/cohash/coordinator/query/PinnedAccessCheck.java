@@ -14,12 +14,12 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.PlanNode;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses to read a table at an earlier load version if the role's access to it has grown since.
@@ -34,7 +34,8 @@ record PinnedAccessCheck(Catalog catalog, Catalog pinnedCatalog, long loadVersio
    * @param source the view that has the column, or null for the table
    * @param reader the view whose owner may select it, or null for the role
    */
-  private record ColumnRead(@Nullable RelationName source, int columnIndex, @Nullable View reader) {}
+  private record ColumnRead(
+      @Nullable RelationName source, int columnIndex, @Nullable View reader) {}
 
   void checkPlan(PlanNode plan) {
     Collection<Integer> tableIds = ScannedTables.listTableIds(plan);

@@ -1,9 +1,8 @@
 package dev.cohash.coordinator.query;
 
-import dev.cohash.common.catalog.Role;
-import java.util.function.Function;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.QueryComputation;
@@ -40,6 +39,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

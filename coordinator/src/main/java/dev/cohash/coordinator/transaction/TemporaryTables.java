@@ -99,7 +99,7 @@ public final class TemporaryTables {
                     + contents.table().columns().stream().map(Column::name).toList()
                     + (contents.view() == null
                         ? HashSum.hashRows(contents.rows(), 0).formatSum()
-                        : contents.view().definition().querySql()))
+                        : formatQuery(contents.view().definition())))
         .sorted()
         .collect(Collectors.joining(" "));
   }
@@ -118,19 +118,23 @@ public final class TemporaryTables {
           && !definitionsByName.containsKey(name)
           && containsName(sql, name)) {
         View view = contents.view().definition();
-        definitionsByName.put(name, name + view.columnNames() + view.querySql() + formatSchemaDependencies(view));
+        definitionsByName.put(name, name + view.columnNames() + formatQuery(view));
         collectViewDefinitions(view.querySql(), definitionsByName);
       }
     }
   }
 
-  /** Omits public and the system schemas, as the stored digests of format 3 do. */
-  private static String formatSchemaDependencies(View view) {
-    return view.listDependencyNames().stream()
-        .filter(name -> !name.schemaName().equals(Schema.PUBLIC))
-        .filter(name -> !Schema.isReservedName(name.schemaName()))
-        .map(name -> "\0" + name)
-        .collect(Collectors.joining());
+  /**
+   * Returns the query of {@code view} and the names of its relations. Omits those in public and the
+   * system schemas, as the stored digests of format 3 do.
+   */
+  private static String formatQuery(View view) {
+    return view.querySql()
+        + view.listDependencyNames().stream()
+            .filter(name -> !name.schemaName().equals(Schema.PUBLIC))
+            .filter(name -> !Schema.isReservedName(name.schemaName()))
+            .map(name -> "\0" + name)
+            .collect(Collectors.joining());
   }
 
   private static boolean containsName(String sql, String name) {

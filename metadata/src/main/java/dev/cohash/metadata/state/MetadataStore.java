@@ -245,7 +245,8 @@ public final class MetadataStore {
   }
 
   private void publishState(MetadataState nextState) {
-    recentManifests.addManifest(nextState.manifest(), nextState.catalog(), nextState.countIncompletePartitions());
+    recentManifests.addManifest(
+        nextState.manifest(), nextState.catalog(), nextState.countIncompletePartitions());
     replacedNames.recordChange(state.catalog(), nextState.catalog(), state.getLoadVersion());
     state = nextState;
   }

@@ -286,7 +286,8 @@ public final class CommandBinder {
           .map(SystemTable::view)
           .ifPresent(existing -> checkReplacement(existing.definition(), view));
       return new Statement.CreateTemporaryView(
-          new TemporaryView(view, context.getDependencyColumnNames(), context.getCatalog()), create.orReplace());
+          new TemporaryView(view, context.getDependencyColumnNames(), context.getCatalog()),
+          create.orReplace());
     }
     if (create.orReplace()) {
       context.getAccess().checkOwnership(name);

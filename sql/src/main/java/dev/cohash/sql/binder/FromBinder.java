@@ -4,7 +4,6 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.type.Constants.createInteger;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.cohash.sql.context.TemporaryView;
 import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
@@ -26,6 +25,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.context.SystemTable;
+import dev.cohash.sql.context.TemporaryView;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;

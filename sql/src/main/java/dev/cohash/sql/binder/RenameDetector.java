@@ -22,7 +22,8 @@ record RenameDetector(Catalog source, Catalog target) {
       return source.findTable(name).filter(this::hasReassignedColumn).isPresent();
     }
     return target.containsRelation(name)
-        && (isRenamed(name) || new RenameDetector(target, source).isRenamed(name));
+        && (isRenamed(name)
+            || new RenameDetector(/* source= */ target, /* target= */ source).isRenamed(name));
   }
 
   private boolean hasReassignedColumn(Table table) {
@@ -52,13 +53,19 @@ record RenameDetector(Catalog source, Catalog target) {
   private boolean isSameRelation(RelationName sourceName, RelationName targetName) {
     return source
         .findTable(sourceName)
-        .map(table -> target.findTable(targetName).stream().anyMatch(other -> other.id() == table.id()))
+        .map(
+            table ->
+                target.findTable(targetName).stream().anyMatch(other -> other.id() == table.id()))
         .or(
             () ->
                 source
                     .findView(sourceName)
-                    .map(view -> target.findView(targetName).stream().anyMatch(other -> isSameView(view, other))))
-        .orElse(sourceName.equals(targetName)); // A system or temporary relation.
+                    .map(
+                        view ->
+                            target.findView(targetName).stream()
+                                .anyMatch(other -> isSameView(view, other))))
+        // No catalog has a system or temporary relation.
+        .orElseGet(() -> sourceName.equals(targetName) && !target.containsRelation(targetName));
   }
 
   private boolean isSameView(View sourceView, View targetView) {

@@ -15,4 +15,6 @@ import java.util.Map;
  * @param creationCatalog the catalog when the view was created
  */
 public record TemporaryView(
-    View definition, Map<RelationName, List<String>> dependencyColumnNames, Catalog creationCatalog) {}
+    View definition,
+    Map<RelationName, List<String>> dependencyColumnNames,
+    Catalog creationCatalog) {}

@@ -285,7 +285,8 @@ class ResendTest {
         """
         INSERT INTO prices TABLE selected; ALTER TABLE stage RENAME TO swapped;
         ALTER TABLE spare RENAME TO stage; ALTER TABLE swapped RENAME TO spare""";
-    execute(connection, "CREATE TABLE spare AS TABLE stage; CREATE TEMP VIEW selected AS TABLE stage");
+    execute(
+        connection, "CREATE TABLE spare AS TABLE stage; CREATE TEMP VIEW selected AS TABLE stage");
     assertThat(sendBatch(sql)).isFalse();
     assertThat(sendBatch(sql)).isTrue();
     execute(connection, "DROP TABLE spare");
