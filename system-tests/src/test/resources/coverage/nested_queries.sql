@@ -57,3 +57,4 @@ SELECT sum(total) AS v FROM (SELECT sum(amount) AS total FROM sales GROUP BY acc
 SELECT store, abs(mean - 40) AS v FROM by_store;
 SELECT store, var_pop(amount) AS v FROM sales WHERE day < 12 GROUP BY store;
 SELECT store, avg(total) AS v FROM (SELECT least(store, 3) AS store, sum(amount) AS total FROM sales WHERE quantity < 3 GROUP BY 1, day) AS d GROUP BY store;
+SELECT store, power(mean - 40, 2) AS v FROM by_store;

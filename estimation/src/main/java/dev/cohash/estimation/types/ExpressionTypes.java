@@ -53,7 +53,16 @@ record ExpressionTypes(RelationType input) {
       }
       case CASE -> {
         ValueType result = merged.replaceKind(deriveCaseKind(call.arguments(), operands));
-        yield result.kind() == Kind.FINAL ? result.setTrait(Trait.VALIDATED_BY_ROW, true) : result;
+        // A guard that wrongly takes its other branch shows that branch's value, unless it is NULL.
+        boolean hasDefault =
+            !operands.getFirst().isExact()
+                && call.arguments().stream()
+                    .noneMatch(
+                        argument -> argument instanceof Literal literal && literal.value() == null);
+        result = hasDefault ? result.setTrait(Trait.CONDITIONAL, true) : result;
+        yield result.kind() == Kind.FINAL || (hasDefault && result.hasTrait(Trait.SPARSE))
+            ? result.setTrait(Trait.VALIDATED_BY_ROW, true)
+            : result;
       }
       case ABS -> applyStep(merged);
       case GREATEST, LEAST -> applyStep(merged).setTrait(Trait.CONDITIONAL, true);
@@ -66,7 +75,14 @@ record ExpressionTypes(RelationType input) {
                   ? applyFunction(merged, Kind.SMOOTH)
                   : merged;
       case ROUND, TRUNC, FLOOR, CEIL, SQRT, CBRT -> applyFunction(merged, Kind.SMOOTH);
-      case EXP, LN, LOG10, LOG, POWER ->
+      // The square of a difference may be mostly that of its error.
+      case POWER ->
+          applyFunction(
+              merged,
+              merged.isAtMost(Kind.SMOOTH) && !merged.hasTrait(Trait.DIFFERENCE)
+                  ? Kind.SMOOTH
+                  : Kind.BOUNDED);
+      case EXP, LN, LOG10, LOG ->
           applyFunction(merged, merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
       default -> applyFunction(merged, Kind.BOUNDED);
     };

@@ -218,6 +218,7 @@ final class ApproximateAnswerTest {
         "SELECT count(*) FILTER (WHERE product_id = 5) AS n, count(*) FROM orders",
         "SELECT sum(CASE WHEN product_id = 5 THEN amount ELSE 0 END) AS n FROM orders",
         "SELECT sum((product_id = 5)::integer) AS n FROM orders",
+        "SELECT CASE WHEN sum(product_id / 5) > 0 THEN sum(amount) ELSE 0 END AS n FROM orders",
         "SELECT count(order_id) AS n FROM customers c LEFT JOIN orders o ON o.customer_id = c.customer_id AND product_id = 5",
         "SELECT sum(m) AS n FROM (SELECT 0 AS m FROM customers UNION ALL SELECT amount FROM orders WHERE product_id = 5) u",
         "SELECT count(DISTINCT ordered) FILTER (WHERE product_id = 5) AS n FROM orders",
