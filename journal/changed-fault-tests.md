@@ -72,7 +72,7 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `copied_log_omits_added_nodes.py` | **Looser** | It now passes through the `08007`, so its final check accepts both counts. It does not follow the hint. On five nodes, `ACCEPT METADATA`, an acknowledged batch and the same restore gave an exact answer without that batch. No rule can prevent that; the manual and the statement's notice now say so. |
+| `copied_log_omits_added_nodes.py` | **Looser** | It now passes through the `08007`, so its final check accepts both counts. It does not follow the hint. On five nodes, `ACCEPT METADATA`, an acknowledged batch and the same restore gave an exact answer without that batch. No rule can prevent that; the manual and the statement's notice now say so. After this review, the script was changed to let the original nodes witness the membership change, fail them again, and require an acknowledged insertion and the original final check. `given_up_nodes_confirm_restored_log.py` follows the hint, as an expected failure. That change has had no review. |
 | `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Was looser; repaired | Only the deleted case had a *decommissioned* node return with the later version, and keep its data. The reviewer restored that case, and it passes. |
 | `DivergedLogTest`: the two restarts with wiped disks | Stricter on safety, **looser** on recovery | Both now need an operator, which is the intended rule. |
 | `ReplacedDirectoryTest` | As strict on safety | Its four scenarios are in `WitnessTest`. Two outcomes are reversed on purpose: one node of two confirms no restart, and three of four confirm a copy. The simulation that justifies the latter runs no `ACCEPT METADATA`, and its batches have no rows. |

@@ -1,9 +1,10 @@
 """P1, P4, FAIL-8: a restored log is never exact, also if only added nodes saw the later batches.
 
-Both nodes fail, two are added, and 200 rows are inserted. The coordinator then starts from a copy of its directory
+Both nodes fail, two are added, and 200 rows are acknowledged. The coordinator then starts from a copy of its directory
 that precedes the failure, with only the two original nodes.
 
-Expected: no exact answer omits acknowledged rows. The insertion may end with 08007, since no original node knows of it.
+Expected: no exact answer omits the acknowledged rows. The first insertion may end with 08007, since no original node knows
+of the added ones. The original nodes then run until the cluster is replicated, and fail again before the rows are inserted anew.
 With the bug, every node of the log confirms it, since none of them has seen a later version.
 --control keeps the original nodes running during the load.
 """
@@ -13,10 +14,11 @@ import shutil
 import time
 
 import psycopg
-from harness import IS_CONTROL, fetch_records, pause_processes, report_inconclusive, report_result, start_cluster
+from harness import IS_CONTROL, Cluster, fetch_records, pause_processes, report_inconclusive, report_result, start_cluster
 
 STARTUP_TIMEOUT_SECONDS = 120
 OBSERVATION_SECONDS = 8
+INSERT = "INSERT INTO sales SELECT id FROM generate_series(1, 200) id"
 
 
 def wait_for_nodes(cluster):
@@ -38,6 +40,18 @@ def fetch_answer(cluster):
         return error.sqlstate, None
 
 
+def insert_after_membership_change(cluster: Cluster, connection: psycopg.Connection) -> None:
+    cluster.start_process(*cluster.list_processes("node")[:2])
+    cluster.run_command("wait")
+    connection.execute("TRUNCATE sales")
+    for node in cluster.list_processes("node")[:2]:
+        cluster.kill_process(node)
+    try:
+        connection.execute(INSERT)
+    except psycopg.errors.TransactionResolutionUnknown:
+        report_inconclusive("the second insertion was not acknowledged either")
+
+
 with start_cluster(2, 8, 1) as cluster:
     coordinator, original_nodes = cluster.list_processes("coordinator")[0], cluster.list_processes("node")
     backup_directory = coordinator["data_directory"] + ".old"
@@ -50,12 +64,11 @@ with start_cluster(2, 8, 1) as cluster:
                 cluster.kill_process(node)
         cluster.run_command("add-nodes", 2)
         try:
-            connection.execute("INSERT INTO sales SELECT id FROM generate_series(1, 200) id")
-            allowed_counts = {200}
+            connection.execute(INSERT)
         except psycopg.errors.TransactionResolutionUnknown as error:
             if IS_CONTROL or "ACCEPT METADATA" not in error.diag.message_hint:
                 raise
-            allowed_counts = {0, 200}
+            insert_after_membership_change(cluster, connection)
     cluster.kill_process(coordinator, wipe=True)
     for node in cluster.list_processes("node")[0 if IS_CONTROL else 2 :]:
         cluster.kill_process(node)
@@ -65,4 +78,4 @@ with start_cluster(2, 8, 1) as cluster:
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while (answer := fetch_answer(cluster))[0] != "exact" and time.monotonic() < deadline:
         time.sleep(0.5)
-    report_result(answer[0] != "exact" or answer[1] in allowed_counts, f"{allowed_counts=}; the answer is {answer}")
+    report_result(answer[0] != "exact" or answer[1] == 200, f"200 rows were acknowledged; the answer is {answer}")
