@@ -17,6 +17,7 @@ None was timed: a charge takes one lock in every option, and operators charge on
 | Parents that list their children | Rejected. An execution opens a child per unit, so the list would grow or need a removal on every close. A child points to its parent, and is closed if any ancestor is. |
 | A fixed quota per role | Rejected. It refuses a lone large query on an idle process. Roles compete only when the pool is full. |
 | One pseudo-role for work without a role | Rejected on reading: merges and encoded results of all queries would add up to the largest role, and `ResultMemory` does not react to a revocation. Each such account competes alone. |
+| Always revoking from the role that holds the most (c139e164) | Wrong, as a reviewing model found by reading. Nine merges of 9.9% without a role compete singly, so a role with twenty queries of 0.5% was the largest, and lost them. A role now loses first only with over half of the pool. |
 
 ## Decision
 
@@ -29,6 +30,6 @@ account with a cancellation check, and lost its own bookkeeping.
   memory that a later one needs, so the pool should also set a flag on the largest spillable child, and wait for it, before it revokes anything. The
   flag comes with the first operator that spills.
 - **One root per query and process.** A query still has several roots on a node: its job, its held rows, each merge and each `ResultMemory`. The last
-  two have no role. They should become children of one root when a query runs as one execution.
+  two have no role. `ResultMemory` ignores a revocation, and a second waiter can revoke another query before a revoked one has released its bytes. They should become children of one root when a query runs as one execution.
 - **The side budgets** that are shares of the heap outside the pool: fragments in `QueryService`, `BufferMemory`, `ScratchMemory`, `InboundBudget` and the
   role limit of `ClientMemory`. They, `HeapGuard` and `OutOfMemoryHandler` stay until a test shows that charged bytes match retained bytes.

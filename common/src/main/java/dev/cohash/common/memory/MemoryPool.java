@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The top of the memory hierarchy: process, role, query and operator. Every large allocation is
  * reserved beforehand from a {@link MemoryAccount} of this pool. If the pool stays full, the
- * largest query of the role that holds the most is revoked. So an oversized query fails instead of
+ * largest query is revoked: of the role that holds over half of the pool, if one does. So an oversized query fails instead of
  * its neighbors, and many queries of one role fail instead of another role's. Thread-safe.
  */
 public final class MemoryPool {
@@ -105,8 +105,8 @@ public final class MemoryPool {
       bytesByRole.merge(account.getRoleKey(), ownBytes.applyAsLong(account), Long::sum);
     }
     Comparator<MemoryAccount> sizeOrder =
-        Comparator.<MemoryAccount>comparingLong(
-                account -> bytesByRole.getOrDefault(account.getRoleKey(), 0L))
+        Comparator.<MemoryAccount, Boolean>comparing(
+                account -> bytesByRole.getOrDefault(account.getRoleKey(), 0L) > capacityBytes / 2)
             .thenComparingLong(ownBytes)
             .thenComparing(requester::equals);
     return candidates.stream().max(sizeOrder).orElseThrow();

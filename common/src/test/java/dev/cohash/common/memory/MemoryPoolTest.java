@@ -135,7 +135,19 @@ class MemoryPoolTest {
   }
 
   @Test
-  void largestRoleLosesItsLargestQuery() {
+  void smallQueriesOfARoleOutlastLargerAccountsWithoutOne() {
+    MemoryAccount query = pool.openAccount("analyst", () -> {});
+    pool.openAccount("analyst", () -> {}).reserveBytes(18, () -> {});
+    first.reserveBytes(36, () -> {});
+    second.reserveBytes(34, () -> {});
+
+    query.reserveBytes(20, () -> first.releaseBytes(first.isRevoked() ? 36 : 0));
+
+    assertThat(query.getReservedBytes()).isEqualTo(20);
+  }
+
+  @Test
+  void roleWithMostOfThePoolLosesItsLargestQuery() {
     MemoryAccount small = pool.openAccount("reports", () -> {});
     MemoryAccount medium = pool.openAccount("reports", () -> {});
     MemoryAccount large = pool.openAccount("analyst", () -> {});
