@@ -151,6 +151,14 @@ final class ResumePlanner {
     DirectoryBatchId id = directory.id().get();
     String location = id.location();
     List<CommittedId> relevantIds = getRelevantIds(directory);
+    if (hasOtherPartitionValues(directory, relevantIds)) {
+      if (duplicateAction == null) {
+        throw createDuplicateError(batch);
+      }
+      if (duplicateAction == DuplicateAction.LOAD) {
+        return new Plan(id.formatId(directory.formatName()), batch);
+      }
+    }
     if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
         && !relevantIds.isEmpty()) {
       // Each earlier load that no duplicate of this command accounts for stands for one of them.
@@ -203,6 +211,18 @@ final class ResumePlanner {
 
   long getCommittedVersion(String batchId) {
     return requireNonNull(catalog.committedVersions().get(batchId));
+  }
+
+  /**
+   * Returns whether the directory was loaded only with other partition values. Either a symbolic
+   * link supplies new values, or a table has gained a partition column and the rows are loaded.
+   */
+  private static boolean hasOtherPartitionValues(Directory directory, List<CommittedId> ids) {
+    String ownPrefix = directory.partitionPrefix().get();
+    return !ids.isEmpty()
+        && ids.stream()
+            .map(CommittedId::getPartitionPrefix)
+            .noneMatch(prefix -> prefix.isEmpty() || prefix.equals(ownPrefix));
   }
 
   private List<CommittedId> getRelevantIds(Directory directory) {
@@ -259,20 +279,17 @@ final class ResumePlanner {
    * @throws SqlException if it cannot be determined which files were added
    */
   private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
-    List<String> fingerprints =
-        listLoadedIds(batch, id).stream()
-            .map(committed -> committed.id().oidFingerprint())
-            .toList();
-    if (fingerprints.isEmpty()) {
+    List<DirectoryBatchId> loadedIds = listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
+    if (loadedIds.isEmpty()) {
       return Set.of();
     }
-    SubsetSearch.Result result =
-        new SubsetSearch(
-                Set.copyOf(fingerprints),
-                files -> computeId(batch.selectFiles(files::contains)).oidFingerprint())
-            .findSubsets(batch.files());
-    boolean isReplaced = result.isComplete() && result.subsets().isEmpty();
-    if (!isReplaced && !result.subsets().containsKey(fingerprints.getLast())) {
+    SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
+    // After a table is recreated, the loaded files match only by the names of their tables.
+    boolean isReplaced =
+        result.isComplete()
+            && result.subsets().isEmpty()
+            && findSubsets(batch, loadedIds, DirectoryBatchId::fingerprint).subsets().isEmpty();
+    if (!isReplaced && !result.subsets().containsKey(loadedIds.getLast().oidFingerprint())) {
       throw createUnknownChangeError(batch);
     }
     // Subsets may differ in their choice among identical files, so each content counts as often as
@@ -291,6 +308,14 @@ final class ResumePlanner {
                       content, files, BinaryOperator.maxBy(Comparator.comparingInt(List::size))));
     }
     return filesByContent.values().stream().flatMap(List::stream).collect(toSet());
+  }
+
+  private SubsetSearch.Result findSubsets(
+      BatchFiles batch, List<DirectoryBatchId> ids, Function<DirectoryBatchId, String> fingerprint) {
+    return new SubsetSearch(
+            ids.stream().map(fingerprint).collect(toSet()),
+            files -> fingerprint.apply(computeId(batch.selectFiles(files::contains))))
+        .findSubsets(batch.files());
   }
 
   /** Keeps the files whose tables were created after the directory was loaded. */

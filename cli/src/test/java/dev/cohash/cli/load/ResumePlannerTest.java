@@ -123,6 +123,39 @@ class ResumePlannerTest {
     assertThat(commitDirectory(DuplicateAction.SKIP, "2024")).containsExactly("1.csv");
   }
 
+  @Test
+  void stopsAtALoadedDirectoryWithOtherPartitionValues() throws IOException {
+    writeFiles(0, 1);
+    commitDirectory(null, "east");
+
+    assertThatThrownBy(() -> commitDirectory(null, "west")).hasMessageContaining("another path");
+    assertThat(commitDirectory(DuplicateAction.SKIP, "west")).isEmpty();
+    assertThat(commitDirectory(DuplicateAction.LOAD, "west")).containsExactly("0.csv");
+    assertThat(commitDirectory(null, "west")).isEmpty();
+  }
+
+  @Test
+  void stopsAtAddedFilesAfterATableWasRecreated() throws IOException {
+    Files.writeString(directory.resolve("notes.csv"), "note\nx\n");
+    Files.writeString(directory.resolve("tags.csv"), "note\ny\n");
+    versionsByBatchId.put(planTwoTables(2).batchId(), 1L);
+    Files.writeString(directory.resolve("notes.2.csv"), "note\nz\n");
+
+    assertThatThrownBy(() -> planTwoTables(3)).hasMessageContaining("unknown which");
+  }
+
+  private ResumePlanner.Plan planTwoTables(int tagsTableId) throws IOException {
+    List<Column> columns = List.of(new Column("note", DataType.TEXT, true));
+    TargetCatalog catalog =
+        new TargetCatalog(
+            Map.of(
+                "notes", TargetCatalog.createTable(1, RelationName.createPublic("notes"), columns),
+                "tags", TargetCatalog.createTable(tagsTableId, RelationName.createPublic("tags"), columns)),
+            versionsByBatchId);
+    List<BatchFiles> batches = BatchFiles.resolveArguments(List.of(directory.toString()), null);
+    return new ResumePlanner(catalog, batches, null, false, _ -> List.of()).planBatch(batches.getFirst());
+  }
+
   /**
    * Writes the files {@code INDEX.csv}. Those after the first two have the oldest modification
    * time.
