@@ -72,7 +72,7 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 
 | Test | Verdict | Reason |
 |---|---|---|
-| `copied_log_omits_added_nodes.py` | **Looser** | It now passes through the `08007`, so its final check accepts both counts. It does not follow the hint. On five nodes, `ACCEPT METADATA`, an acknowledged batch and the same restore gave an exact answer without that batch. No rule can prevent that; the manual and the statement's notice now say so. After this review, the script was changed to let the original nodes witness the membership change, fail them again, and require an acknowledged insertion and the original final check. `given_up_nodes_confirm_restored_log.py` follows the hint, as an expected failure. That change has had no review. |
+| `copied_log_omits_added_nodes.py` | **Looser** | It now passes through the `08007`, so its final check accepts both counts. It does not follow the hint. On five nodes, `ACCEPT METADATA`, an acknowledged batch and the same restore gave an exact answer without that batch. No rule can prevent that; the manual and the statement's notice now say so. After this review, the script was changed to let the original nodes witness the membership change, fail them again, and require an acknowledged insertion and the original final check. `given_up_nodes_confirm_restored_log.py` follows the hint, as an expected failure. A second review asked that a second `08007` fail, which it now does, and noted that the original nodes now hear of the added ones. |
 | `DivergedLogTest.logIsNotTrustedWithoutHalfOfTheNodesAndNeverOverwritesThem` | Was looser; repaired | Only the deleted case had a *decommissioned* node return with the later version, and keep its data. The reviewer restored that case, and it passes. |
 | `DivergedLogTest`: the two restarts with wiped disks | Stricter on safety, **looser** on recovery | Both now need an operator, which is the intended rule. |
 | `ReplacedDirectoryTest` | As strict on safety | Its four scenarios are in `WitnessTest`. Two outcomes are reversed on purpose: one node of two confirms no restart, and three of four confirm a copy. The simulation that justifies the latter runs no `ACCEPT METADATA`, and its batches have no rows. |
@@ -86,3 +86,10 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 ## Scripts that became scenario files
 
 40 scripts that only send SQL, and inject no fault, are now files of `SqlScenarioTest`. Eleven functions that 33 scripts had copied moved to shared modules; three scripts now use the other copy of `is_running`, which tolerates a process that exits while it is read. [continuous-integration.md](continuous-integration.md) lists the differences. No second model has reviewed this yet.
+
+## Review of the tests that the type check changed
+
+A model that had not changed them read the diffs. `FinalPlanDeadlineTest`, `BroadcastLimitTest` and `unmatched_rows_estimate_too_high.py` are as strict.
+`SmallestSampleTest` accepted any number inside its bounds for the matches of a sampled group; it now requires NULL. Two tests stay **looser**, because the
+product shows fewer estimates. `SmallestSampleTest` requires a distinct count only from 10% instead of 1%, and none by group. The control of
+`rows_at_group_maximum_scaled.py` accepts NULL.

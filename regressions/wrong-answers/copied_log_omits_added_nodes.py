@@ -46,10 +46,7 @@ def insert_after_membership_change(cluster: Cluster, connection: psycopg.Connect
     connection.execute("TRUNCATE sales")
     for node in cluster.list_processes("node")[:2]:
         cluster.kill_process(node)
-    try:
-        connection.execute(INSERT)
-    except psycopg.errors.TransactionResolutionUnknown:
-        report_inconclusive("the second insertion was not acknowledged either")
+    connection.execute(INSERT)
 
 
 with start_cluster(2, 8, 1) as cluster:

@@ -279,7 +279,8 @@ final class ResumePlanner {
    * @throws SqlException if it cannot be determined which files were added
    */
   private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
-    List<DirectoryBatchId> loadedIds = listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
+    List<DirectoryBatchId> loadedIds =
+        listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
     if (loadedIds.isEmpty()) {
       return Set.of();
     }
@@ -311,7 +312,9 @@ final class ResumePlanner {
   }
 
   private SubsetSearch.Result findSubsets(
-      BatchFiles batch, List<DirectoryBatchId> ids, Function<DirectoryBatchId, String> fingerprint) {
+      BatchFiles batch,
+      List<DirectoryBatchId> ids,
+      Function<DirectoryBatchId, String> fingerprint) {
     return new SubsetSearch(
             ids.stream().map(fingerprint).collect(toSet()),
             files -> fingerprint.apply(computeId(batch.selectFiles(files::contains))))

@@ -150,10 +150,13 @@ class ResumePlannerTest {
         new TargetCatalog(
             Map.of(
                 "notes", TargetCatalog.createTable(1, RelationName.createPublic("notes"), columns),
-                "tags", TargetCatalog.createTable(tagsTableId, RelationName.createPublic("tags"), columns)),
+                "tags",
+                    TargetCatalog.createTable(
+                        tagsTableId, RelationName.createPublic("tags"), columns)),
             versionsByBatchId);
     List<BatchFiles> batches = BatchFiles.resolveArguments(List.of(directory.toString()), null);
-    return new ResumePlanner(catalog, batches, null, false, _ -> List.of()).planBatch(batches.getFirst());
+    return new ResumePlanner(catalog, batches, null, false, _ -> List.of())
+        .planBatch(batches.getFirst());
   }
 
   /**

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The top of the memory hierarchy: process, role, query and operator. Every large allocation is
  * reserved beforehand from a {@link MemoryAccount} of this pool. If the pool stays full, the
- * largest query is revoked: of the role that holds over half of the pool, if one does. So an oversized query fails instead of
- * its neighbors, and many queries of one role fail instead of another role's. Thread-safe.
+ * largest query is revoked: of the role that holds over half of the pool, if one does. So an
+ * oversized query fails instead of its neighbors, and many queries of one role fail instead of
+ * another role's. Thread-safe.
  */
 public final class MemoryPool {
   /** The hint of every error from {@link #createLimitError}. */

@@ -113,7 +113,7 @@ final class SmallestSampleTest {
   }
 
   @Test
-  void coversTheMatchesOfEachSampledGroup() {
+  void onlyBoundsTheMatchesOfEachSampledGroup() {
     InProcessWarehouse.RepeatedQuery query =
         warehouse.prepareQuery(
             "SELECT product_id, count(*) AS n FROM lines JOIN (SELECT product_id, avg(amount) AS mean FROM lines GROUP BY 1) p USING (product_id) WHERE amount > mean GROUP BY 1");
@@ -122,6 +122,9 @@ final class SmallestSampleTest {
     LabeledAnswer answer = query.runSample(90, new SplittableRandom(1));
     tally.addAnswer(answer);
 
+    for (int rowIndex = 0; rowIndex < answer.table().rows().size(); rowIndex++) {
+      assertThat(answer.table().getValue(rowIndex, "n")).isNull();
+    }
     assertThat(answer.table().getValue(0, "n_low")).isNotNull();
     assertThat(tally.listFailures()).isEmpty();
   }
