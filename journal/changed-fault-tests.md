@@ -93,3 +93,9 @@ A model that had not changed them read the diffs. `FinalPlanDeadlineTest`, `Broa
 `SmallestSampleTest` accepted any number inside its bounds for the matches of a sampled group; it now requires NULL. Two tests stay **looser**, because the
 product shows fewer estimates. `SmallestSampleTest` requires a distinct count only from 10% instead of 1%, and none by group. The control of
 `rows_at_group_maximum_scaled.py` accepts NULL.
+
+## Two concurrent changes of `DivergedLogTest`
+
+One commit restored the case of a decommissioned node that returns with a later version. Another added the assertion that `ACCEPT METADATA` fails while that
+node is down, although its rule exempts a decommissioned node on purpose. The merged test therefore failed. That assertion now applies only to a member.
+The assertions of 095798ba are unchanged in both cases.

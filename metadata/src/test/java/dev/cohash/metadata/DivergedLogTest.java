@@ -89,9 +89,12 @@ class DivergedLogTest {
     assertSqlState(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
     cluster.stopNode(returnedId);
-    assertSqlState(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
-    startWipedNode(returnedId);
+    // The version of an absent node counts until the node is decommissioned or wiped.
+    if (!isReturnedNodeDecommissioned) {
+      assertSqlState(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, cluster.getCoordinator(0)::acceptMetadata);
+      startWipedNode(returnedId);
+    }
     cluster.getCoordinator(0).acceptMetadata();
     cluster.loadBatch(0, "accepted");
   }
