@@ -75,4 +75,5 @@ Every Java test of `bin/test` passed in both whole runs.
 
 - On 2 cores, these CPU times mean about 90 minutes for `bin/test`, and about three hours for `.ci/run`. Neither was run there.
 - `cohash verify` remains. `VerifyCommandTest` is CI's only history check on real processes, and `checks local` cannot replace it
-  as it is: it enforces deadlines down to 200 ms, which a busy machine fails.
+  as it is: it enforces deadlines down to 200 ms, which a busy machine fails. Commit 5e3f96a9, which is in the history but not in the tree,
+  ports the DDL, disk and membership workloads. Those with composite keys and without keys remain.

@@ -1,6 +1,6 @@
 # One queue, and each query in waves
 
-**This design is built on the branch `wip-waves`, and not merged.** It still fails one regression script; see [What is left](#what-is-left-in-order). It builds on [stages](stages.md).
+**This design is built in the commits `86fed9bd^..2b3e7ee9`, which are in the history but not in the tree.** Cherry-pick them to continue. It still fails one regression script; see [What is left](#what-is-left-in-order). It builds on [stages](stages.md).
 
 ## Problem
 P3 rested on three controllers that did not know of each other: `AdmissionController` shrank samples, `OverloadDetector` with `PlanThreads` added or shed executions, and `PilotRun` added another.
