@@ -13,8 +13,8 @@ it mostly waits, so that better packing would be enough. That was wrong: **CI is
 
 That extrapolates to about 28,000 s, or 15 minutes of all 32 cores. A third of a server's start is the C2 compiler, and a sixth is C1.
 
-All figures here come from a shared machine with 60 to 240 runnable threads, so only CPU times can be compared. No whole run on an
-idle machine was measured.
+All figures here come from a shared machine with 60 to 240 runnable threads, so only CPU times can be compared.
+The exception is one whole run at 431a40ef, beside only a few builds: 1,033 s, which misses the target of 15 minutes.
 
 ## Changes that save CPU time
 

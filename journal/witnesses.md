@@ -92,3 +92,4 @@ Quorums count nodes, not zones. If a zone with half of the nodes loses its disks
 A node that is rolled back together with the coordinators is a false witness. If all disks return to one moment, no rule can notice.
 So is a node that an operator gave up: a model, testing independently, had three of five confirm a copy from before `ACCEPT METADATA`. No running disk has evidence then, so the notice and the runbook say to delete such copies.
 A change of the membership that an earlier release made was not witnessed, so a copy from before it is protected only as far as the old nodes heard of it.
+No view shows the witnesses, and `cluster wait` returns before a change of them is active. So `copied_log_omits_added_nodes.py` once failed its original nodes too early and got `08007`; it now waits 30 s.
