@@ -151,13 +151,12 @@ final class ResumePlanner {
     DirectoryBatchId id = directory.id().get();
     String location = id.location();
     List<CommittedId> relevantIds = getRelevantIds(directory);
-    if (hasOtherPartitionValues(directory, relevantIds)) {
-      if (duplicateAction == null) {
-        throw createDuplicateError(batch);
-      }
-      if (duplicateAction == DuplicateAction.LOAD) {
-        return new Plan(id.formatId(directory.formatName()), batch);
-      }
+    if (duplicateAction != DuplicateAction.SKIP
+        && hasOtherPartitionValues(directory, relevantIds)) {
+      throw new SqlException(
+          SqlState.UNIQUE_VIOLATION,
+          "%s was loaded with other partition values".formatted(batch.directory()),
+          "Pass --duplicates skip if a table has gained a partition column. If a symbolic link supplies new values, replace it by a copy.");
     }
     if (relevantIds.stream().noneMatch(committed -> committed.id().location().equals(id.location()))
         && !relevantIds.isEmpty()) {

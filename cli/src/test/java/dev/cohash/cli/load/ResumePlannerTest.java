@@ -128,10 +128,11 @@ class ResumePlannerTest {
     writeFiles(0, 1);
     commitDirectory(null, "east");
 
-    assertThatThrownBy(() -> commitDirectory(null, "west")).hasMessageContaining("another path");
+    assertThatThrownBy(() -> commitDirectory(null, "west"))
+        .hasMessageContaining("partition values");
     assertThat(commitDirectory(DuplicateAction.SKIP, "west")).isEmpty();
-    assertThat(commitDirectory(DuplicateAction.LOAD, "west")).containsExactly("0.csv");
-    assertThat(commitDirectory(null, "west")).isEmpty();
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.LOAD, "west"))
+        .hasMessageContaining("partition values");
   }
 
   @Test

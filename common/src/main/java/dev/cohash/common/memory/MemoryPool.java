@@ -105,9 +105,10 @@ public final class MemoryPool {
     for (MemoryAccount account : candidates) {
       bytesByRole.merge(account.getRoleKey(), ownBytes.applyAsLong(account), Long::sum);
     }
+    bytesByRole.values().removeIf(roleBytes -> roleBytes <= capacityBytes / 2);
     Comparator<MemoryAccount> sizeOrder =
-        Comparator.<MemoryAccount, Boolean>comparing(
-                account -> bytesByRole.getOrDefault(account.getRoleKey(), 0L) > capacityBytes / 2)
+        Comparator.<MemoryAccount>comparingLong(
+                account -> bytesByRole.getOrDefault(account.getRoleKey(), 0L))
             .thenComparingLong(ownBytes)
             .thenComparing(requester::equals);
     return candidates.stream().max(sizeOrder).orElseThrow();
