@@ -86,3 +86,16 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 ## Scripts that became scenario files
 
 40 scripts that only send SQL, and inject no fault, are now files of `SqlScenarioTest`. Eleven functions that 33 scripts had copied moved to shared modules; three scripts now use the other copy of `is_running`, which tolerates a process that exits while it is read. [continuous-integration.md](continuous-integration.md) lists the differences. No second model has reviewed this yet.
+
+## Overload through the queue of waves
+
+[Waves](waves.md) deleted `AdmissionController`, `PlanThreads`, `OverloadDetector` and `PilotRun`. No workload or seed changed. The review by another model is pending.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `PlanThreadsTest`, `OverloadDetectorTest`, `PilotRunTest` | Deleted with their classes. Their scenarios are in `ScheduledQueryTest`, `WaveSchedulerTest` and `QueryWavesTest`. | The three cases in which a load level stops a plan have no counterpart, since a started wave is never stopped. |
+| `OverloadTest`, `AdmissionFaultTest` | Concurrent queries pass the queue, with both waves. Before, each was one round. | Stricter: a round now ends at 3/4 of the timeout, as in production, and had all of it. |
+| `OverloadTest.overloadShrinksSamples` | The limit of 1.05 executions per included partition applies to last waves. First waves have their own, of 1.05 times their sample. | The test did not simulate the smallest sample, which first waves replace. With them the ratio is 1.12 to 1.14 for a first wave of 1.25%, so it would fail the old limit. |
+| `AdmissionFaultTest.slowNodeInASmallSampleCausesNoRefusal` | The evidence that the slow node was hit is a cut-off partition in any wave, not in a returned answer. | The assertions on the answers are the same. |
+| `AdmissionFaultTest`, the two tests of the wait listener | One checks the activity listener. The other is `WaveSchedulerTest.longExactScansWaitForEachOtherButDelayNoShortQuery`. | The same count of 12; that the queue drains is checked by `exactQueriesAtTenTimesCapacityStillCompleteAtCapacity`. |
+| `OversizedQueryTest` | The grouping of 10^10 groups must get `54000` in `exact` mode, and a labeled sample by default. | One more case |

@@ -28,6 +28,7 @@ import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.GroupSampler;
@@ -50,12 +51,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link FragmentRunner} of one query. Thread-safe. */
+/** The {@link FragmentRunner} of one wave of a query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
 
@@ -68,9 +68,6 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
 
   private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
-  /** A few buckets with more bytes have too many groups to estimate, so they are not merged. */
-  private static final long MAX_PILOT_BYTES = 24 << 20;
-
   private final EventLoop eventLoop;
   private final Executor decoder;
   private final Manifest manifest;
@@ -78,13 +75,21 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private final QueryRounds rounds;
   private volatile boolean isCanceled;
   private volatile boolean hasGatheredPartitions;
-  private volatile @Nullable Goal queryGoal;
   private final ExecutionContext context;
 
+  /** The goal of every fragment; if null, it follows from the plan of each. */
+  private final @Nullable Goal queryGoal;
+
   DispatchedQuery(
-      Manifest manifest, Demand demand, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
+      Manifest manifest,
+      Demand demand,
+      @Nullable Goal queryGoal,
+      EventLoop eventLoop,
+      Executor decoder,
+      QueryRounds rounds) {
     this.manifest = manifest;
     this.demand = demand;
+    this.queryGoal = queryGoal;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
     this.rounds = rounds;
@@ -118,7 +123,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
-    // Decoding it in vain would take the nodes' cores from the smallest sample and later queries.
+    // Decoding it in vain would take the nodes' cores from the first wave and later queries.
     if (!demand.requiresExact()
         && Task.estimateDeliveryTime(encoded.length).toNanos() > getMaxDeliveryNanos()) {
       return CompletableFuture.failedFuture(
@@ -136,13 +141,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   }
 
   /**
-   * A broadcast of partitioned rows has the smallest sample as its fallback, so it is of use only
-   * if it arrives before the last round ends. Any other fragment may take until the deadline.
+   * A broadcast of partitioned rows has the first wave as its fallback, so it is of use only if it
+   * arrives before the last round ends. Any other fragment may take until the deadline.
    */
   private long getMaxDeliveryNanos() {
     long nowNanos = eventLoop.getTimeNanos();
-    Goal goal = queryGoal;
-    boolean hasFallback = hasGatheredPartitions && (goal == null || goal.maxShare() == 1);
+    boolean hasFallback = hasGatheredPartitions && (queryGoal == null || !queryGoal.isSmallest());
     QueryBudget budget = demand.budget();
     return Math.max(
         0,
@@ -216,10 +220,6 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     }
     hasGatheredPartitions = true;
     MergeLayout layout = outcome.layout();
-    if (layout != null && layout.getByteCount() > MAX_PILOT_BYTES && Goal.PILOT.equals(queryGoal)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES, "the result is too large for a pilot run");
-    }
     return new FragmentResult(
         layout == null ? rows : List.of(),
         outcome.results().stream().flatMap(result -> result.listAllUnits().stream()).toList(),
@@ -243,19 +243,6 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   @Override
   public void preferPartitions(BitSet partitions) {
     eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
-  }
-
-  /** Sets the goal of all later fragments. If null, it follows from the plan of each. */
-  public void setGoal(@Nullable Goal goal) {
-    queryGoal = goal;
-  }
-
-  /**
-   * Calls {@code listener}, on the event loop, with true when the query begins to wait only for
-   * silent nodes or for its admission as an exact query, and with false when that ends.
-   */
-  public void setWaitListener(Consumer<Boolean> listener) {
-    eventLoop.execute(() -> rounds.setWaitListener(listener));
   }
 
   /** Lets the preferred partitions exceed the requested sample, which by default they do not. */

@@ -6,13 +6,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.FragmentResult;
-import dev.cohash.common.query.MissingReason;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.Wave;
 import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -67,7 +69,10 @@ class AdmissionFaultTest {
     cluster.simulation.runFor(ofSeconds(30));
     cluster.coordinator.resumeProcess();
     List<SimulatedQuery> backlog =
-        IntStream.range(0, 55).mapToObj(_ -> cluster.submitQuery()).toList();
+        IntStream.range(0, 55)
+            .mapToObj(
+                _ -> cluster.queueQuery("analyst", 100, PARTITIONED_FRAGMENT, cluster.timeout))
+            .toList();
     assertAnswered(cluster, backlog);
     // The nodes can finish 27 whole queries by 60% of the timeout.
     assertThat(backlog.stream().mapToInt(SimulatedQuery::getIncludedCount).sum())
@@ -93,7 +98,10 @@ class AdmissionFaultTest {
     assertAnswered(cluster, runPeak(cluster, ofSeconds(10)));
     cluster.setCapacity(20, partitionRowCount);
     List<SimulatedQuery> burst =
-        IntStream.range(0, 8).mapToObj(_ -> cluster.submitQuery()).toList();
+        IntStream.range(0, 8)
+            .mapToObj(
+                _ -> cluster.queueQuery("analyst", 100, PARTITIONED_FRAGMENT, cluster.timeout))
+            .toList();
     assertExact(cluster, burst);
   }
 
@@ -104,12 +112,15 @@ class AdmissionFaultTest {
     cluster.backends[5].stepNanos = _ -> ofSeconds(5).toNanos();
     List<SimulatedQuery> queries =
         IntStream.range(0, queryCount)
-            .mapToObj(_ -> cluster.submitQuery("analyst", samplePercent, PARTITIONED_FRAGMENT))
+            .mapToObj(
+                _ ->
+                    cluster.queueQuery(
+                        "analyst", samplePercent, PARTITIONED_FRAGMENT, cluster.timeout))
             .toList();
     assertAnswered(cluster, queries);
     assertThat(queries)
-        .allMatch(query -> query.getIncludedCount() <= samplePercent * PARTITION_COUNT / 100)
-        .anyMatch(query -> !query.getMissing(MissingReason.CUT_OFF).isEmpty());
+        .allMatch(query -> query.getIncludedCount() <= samplePercent * PARTITION_COUNT / 100);
+    assertThat(cluster.cutOffWaveCount).isPositive();
   }
 
   @Test
@@ -119,8 +130,7 @@ class AdmissionFaultTest {
     long startNanos = cluster.simulation.getTimeNanos();
     CompletableFuture<FragmentResult> round =
         cluster
-            .dispatcher
-            .openQuery(cluster.state, "analyst", 100, startNanos + ofSeconds(3).toNanos())
+            .openQuery("analyst", 100, startNanos + ofSeconds(3).toNanos())
             .runFragment(PARTITIONED_FRAGMENT, startNanos + ofSeconds(1).toNanos());
     assertThat(cluster.simulation.runUntil(round::isDone, ofSeconds(2))).isTrue();
     assertThat(round.resultNow().includedPartitions().cardinality())
@@ -128,39 +138,29 @@ class AdmissionFaultTest {
   }
 
   @ParameterizedTest(name = "{0} paused nodes")
-  @CsvSource({"0, ''", "30, 'true false'"})
+  @CsvSource({"0, NODES COORDINATOR", "30, NONE COORDINATOR"})
   void reportsWhileAQueryWaitsOnlyForSilentNodes(int pausedCount, String expectedEvents) {
     SimulatedCluster cluster = createCluster(36);
     List.of(cluster.nodes).subList(0, pausedCount).forEach(SimulatedTransport::pauseProcess);
     List<String> events = new ArrayList<>();
-    DispatchedQuery query = cluster.openQuery("analyst", 100);
-    query.setWaitListener(isWaiting -> events.add(isWaiting.toString()));
+    Demand demand =
+        cluster.createDemand(
+            "analyst",
+            100,
+            false,
+            cluster.simulation.getTimeNanos() + Duration.ofHours(1).toNanos());
+    DispatchedQuery query =
+        cluster.dispatcher.openWave(
+            cluster.state,
+            demand,
+            cluster.getScanSize(),
+            new Wave.Last(1, OptionalDouble.empty()),
+            activity -> events.add(activity.name()));
 
     cluster.awaitQuery(cluster.submitOnlyRound(query, PARTITIONED_FRAGMENT));
 
     assertThat(String.join(" ", events)).endsWith(expectedEvents);
-    assertThat(events.isEmpty()).isEqualTo(pausedCount == 0);
-  }
-
-  @Test
-  void reportsWhileAnExactQueryWaitsForAdmission() {
-    SimulatedCluster cluster = createCluster(36);
-    long deadlineNanos = cluster.simulation.getTimeNanos() + ofSeconds(60).toNanos();
-    Set<Integer> waitingIndexes = new HashSet<>();
-    for (int index = 0; index < 30; index++) {
-      int queryIndex = index;
-      DispatchedQuery query =
-          cluster.dispatcher.openExactQuery(cluster.state, "analyst", deadlineNanos);
-      query.setWaitListener(
-          isWaiting -> {
-            var _ = isWaiting ? waitingIndexes.add(queryIndex) : waitingIndexes.remove(queryIndex);
-          });
-      cluster.submitRound(query, PARTITIONED_FRAGMENT, ofSeconds(60));
-    }
-    cluster.simulation.runFor(ofMillis(5));
-    assertThat(waitingIndexes).hasSize(30 - 12);
-    cluster.simulation.runFor(ofSeconds(10));
-    assertThat(waitingIndexes).isEmpty();
+    assertThat(events.contains("NONE")).isEqualTo(pausedCount > 0);
   }
 
   /** Resumed nodes answer their queued pings late, which lengthens the silence timeouts. */

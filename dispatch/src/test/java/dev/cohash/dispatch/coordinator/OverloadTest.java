@@ -58,7 +58,11 @@ class OverloadTest {
     double share = getIncludedShare(queries);
     assertUnbiasedAnswers(queries, capacity / 3.0 / rate);
     assertThat(share).isGreaterThan(0.8 * capacity / rate);
-    assertThat(cluster.getExecutionCount())
+    int firstWaveCount =
+        Arrays.stream(cluster.backends).mapToInt(backend -> backend.firstWaveStepCount).sum();
+    assertThat(firstWaveCount)
+        .isLessThanOrEqualTo((int) (1.05 * 0.015 * PARTITION_COUNT * queries.size()));
+    assertThat(cluster.getExecutionCount() - firstWaveCount)
         .isLessThanOrEqualTo((int) (1.05 * share * PARTITION_COUNT * queries.size()));
     assertThat(cluster.runQuery().getIncludedCount()).isEqualTo(PARTITION_COUNT);
   }
@@ -155,8 +159,9 @@ class OverloadTest {
     List<SimulatedQuery> queries = new ArrayList<>();
     for (int index = 0; index < 500; index++) {
       long deadlineNanos = cluster.simulation.getTimeNanos() + cluster.timeout.toNanos();
-      DispatchedQuery runner = cluster.dispatcher.openExactQuery(cluster.state, "a", deadlineNanos);
-      queries.add(cluster.submitOnlyRound(runner, PARTITIONED_FRAGMENT));
+      queries.add(
+          cluster.queueQuery(
+              cluster.createDemand("a", 100, true, deadlineNanos), PARTITIONED_FRAGMENT));
       cluster.simulation.runFor(Duration.ofMillis(10));
     }
     cluster.simulation.runFor(ofSeconds(3));
@@ -172,8 +177,7 @@ class OverloadTest {
     List<SimulatedQuery> queries = new ArrayList<>();
     for (int index = 0; index < queryCount; index++) {
       queries.add(
-          cluster.submitBudgetedQuery(
-              "user" + index % userCount, 1.25, PARTITIONED_FRAGMENT, ofSeconds(3)));
+          cluster.queueQuery("user" + index % userCount, 1.25, PARTITIONED_FRAGMENT, ofSeconds(3)));
       cluster.simulation.runFor(Duration.ofMillis(intervalMillis));
     }
     cluster.simulation.runFor(ofSeconds(3));

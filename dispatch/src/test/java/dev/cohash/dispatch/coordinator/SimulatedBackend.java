@@ -8,6 +8,7 @@ import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.node.QueryBackend;
+import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Step;
 import dev.cohash.dispatch.scheduler.Worker;
@@ -66,6 +67,7 @@ final class SimulatedBackend implements QueryBackend {
   long applyTimeNanos;
 
   int executedStepCount;
+  int firstWaveStepCount;
 
   /** The executions that have started and not ended, whether or not they have a core. */
   int runningCount;
@@ -185,6 +187,7 @@ final class SimulatedBackend implements QueryBackend {
                 groups == null ? Batch.fromRows(TYPES, rows) : SimulatedGroups.createRows(rows)));
       } else {
         executedStepCount++;
+        firstWaveStepCount += task.policy().goal().equals(SchedulingPolicy.Goal.FIRST_WAVE) ? 1 : 0;
         runStep(
             step,
             runawaySteps.contains(step)
