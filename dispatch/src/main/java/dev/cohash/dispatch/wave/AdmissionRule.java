@@ -2,7 +2,6 @@ package dev.cohash.dispatch.wave;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Supplier;
 
 /**
  * Refuses a query only if arrivals exceed the guaranteed rate and burst, and more queries wait for
@@ -37,23 +36,21 @@ final class AdmissionRule {
   }
 
   /** {@code waiting} counts the queries of which no wave has started. */
-  boolean tryAdmitQuery(Demand demand, Supplier<RoleLoads> waiting, long nowNanos) {
-    tokenCount =
-        Math.min(GUARANTEED_BURST_COUNT, tokenCount + (nowNanos - refillNanos) * tokensPerNano);
+  boolean tryAdmitQuery(Demand demand, RoleLoads waiting, long nowNanos) {
+    double netTokenCount = (nowNanos - refillNanos) * tokensPerNano - 1;
     refillNanos = nowNanos;
-    if (tokenCount >= 1) {
-      tokenCount--;
-      return true;
-    }
-    // Arrivals above the rate keep the bucket empty, so none of them bypasses the backlog's limit.
-    tokenCount = 0;
-    long windowNanos = demand.budget().getTimeoutNanos() / 3;
-    long answerCount =
-        answerTimesNanos.stream()
-            .takeWhile(timeNanos -> nowNanos - timeNanos <= windowNanos)
-            .count();
-    return waiting
-        .get()
-        .hasCapacity(demand.user(), 1, Math.max(MIN_WAITING_LIMIT, (int) answerCount));
+    boolean fitsBacklog =
+        waiting.hasCapacity(demand.user(), 1, MIN_WAITING_LIMIT)
+            || waiting.hasCapacity(
+                demand.user(), 1, countAnswers(nowNanos - demand.budget().getTimeoutNanos() / 3));
+    // A high rate that is being answered does not use up the tokens of a later burst.
+    double remainingCount = tokenCount + (fitsBacklog ? Math.max(0, netTokenCount) : netTokenCount);
+    tokenCount = Math.clamp(remainingCount, 0, GUARANTEED_BURST_COUNT);
+    return remainingCount >= 0;
+  }
+
+  private int countAnswers(long startNanos) {
+    return (int)
+        answerTimesNanos.stream().takeWhile(timeNanos -> timeNanos - startNanos >= 0).count();
   }
 }

@@ -46,6 +46,8 @@ public final class WaveScheduler {
 
   private static final long MAX_LAST_WAVE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  private static final long OVERLOAD_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final double SMOOTHING_FACTOR = 1.0 / 16;
 
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
@@ -61,6 +63,9 @@ public final class WaveScheduler {
   private EventLoop.@Nullable Timer passTimer;
   private long passNanos;
 
+  /** When the open queries last exceeded the window. */
+  private long overloadNanos;
+
   /**
    * A moving average over the estimates of the current overload, for the queries that have none
    * yet.
@@ -75,6 +80,7 @@ public final class WaveScheduler {
   public WaveScheduler(EventLoop eventLoop, int coreCount) {
     this.eventLoop = eventLoop;
     this.coreCount = coreCount;
+    overloadNanos = eventLoop.getTimeNanos();
     admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
   }
 
@@ -106,9 +112,7 @@ public final class WaveScheduler {
     if (query.scanSize.partitionCount() == 0) {
       query.startLastWave(0);
     } else if (!admission.tryAdmitQuery(
-        query.demand,
-        () -> sumLoads(other -> other.isUnstarted() ? 1 : 0),
-        eventLoop.getTimeNanos())) {
+        query.demand, sumLoads(other -> other.isUnstarted() ? 1 : 0), eventLoop.getTimeNanos())) {
       query
           .getResult()
           .completeExceptionally(
@@ -153,8 +157,11 @@ public final class WaveScheduler {
     queries.forEach(query -> query.advanceState(nowNanos));
     queries.removeIf(query -> query.getResult().isDone());
     openCount = queries.size();
-    if (openCount <= WINDOW_SIZE) {
+    if (nowNanos - overloadNanos > OVERLOAD_EXPIRY_NANOS) {
       meanUsefulShare = 1; // The next burst may be light enough to be exact.
+    }
+    if (openCount > WINDOW_SIZE) {
+      overloadNanos = nowNanos;
     }
 
     RoleLoads unanswered =

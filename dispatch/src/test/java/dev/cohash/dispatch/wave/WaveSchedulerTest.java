@@ -28,7 +28,7 @@ class WaveSchedulerTest {
   @Test
   void burstOfLightQueriesAfterAnOverloadComputesNoEstimate() {
     submitQueries("analyst", 300).forEach(query -> query.finishFirstWave(0));
-    clock.runFor(timeout);
+    clock.runFor(timeout.plusSeconds(2));
 
     List<FakeQuery> burst = submitQueries("analyst", 60);
     for (int step = 0; step < 5; step++) {
@@ -146,8 +146,18 @@ class WaveSchedulerTest {
   void refusesAtOnceAndOnlyPastTheGuaranteedBurst() {
     assertThat(submitQueries("analyst", AdmissionRule.GUARANTEED_BURST_COUNT))
         .noneMatch(query -> query.result.isDone());
-    assertThat(submitQueries("analyst", 2).getLast().result.exceptionNow())
+    assertThat(submitQueries("analyst", 20).getLast().result.exceptionNow())
         .hasMessageContaining("over 80 queries a second");
+  }
+
+  @Test
+  void answeredSurgeLeavesTheWholeBurst() {
+    for (int step = 0; step < 300; step++) {
+      submitQueries("analyst", 10).forEach(query -> query.finishLastWave(1));
+    }
+    clock.runFor(ofSeconds(1));
+    assertThat(submitQueries("analyst", AdmissionRule.GUARANTEED_BURST_COUNT))
+        .noneMatch(query -> query.result.isDone());
   }
 
   private static List<FakeQuery> selectStarted(List<FakeQuery> queries) {
