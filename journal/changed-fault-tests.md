@@ -93,7 +93,7 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 
 | Test | Change | Strictness |
 |---|---|---|
-| `PlanThreadsTest`, `OverloadDetectorTest`, `PilotRunTest` | Deleted with their classes. Their scenarios are in `ScheduledQueryTest`, `WaveSchedulerTest` and `QueryWavesTest`. | The three cases in which a load level stops a plan have no counterpart, since a started wave is never stopped. |
+| `PlanThreadsTest`, `OverloadDetectorTest`, `PilotRunTest` | Deleted with their classes. Their scenarios are in `ScheduledQueryTest`, `WaveSchedulerTest` and `QueryWavesTest`. | The case in which a slow smallest sample stops a plan has no counterpart. |
 | `OverloadTest`, `AdmissionFaultTest` | Concurrent queries pass the queue, with both waves. Before, each was one round. | Stricter: a round now ends at 3/4 of the timeout, as in production, and had all of it. |
 | `OverloadTest.overloadShrinksSamples` | The limit of 1.05 executions per included partition applies to last waves. First waves have their own, of 1.05 times their sample. | The test did not simulate the smallest sample, which first waves replace. With them the ratio is 1.12 to 1.14 for a first wave of 1.25%, so it would fail the old limit. |
 | `AdmissionFaultTest.slowNodeInASmallSampleCausesNoRefusal` | The evidence that the slow node was hit is a cut-off partition in any wave, not in a returned answer. | The assertions on the answers are the same. |

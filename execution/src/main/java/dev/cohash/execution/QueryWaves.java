@@ -149,6 +149,11 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   }
 
   @Override
+  public void stopLastWave() {
+    requireNonNull(lastWave).rounds().cancelQuery();
+  }
+
+  @Override
   public ExecutionPhase getPhase() {
     return requireNonNull(lastWave).executor().getPhase();
   }

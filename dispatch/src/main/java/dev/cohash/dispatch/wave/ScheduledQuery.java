@@ -33,6 +33,7 @@ public final class ScheduledQuery<T> {
   static final class Run {
     private State state = State.UNSTARTED;
     private long startNanos;
+    private boolean isStopped;
     private volatile Activity activity = Activity.COORDINATOR;
 
     /** Returns whether it occupies a resource, and started at most {@code maxAgeNanos} ago. */
@@ -50,7 +51,7 @@ public final class ScheduledQuery<T> {
   final Demand demand;
   final ScanSize scanSize;
   final Run firstWave = new Run();
-  final Run lastWave = new Run();
+  Run lastWave = new Run();
 
   /** The time that the first waves of all unanswered competitors would take. */
   long backlogNanos;
@@ -229,6 +230,10 @@ public final class ScheduledQuery<T> {
     }
     if (nowNanos - getEndNanos() >= 0) {
       finishQuery(lastWaveError == null ? new DeadlineExceededException() : lastWaveError);
+    } else if (mustYieldToFirstWaves(nowNanos)) {
+      lastWave.isStopped = true;
+      lastWave = new Run();
+      runner.stopLastWave();
     } else if (isGroupSampleDue(nowNanos)) {
       groupSampleState = State.RUNNING;
       observeTask(
@@ -255,6 +260,18 @@ public final class ScheduledQuery<T> {
     return lastWave.state == State.UNSTARTED
         ? budget.getFinalStageStartNanos()
         : budget.getKeptAnswerDueNanos();
+  }
+
+  /** The first queries of a burst start their last waves before its size is known. */
+  private boolean mustYieldToFirstWaves(long nowNanos) {
+    return lastWave.state == State.RUNNING
+        && groupSampleState == State.UNSTARTED
+        && !hasAnswer()
+        && !dependsOnLastWave()
+        && lastWaveShare > scanSize.getFirstWaveFraction()
+        && 2 * backlogNanos > budget.getTimeoutNanos()
+        && nowNanos - budget.getFirstWaveDueNanos() < 0
+        && (firstWave.state == State.UNSTARTED || firstWave.startNanos - lastWave.startNanos > 0);
   }
 
   private boolean allowsSample() {
@@ -287,6 +304,9 @@ public final class ScheduledQuery<T> {
     observeTask(
         () -> runner.startWave(wave, activityListener),
         (answer, failure) -> {
+          if (run.isStopped) {
+            return;
+          }
           run.state = State.ENDED;
           if (answer != null && improvesAnswer(wave, answer)) {
             replaceAnswer(answer);

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  */
 public interface WaveRunner<T> {
   /**
-   * Starts {@code wave}; called at most once for each kind.
+   * Starts {@code wave}; called once for each kind, or again after {@link #stopLastWave}.
    *
    * @param activityListener receives each change of the wave's activity, on any thread
    */
@@ -28,4 +28,7 @@ public interface WaveRunner<T> {
 
   /** Returns whether a smaller answer may be returned although the last wave has {@code error}. */
   boolean isAvoidableBySample(SqlException error);
+
+  /** Stops the last wave, whose result is then ignored. */
+  void stopLastWave();
 }

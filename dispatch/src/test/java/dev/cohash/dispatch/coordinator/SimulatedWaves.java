@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -28,6 +30,8 @@ final class SimulatedWaves implements WaveRunner<FragmentResult> {
   private final Demand demand;
   private final Fragment fragment;
   private final List<DispatchedQuery> openWaves = new ArrayList<>();
+
+  private @Nullable DispatchedQuery lastWave;
 
   /** The latest result with too few partitions for an answer. */
   private @Nullable FragmentResult insufficientResult;
@@ -60,6 +64,9 @@ final class SimulatedWaves implements WaveRunner<FragmentResult> {
         cluster.dispatcher.openWave(
             cluster.state, demand, cluster.getScanSize(), wave, activityListener);
     openWaves.add(rounds);
+    if (wave instanceof Wave.Last) {
+      lastWave = rounds;
+    }
     return rounds
         .runFragment(
             fragment, demand.budget().getRoundEndNanos(cluster.simulation.getTimeNanos(), 0))
@@ -95,5 +102,10 @@ final class SimulatedWaves implements WaveRunner<FragmentResult> {
   @Override
   public boolean isAvoidableBySample(SqlException error) {
     return error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES;
+  }
+
+  @Override
+  public void stopLastWave() {
+    requireNonNull(lastWave).cancelQuery();
   }
 }

@@ -71,4 +71,9 @@ final class FakeQuery implements WaveRunner<String> {
   public boolean isAvoidableBySample(SqlException error) {
     return error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES;
   }
+
+  @Override
+  public void stopLastWave() {
+    lastWave = null;
+  }
 }

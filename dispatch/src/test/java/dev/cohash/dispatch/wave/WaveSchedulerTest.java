@@ -61,6 +61,17 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void largeBurstStopsTheLastWavesOfItsFirstQueries() {
+    List<FakeQuery> first = submitQueries("analyst", 12);
+    assertThat(selectStarted(first)).hasSize(12);
+    submitQueries("analyst", 400);
+    clock.runFor(ofMillis(20));
+    first.forEach(query -> query.failLastWave(SqlState.QUERY_CANCELED));
+    clock.runFor(ofMillis(20));
+    assertThat(first).allMatch(query -> query.lastWave == null && !query.result.isDone());
+  }
+
+  @Test
   void burstOfOneRoleDelaysNoOther() {
     submitQueries("dashboards", 2_000);
     assertThat(submitQueries("analyst", 1).getFirst().lastWave)
