@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
   private static final long BOXED_VALUE_BYTES = 48;
 
+  /** Packing a single smaller batch saves too little. */
+  private static final int MIN_PACKED_ROW_COUNT = 256;
+
   @JsonCreator(mode = JsonCreator.Mode.DISABLED)
   public Batch {
     checkArgument(
@@ -123,7 +126,12 @@ public record Batch(List<DataType> types, List<Vector> columns, int rowCount) {
 
   /** Like {@link #toBytes}, but smaller and slower, for the network. */
   public byte[] toPackedBytes() {
-    return BatchCodec.encodePackedBatch(this);
+    return toPackedBytes(MIN_PACKED_ROW_COUNT);
+  }
+
+  /** Like {@link #toPackedBytes()}, and packs only a batch of at least {@code minRowCount} rows. */
+  public byte[] toPackedBytes(int minRowCount) {
+    return rowCount < minRowCount ? toBytes() : BatchCodec.encodePackedBatch(this);
   }
 
   /** Returns about how much memory {@link #fromBytes} needs for the result. */

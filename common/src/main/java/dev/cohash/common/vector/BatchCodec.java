@@ -49,9 +49,6 @@ final class BatchCodec {
   private static final int PACKED_BATCH = -1;
   private static final byte PACKED_VECTOR = 2;
 
-  /** Packing a smaller batch saves too little. */
-  private static final int MIN_PACKED_ROW_COUNT = 256;
-
   private static final List<TypeKind> KINDS = List.of(TypeKind.values());
 
   /** Four times the largest message, since a merge may still shrink a result before it is sent. */
@@ -94,9 +91,6 @@ final class BatchCodec {
 
   private static byte[] writePackedBatch(Batch batch) {
     int rowCount = batch.rowCount();
-    if (rowCount < MIN_PACKED_ROW_COUNT) {
-      return writeBatch(batch);
-    }
     BatchCodec codec = new BatchCodec(ByteBuffer.allocate(20));
     codec.isPacked = true;
     codec.buffer.putInt(PACKED_BATCH).putLong(0).putInt(rowCount).putInt(batch.columns().size());
@@ -106,7 +100,7 @@ final class BatchCodec {
       Vector vector = batch.columns().get(columnIndex);
       codec.writeType(type);
       int start = codec.buffer.position();
-      codec.reserveBytes(PackedVectors.getMaxByteCount(rowCount)).put(PACKED_VECTOR);
+      codec.reserveBytes(PackedVectors.getMaxByteCount(vector, rowCount)).put(PACKED_VECTOR);
       if (PackedVectors.writeVector(vector, rowCount, codec.buffer)) {
         decodedByteCount += countDecodedBytes(vector, rowCount);
       } else {

@@ -31,11 +31,13 @@ final class PackedVectors {
   private PackedVectors() {}
 
   /** Returns an upper bound on the encoded size of a vector. */
-  static long getMaxByteCount(int rowCount) {
-    return 32L
-        + MAX_ENTRY_COUNT * Integer.BYTES
-        + MAX_DICTIONARY_BYTES
-        + 2 * PackedLongs.getMaxByteCount(rowCount);
+  static long getMaxByteCount(Vector vector, int rowCount) {
+    int dictionaryBytes =
+        vector instanceof TextVector text
+            ? Math.min(MAX_ENTRY_COUNT, rowCount) * Integer.BYTES
+                + Math.min(MAX_DICTIONARY_BYTES, text.dictionary().getBytes().length)
+            : 0;
+    return 32L + dictionaryBytes + 2 * PackedLongs.getMaxByteCount(rowCount);
   }
 
   /** Returns false, and writes nothing, for objects and for text with many distinct values. */

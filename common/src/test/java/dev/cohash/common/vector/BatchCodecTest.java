@@ -46,6 +46,20 @@ class BatchCodecTest {
   }
 
   @Test
+  void smallBatchesCanBePacked() {
+    List<List<Object>> rows = new ArrayList<>();
+    for (long index = 0; index < 40; index++) {
+      rows.add(
+          Arrays.asList(
+              index, Math.sqrt((double) index), index == 0 ? null : "text".repeat((int) index)));
+      assertThat(Batch.fromBytes(Batch.fromRows(TYPES, rows).toPackedBytes(1)).toRows())
+          .isEqualTo(rows);
+    }
+    Batch integers = Batch.fromRows(TYPES, rows).selectColumns(List.of(0));
+    assertThat(integers.toPackedBytes(1)).hasSizeLessThan(integers.toPackedBytes().length / 3);
+  }
+
+  @Test
   void packedSizeFollowsTheRangeOfValues() {
     assertThat(packColumn(LongStream.range(0, 8000).map(index -> 5000 + index % 256)).length)
         .isBetween(8000, 8100);
