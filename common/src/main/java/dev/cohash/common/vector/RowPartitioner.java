@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  * Divides rows into pieces, and keeps their order in each. It reads a column once and scatters it;
  * gathering piece by piece would load each cache line once for each of its values.
  */
-final class RowPartitioner {
+public final class RowPartitioner {
   private final int[] piecesByRow;
   private final int[] positionsByRow;
   private final int[] pieceSizes;
 
-  RowPartitioner(int[] piecesByRow, int pieceCount) {
+  public RowPartitioner(int[] piecesByRow, int pieceCount) {
     this.piecesByRow = piecesByRow;
     pieceSizes = new int[pieceCount];
     positionsByRow = new int[piecesByRow.length];
@@ -24,7 +24,7 @@ final class RowPartitioner {
     }
   }
 
-  List<Batch> partitionRows(Batch rows) {
+  public List<Batch> partitionRows(Batch rows) {
     List<Vector[]> columns =
         IntStream.range(0, rows.types().size())
             .mapToObj(index -> partitionColumn(rows.columns().get(index), rows.types().get(index)))

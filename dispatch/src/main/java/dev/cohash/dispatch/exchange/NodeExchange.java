@@ -1,0 +1,96 @@
+package dev.cohash.dispatch.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.storage.spill.SpillSpace;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One node's part of a generation: its writers, its relay and its consumers. If it lacks memory or
+ * disk space, or is closed, all its futures fail with that {@code SqlException}. Confined to the
+ * event loop, except for {@link #openWriter}.
+ */
+public final class NodeExchange {
+  private final GenerationContext context;
+  private final RelayTable relayTable;
+  private final List<OutboundStream> writerStreams;
+  private final ExchangeRelay relay;
+  private final Map<Integer, ExchangeConsumer> consumersByRange = new TreeMap<>();
+  private final AtomicLong writerCount = new AtomicLong();
+
+  NodeExchange(GenerationContext context, List<Generation.Route> routes, SpillSpace spillSpace) {
+    this.context = context;
+    relayTable = new RelayTable(routes, context.cell);
+    writerStreams =
+        context.cell.stream()
+            .map(nodeId -> new OutboundStream(context, nodeId, PushBlock.RELAY))
+            .toList();
+    relay =
+        new ExchangeRelay(
+            context,
+            routes.stream()
+                .filter(route -> route.getRelayIndex(context.cell) == context.nodeIndex)
+                .toList());
+    for (Generation.Route route : routes) {
+      if (route.consumerId() == context.environment.nodeId()) {
+        consumersByRange.put(
+            route.rangeIndex(), new ExchangeConsumer(context, spillSpace.createFile()));
+      }
+    }
+  }
+
+  public ExchangeWriter openWriter() {
+    // A block has the rows of one cell, whose tags are dense and so pack into few bits.
+    long indexInCell = writerCount.getAndIncrement() * context.cell.size() + context.nodeIndex;
+    long writerTag = ((long) context.cellIndex << Integer.SIZE) + indexInCell;
+    return new ExchangeWriter(context, relayTable, writerStreams, writerTag);
+  }
+
+  /**
+   * Ends the streams that this node relays, and discards what its writers still write. Idempotent.
+   *
+   * @param receipts those of this node's cell, from {@link ExchangeTracker#commitGeneration}
+   * @return the indexes of the relayed ranges whose delivery is not confirmed
+   */
+  public CompletableFuture<List<Integer>> commitWriters(List<WriterReceipt> receipts) {
+    writerStreams.forEach(OutboundStream::closeStream);
+    return relay.commitWriters(receipts);
+  }
+
+  /**
+   * Returns the ranges that this node consumes, by index. One that lacks a stream stays pending
+   * until the generation is closed.
+   */
+  public Map<Integer, CompletableFuture<RangeRows>> getRanges() {
+    return ImmutableMap.copyOf(Maps.transformValues(consumersByRange, ExchangeConsumer::getResult));
+  }
+
+  /** Returns the bytes of the rows that wait in memory to be sent or read. */
+  public long getBufferedBytes() {
+    return context.bufferedBytes;
+  }
+
+  CompletableFuture<PushBlock.Status> handlePush(PushBlock push) {
+    InboundStream stream =
+        push.rangeIndex() == PushBlock.RELAY
+            ? relay.getInput(push.senderIndex())
+            : requireNonNull(consumersByRange.get(push.rangeIndex())).getInput(push.senderIndex());
+    return stream.handlePush(push);
+  }
+
+  void closeExchange() {
+    context.failGeneration(
+        new SqlException(
+            SqlState.QUERY_CANCELED,
+            "%s is closed on node %d"
+                .formatted(context.generationId, context.environment.nodeId())));
+  }
+}
