@@ -96,13 +96,15 @@ final class OutboundStream {
             + context.getExcessBytes(sealedBytes));
     addBufferedBytes(-bufferedBytes);
     openRows.clear();
-    // Otherwise the context fails these futures.
-    if (!context.hasFailed()) {
-      appends.forEach(append -> append.future().complete(null));
-      flushes.forEach(flush -> flush.future().complete(false));
-    }
+    List<Append> discardedAppends = List.copyOf(appends);
+    List<Flush> discardedFlushes = List.copyOf(flushes);
     appends.clear();
     flushes.clear();
+    // Last, since their dependents may call this stream. A failed context fails them itself.
+    if (!context.hasFailed()) {
+      discardedAppends.forEach(append -> append.future().complete(null));
+      discardedFlushes.forEach(flush -> flush.future().complete(false));
+    }
   }
 
   private CompletableFuture<Void> appendSlices(List<Slice> slices) {

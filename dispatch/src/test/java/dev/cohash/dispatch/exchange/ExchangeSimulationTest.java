@@ -137,6 +137,25 @@ class ExchangeSimulationTest {
         createExchange(40L * BLOCK_BYTES, new SimulatedRows(2, 40 * BLOCK_BYTES)));
   }
 
+  @Test
+  void faultsInALargeClusterCostOnlyTheRelayedRanges() {
+    cluster = new SimulatedCells(1, Collections.nCopies(50, 40), POOL_BYTES, directory);
+    cluster.simulation.setNetworkFaults(
+        new NetworkFaults(0.001, 0.01, 0.01, Duration.ofMillis(20)));
+    SimulatedExchange exchange =
+        new SimulatedExchange(cluster, new SimulatedRows(1, 0), SETTINGS, 2000, true);
+    exchange.hedgeProbability = 0.05;
+    cluster.simulation.scheduleTask(
+        Duration.ofMillis(1),
+        () -> {
+          cluster.killNode(1);
+          cluster.pauseNode(45, Duration.ofSeconds(1));
+          cluster.restartNode(90);
+        });
+    exchange.runExchange();
+    assertRangeCounts(exchange, 2000, 3 * 50);
+  }
+
   /** The properties select other sizes for a measurement. */
   @Test
   void trafficOfALargeClusterIsNearTheRoofline() {

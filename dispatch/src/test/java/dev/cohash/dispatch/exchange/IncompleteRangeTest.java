@@ -9,11 +9,12 @@ import dev.cohash.common.vector.Batch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each fault here gives a wrong result unless one particular check of the protocol detects it. */
+/** Faults at chosen steps of the protocol, after which a range must have no result. */
 class IncompleteRangeTest {
   private static final int CONSUMER_ID = 0;
   private static final int PRODUCER_ID = 1;
@@ -59,10 +60,25 @@ class IncompleteRangeTest {
     startCells(2);
     ExchangeWriter writer = openNode(PRODUCER_ID).openWriter();
     writeUnit(writer, FIRST_UNIT);
-    cluster.simulation.setNetworkPartition((_, _) -> true);
+    cluster.simulation.setNetworkPartition((sender, destination) -> !sender.equals(destination));
     writeUnit(writer, SECOND_UNIT);
     cluster.simulation.setNetworkPartition((_, _) -> false);
     assertRangeIsLost(cluster.awaitResult(writer.finishWriter(List.of(FIRST_UNIT, SECOND_UNIT))));
+  }
+
+  @Test
+  void consumerLostWhileACommitWaitsForItsCreditIsReported() {
+    startCells(1, 1);
+    cluster.killNode(CONSUMER_ID);
+    Batch rows = TABLE.generateRows(FIRST_UNIT);
+    CompletableFuture<Void> write =
+        openNode(PRODUCER_ID)
+            .openWriter()
+            .writeRows(FIRST_UNIT.id(), rows, new int[rows.rowCount()]);
+    cluster.simulation.runFor(SETTINGS.getStreamTimeout().dividedBy(2));
+    assertThat(write).isNotDone();
+    assertThat(cluster.awaitResult(openNode(PRODUCER_ID).commitWriters(List.of())))
+        .containsExactly(0);
   }
 
   @Test
