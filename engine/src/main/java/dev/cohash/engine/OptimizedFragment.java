@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.codec.WireCodec;
+import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan the rewritten plan
  * @param partitionRowsPlan the rewritten plan of the partition rows ({@link PartialResults})
- * @param mergeFragment the original fragment, without its tables and inputs
+ * @param mergeFragment the original fragment, without its tables and inputs; with a {@code sink},
+ *     one that concatenates receipts
  * @param inputs packed batches, which only a node that executes the plan decodes
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -31,7 +33,8 @@ public record OptimizedFragment(
     Map<Integer, Table> tablesById,
     List<byte[]> inputs,
     int minUnitsPerPartition,
-    List<Integer> rangeKeyIndexes) {
+    List<Integer> rangeKeyIndexes,
+    @Nullable ExchangeSink sink) {
 
   static OptimizedFragment optimizeFragment(Fragment fragment) {
     Map<Integer, Table> tablesById = new HashMap<>();
@@ -43,7 +46,9 @@ public record OptimizedFragment(
             .orElse(null),
         WireCodec.encodeValue(
             new Fragment(
-                fragment.plan(),
+                fragment.sink() == null
+                    ? fragment.plan()
+                    : new PlanNode.Input(0, ExchangeSink.RECEIPT_OUTPUTS),
                 fragment.mergePlan(),
                 List.of(),
                 List.of(),
@@ -53,7 +58,8 @@ public record OptimizedFragment(
         tablesById,
         fragment.inputs().stream().map(Batch::toPackedBytes).toList(),
         fragment.minUnitsPerPartition(),
-        fragment.rangeKeyIndexes());
+        fragment.rangeKeyIndexes(),
+        fragment.sink());
   }
 
   private static byte[] rewritePlan(
@@ -89,7 +95,8 @@ public record OptimizedFragment(
                     tablesById,
                     inputs,
                     minUnitsPerPartition,
-                    rangeKeyIndexes));
+                    rangeKeyIndexes,
+                    sink));
   }
 
   /** Returns the first argument of {@link Engine#mergeResults}. */

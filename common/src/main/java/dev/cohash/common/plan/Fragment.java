@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     mergePlan} is unless it is null. A large result stays on its node, split by their hash;
  *     without any, every result is sent to the coordinator.
  * @param isPilot whether a few buckets of each large partition suffice
+ * @param sink if not null, it receives the rows of {@code plan}, and {@code mergePlan} is null
  */
 public record Fragment(
     PlanNode plan,
@@ -29,7 +30,8 @@ public record Fragment(
     List<Batch> inputs,
     int minUnitsPerPartition,
     List<Integer> rangeKeyIndexes,
-    boolean isPilot) {
+    boolean isPilot,
+    @Nullable ExchangeSink sink) {
 
   /** The hint of an error about {@code inputs} that are too large. */
   public static final String BROADCAST_LIMIT_HINT =
@@ -50,11 +52,16 @@ public record Fragment(
       List<Batch> inputs,
       int minUnitsPerPartition,
       List<Integer> rangeKeyIndexes) {
-    this(plan, mergePlan, tables, inputs, minUnitsPerPartition, rangeKeyIndexes, false);
+    this(plan, mergePlan, tables, inputs, minUnitsPerPartition, rangeKeyIndexes, false, null);
   }
 
   public Fragment toPilot() {
     return new Fragment(
-        plan, mergePlan, tables, inputs, minUnitsPerPartition, rangeKeyIndexes, true);
+        plan, mergePlan, tables, inputs, minUnitsPerPartition, rangeKeyIndexes, true, sink);
+  }
+
+  /** Returns a fragment that writes the rows of {@code plan} to {@code newSink}. */
+  public Fragment writeToSink(ExchangeSink newSink) {
+    return new Fragment(plan, null, tables, inputs, 1, List.of(), false, newSink);
   }
 }

@@ -1,0 +1,20 @@
+package dev.cohash.dispatch.exchange;
+
+import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.rpc.Request;
+import java.util.List;
+
+/**
+ * Runs a fragment once on the consumer of a range. The fragment may scan replicated tables and have
+ * a sink. The request fails with SQLSTATE 08006 if the node lacks a generation or the replicated
+ * tables of {@code task}. A range can be consumed any number of times.
+ *
+ * @param inputIds committed generations with equal routes. Their rows, with the columns that were
+ *     written, are the inputs of the plan that follow those of the fragment.
+ */
+public record ConsumeRange(Task task, List<GenerationId> inputIds, int rangeIndex)
+    implements Request<ConsumeRange.Response> {
+  /** {@code rows} is an encoded batch: the result of the plan, or the receipt of its sink. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Response(byte[] rows) {}
+}
