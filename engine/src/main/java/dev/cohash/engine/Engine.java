@@ -10,6 +10,7 @@ import dev.cohash.engine.rewrite.ColumnPruner;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Executes plans. A failure of the query is a {@code SqlException}. */
 public final class Engine {
@@ -39,9 +40,19 @@ public final class Engine {
    */
   public static PreparedFragment prepareFragment(
       OptimizedFragment fragment, PartitionSnapshot replicated, ExecutionContext context) {
+    return prepareFragment(fragment, List.of(), replicated, context);
+  }
+
+  /** The same for a plan whose inputs are those of {@code fragment}, and then {@code ranges}. */
+  public static PreparedFragment prepareFragment(
+      OptimizedFragment fragment,
+      List<Batch> ranges,
+      PartitionSnapshot replicated,
+      ExecutionContext context) {
     new ExecutionLimits(context.cancellation(), context.memory())
         .reserveBytes(fragment.inputs().stream().mapToLong(Batch::getDecodedByteCount).sum());
-    List<Batch> inputs = fragment.inputs().stream().map(Batch::fromBytes).toList();
+    List<Batch> inputs =
+        Stream.concat(fragment.inputs().stream().map(Batch::fromBytes), ranges.stream()).toList();
     return new PreparedFragment(
         fragment.decodePlan(), new SharedState(fragment.tablesById(), inputs, replicated, context));
   }

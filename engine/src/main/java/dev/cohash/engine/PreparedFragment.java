@@ -1,11 +1,12 @@
 package dev.cohash.engine;
 
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.BufferMemory;
+import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
-import dev.cohash.engine.operator.BatchOperator;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.UnitSequence;
@@ -35,27 +36,32 @@ public final class PreparedFragment {
 
   /** Returns the partial result of all that {@code source} hands out. Uses only this thread. */
   public Batch execute(UnitSource source) {
-    return shared.getLimits().runWithCheckpoints(() -> executeUnits(source));
+    ExecutionContext context = shared.getContext();
+    // The result passes to the caller, so later executions are not charged for it.
+    try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
+      RowAppender rows = new RowAppender(Layouts.getTypes(getOutputs()), limits);
+      streamRows(source, rows::appendRows);
+      return rows.getBatch();
+    }
   }
 
-  private Batch executeUnits(UnitSource source) {
+  /** Passes the rows that {@link #execute(UnitSource)} would return to {@code consumer}. */
+  public void streamRows(UnitSource source, ChunkConsumer consumer) {
+    idleExecutions.add(shared.getLimits().runWithCheckpoints(() -> executeUnits(source, consumer)));
+  }
+
+  public List<Variable> getOutputs() {
+    return plan.getOutputs();
+  }
+
+  private Execution executeUnits(UnitSource source, ChunkConsumer consumer) {
     UnitSequence units = new UnitSequence(source);
     Execution idle = idleExecutions.poll();
     Execution execution = idle == null ? new Execution(units) : idle;
     execution.units = units;
-    ExecutionContext context = shared.getContext();
-    // The result passes to the caller, so later executions are not charged for it.
-    try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
-      Batch rows =
-          execution.buffers.runExecution(
-              () ->
-                  BatchOperator.collectRows(
-                      execution.root,
-                      new RowAppender(Layouts.getTypes(plan.getOutputs()), limits)));
-      units.completeUnits();
-      idleExecutions.add(execution);
-      return rows;
-    }
+    var _ = execution.buffers.runExecution(() -> execution.root.streamChunks(consumer));
+    units.completeUnits();
+    return execution;
   }
 
   /** An operator tree with its buffers. One that has failed is not reused. */

@@ -1,6 +1,8 @@
 package dev.cohash.node;
 
 import com.google.common.io.Closer;
+import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.dispatch.exchange.ExchangeEndpoint;
 import dev.cohash.dispatch.fault.PauseInjection;
 import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.node.backup.MaintenanceService;
@@ -8,18 +10,30 @@ import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.NodeWarmUp;
+import dev.cohash.node.query.RangeService;
 import dev.cohash.node.replication.ReplicationService;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.spill.SpillStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
+  /** Spill files leave this part of the disk, up to the maximum, to loads and compaction. */
+  private static final double DISK_RESERVE_FRACTION = 0.05;
+
+  private static final long MAX_DISK_RESERVE_BYTES = 4L << 30;
+
+  /** The spill files of one role may occupy this part of the disk. */
+  private static final double ROLE_SPILL_FRACTION = 0.5;
+
   private final Closer resources;
 
   private DataNode(Closer resources) {
@@ -57,13 +71,33 @@ public final class DataNode implements AutoCloseable {
         StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
     resources.register(
         new MaintenanceService(transport, config.id(), store, replication, staging)::close);
-    MetricsService.registerHandler(transport, config.dataDirectory());
+    long diskBytes = config.dataDirectory().toFile().getTotalSpace();
+    SpillStore spillStore =
+        SpillStore.openStore(
+            config.dataDirectory().resolve("spill"),
+            Math.min(MAX_DISK_RESERVE_BYTES, (long) (diskBytes * DISK_RESERVE_FRACTION)));
+    MetricsService.registerHandler(transport, config.dataDirectory(), spillStore);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
-    EngineBackend backend = new EngineBackend(store, replication::awaitVersion);
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    ExecutorService exchangeWorkers =
+        Executors.newFixedThreadPool(
+            coreCount, Thread.ofPlatform().name("exchange-", 0).daemon().factory());
+    resources.register(exchangeWorkers::shutdown);
+    ExchangeEndpoint exchanges =
+        new ExchangeEndpoint(
+            config.id(),
+            transport,
+            exchangeWorkers,
+            MemoryPool.getProcessPool(),
+            role -> spillStore.openSpace(role, (long) (diskBytes * ROLE_SPILL_FRACTION)),
+            coreCount,
+            random.split());
+    EngineBackend backend = new EngineBackend(store, replication::awaitVersion, exchanges);
     resources.register(backend::close);
     resources.register(transport::close);
-    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    new QueryService(transport, backend, random, config.faultInjection());
+    QueryService queries = new QueryService(transport, backend, random, config.faultInjection());
+    new RangeService(transport, exchanges, queries, backend);
     if (config.faultInjection()) {
       transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
     }

@@ -2,6 +2,7 @@ package dev.cohash.node;
 
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeMetrics;
+import dev.cohash.storage.spill.SpillStore;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,13 +11,15 @@ import java.time.Duration;
 final class MetricsService {
   private MetricsService() {}
 
-  static void registerHandler(Transport transport, Path dataDirectory) {
+  static void registerHandler(Transport transport, Path dataDirectory, SpillStore spillStore) {
     long startNanos = System.nanoTime();
     transport.registerBlockingHandler(
-        NodeMetrics.Read.class, _ -> measureProcess(dataDirectory.toFile(), startNanos));
+        NodeMetrics.Read.class,
+        _ -> measureProcess(dataDirectory.toFile(), spillStore, startNanos));
   }
 
-  private static NodeMetrics measureProcess(File dataDirectory, long startNanos) {
+  private static NodeMetrics measureProcess(
+      File dataDirectory, SpillStore spillStore, long startNanos) {
     Runtime runtime = Runtime.getRuntime();
     return new NodeMetrics(
         Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
@@ -24,6 +27,8 @@ final class MetricsService {
         runtime.totalMemory() - runtime.freeMemory(),
         runtime.maxMemory(),
         dataDirectory.getUsableSpace(),
-        dataDirectory.getTotalSpace());
+        dataDirectory.getTotalSpace(),
+        spillStore.getUsedBytes(),
+        spillStore.getWrittenBytes());
   }
 }

@@ -108,6 +108,14 @@ final class ClusterMetrics {
         NodeMetrics::diskAvailableBytes);
     addResourceGauge(
         "cohash_node_disk_size_bytes", "The size of its file system.", NodeMetrics::diskSizeBytes);
+    addResourceGauge(
+        "cohash_node_spill_bytes", "The size of its spill files.", NodeMetrics::spillBytes);
+    CounterWithCallback.builder()
+        .name("cohash_node_spill_written_bytes_total")
+        .help("Bytes that queries wrote to spill files.")
+        .labelNames(NODE_LABEL)
+        .callback(callback -> reportResource(NodeMetrics::spillWrittenBytes, callback::call))
+        .register(registry);
     CounterWithCallback.builder()
         .name("cohash_node_cpu_seconds_total")
         .help("CPU time of the node's process.")

@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.exchange;
 
 import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
 import java.util.List;
 
@@ -13,7 +14,7 @@ import java.util.List;
  *     written, are the inputs of the plan that follow those of the fragment.
  */
 public record ConsumeRange(Task task, List<GenerationId> inputIds, int rangeIndex)
-    implements Request<ConsumeRange.Response> {
+    implements Request<ConsumeRange.Response>, Bulk {
   /** {@code rows} is an encoded batch: the result of the plan, or the receipt of its sink. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Response(byte[] rows) {}

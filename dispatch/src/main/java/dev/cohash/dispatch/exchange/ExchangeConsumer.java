@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.exchange;
 
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.storage.spill.SpillFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,9 @@ import java.util.stream.IntStream;
  * credit for longer than a write takes. Confined to the event loop.
  */
 final class ExchangeConsumer {
+  /** Retained blocks leave this much of the pool to the operators that produce and read them. */
+  private static final double MIN_FREE_POOL_FRACTION = 0.65;
+
   private final GenerationContext context;
   private final SpillFile spillFile;
   private final List<InboundStream> inputs;
@@ -48,7 +52,9 @@ final class ExchangeConsumer {
   }
 
   private CompletableFuture<?> storeRows(byte[] rows) {
-    if (retainedBytes + rows.length <= context.settings.maxRetainedBytes()
+    MemoryPool pool = context.account.getPool();
+    if (pool.getAvailableBytes() > pool.getCapacityBytes() * MIN_FREE_POOL_FRACTION
+        && retainedBytes + rows.length <= context.settings.maxRetainedBytes()
         && context.account.tryReserveBytes(rows.length)) {
       retainedBlocks.add(rows);
       retainedBytes += rows.length;
@@ -66,7 +72,13 @@ final class ExchangeConsumer {
     inputs.get(cellIndex).closeStream();
     rejectedTags.addAll(tags);
     if (++finishedInputCount == inputs.size()) {
-      result.complete(new RangeRows(context.tagColumns, retainedBlocks, spillFile, rejectedTags));
+      result.complete(
+          new RangeRows(
+              context.settings.types(),
+              context.tagColumns,
+              retainedBlocks,
+              spillFile,
+              rejectedTags));
     }
   }
 

@@ -45,13 +45,21 @@ public final class ExchangeService {
           new GenerationContext(environment, generation, settings, queryAccount.openChild());
       exchange = new NodeExchange(context, generation.computeRoutes(), spillSpace);
     } else {
-      previous.timer().cancelTimer();
       exchange = previous.exchange();
     }
-    EventLoop eventLoop = environment.transport().getEventLoop();
-    leases.put(
-        id, new Lease(exchange, eventLoop.scheduleTask(leaseDuration, () -> closeGeneration(id))));
+    renewLease(id, exchange, leaseDuration);
     return exchange;
+  }
+
+  void renewLease(GenerationId id, NodeExchange exchange, Duration leaseDuration) {
+    EventLoop eventLoop = environment.transport().getEventLoop();
+    Lease previous =
+        leases.put(
+            id,
+            new Lease(exchange, eventLoop.scheduleTask(leaseDuration, () -> closeGeneration(id))));
+    if (previous != null) {
+      previous.timer().cancelTimer();
+    }
   }
 
   /** Releases the memory and the spill files of a generation, if it is open. */

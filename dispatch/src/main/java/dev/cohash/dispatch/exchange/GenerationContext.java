@@ -31,7 +31,7 @@ final class GenerationContext {
 
   private final Map<Long, CompletableFuture<?>> pendingFutures = new LinkedHashMap<>();
   private long futureCount;
-  private @Nullable SqlException failure;
+  private volatile @Nullable SqlException failure;
 
   GenerationContext(
       ExchangeEnvironment environment,
@@ -53,6 +53,14 @@ final class GenerationContext {
 
   boolean hasFailed() {
     return failure != null;
+  }
+
+  /** Thread-safe. */
+  void checkFailure() {
+    SqlException cause = failure;
+    if (cause != null) {
+      throw cause;
+    }
   }
 
   /** Releases the memory, and fails all pending and later futures with the first {@code cause}. */

@@ -25,6 +25,7 @@ public final class NodeExchange {
   private final ExchangeRelay relay;
   private final Map<Integer, ExchangeConsumer> consumersByRange = new TreeMap<>();
   private final AtomicLong writerCount = new AtomicLong();
+  private final CompletableFuture<Void> closure = new CompletableFuture<>();
 
   NodeExchange(GenerationContext context, List<Generation.Route> routes, SpillSpace spillSpace) {
     this.context = context;
@@ -86,11 +87,33 @@ public final class NodeExchange {
     return stream.handlePush(push);
   }
 
+  /** Throws the error with which the generation has failed, if it has. Thread-safe. */
+  public void checkFailure() {
+    context.checkFailure();
+  }
+
+  /** Runs {@code listener} on the event loop when the generation is closed. Thread-safe. */
+  public void addCloseListener(Runnable listener) {
+    var _ = closure.thenRunAsync(listener, context.eventLoop);
+  }
+
+  void handleRevocation() {
+    try {
+      context.account.checkRevocation();
+    } catch (SqlException error) {
+      context.failGeneration(error);
+    }
+  }
+
   void closeExchange() {
-    context.failGeneration(
-        new SqlException(
-            SqlState.QUERY_CANCELED,
-            "%s is closed on node %d"
-                .formatted(context.generationId, context.environment.nodeId())));
+    context.failGeneration(createClosedError(context.generationId, context.environment.nodeId()));
+    closure.complete(null);
+  }
+
+  /** SQLSTATE 08006 makes a coordinator rerun the exchange, since the lease may have expired. */
+  static SqlException createClosedError(GenerationId id, int nodeId) {
+    return new SqlException(
+        SqlState.CONNECTION_FAILURE,
+        "exchange %d is not open on node %d".formatted(id.exchangeId(), nodeId));
   }
 }

@@ -1,8 +1,10 @@
 package dev.cohash.dispatch.exchange;
 
 import com.google.common.collect.Iterators;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.spill.SpillFile;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -12,16 +14,19 @@ import java.util.List;
  * Their columns are followed by a bigint, the {@link ExchangeUnit#id}. Thread-safe.
  */
 public final class RangeRows {
+  private final List<DataType> types;
   private final TagColumns tagColumns;
   private final List<byte[]> retainedBlocks;
   private final SpillFile spillFile;
   private final long[] rejectedTags;
 
   RangeRows(
+      List<DataType> types,
       TagColumns tagColumns,
       List<byte[]> retainedBlocks,
       SpillFile spillFile,
       List<Long> rejectedTags) {
+    this.types = types;
     this.tagColumns = tagColumns;
     this.retainedBlocks = List.copyOf(retainedBlocks);
     this.spillFile = spillFile;
@@ -35,6 +40,13 @@ public final class RangeRows {
   public Iterator<Batch> readBatches() {
     return Iterators.transform(
         Iterators.concat(retainedBlocks.iterator(), spillFile.readBlocks()), this::decodeBlock);
+  }
+
+  /** Returns all rows, with the columns that were written. */
+  public Batch toBatch() {
+    List<Batch> batches = new ArrayList<>();
+    readBatches().forEachRemaining(rows -> batches.add(TagColumns.removeLastColumn(rows)));
+    return Batch.concatenateBatches(types, batches);
   }
 
   private Batch decodeBlock(byte[] bytes) {

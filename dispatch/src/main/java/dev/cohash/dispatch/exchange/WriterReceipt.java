@@ -1,5 +1,11 @@
 package dev.cohash.dispatch.exchange;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.codec.WireCodec;
+import dev.cohash.common.plan.ExchangeSink;
+import dev.cohash.common.vector.Batch;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -16,4 +22,20 @@ public record WriterReceipt(
     long incarnation,
     long writerTag,
     List<ExchangeUnit> units,
-    List<Long> rowCounts) {}
+    List<Long> rowCounts) {
+  /** Returns one row of {@link ExchangeSink#RECEIPT_OUTPUTS}. */
+  public Batch toBatch() {
+    String text =
+        Base64.getEncoder().encodeToString(WireCodec.encodeValue(this, WriterReceipt.class));
+    return Batch.fromRows(
+        List.of(ExchangeSink.RECEIPT_OUTPUTS.getFirst().type()), List.of(List.of(text)));
+  }
+
+  /** Decodes the concatenation of results of {@link #toBatch}. */
+  public static List<WriterReceipt> fromBatch(Batch rows) {
+    return rows.toRows().stream()
+        .map(row -> Base64.getDecoder().decode((String) requireNonNull(row.getFirst())))
+        .map(bytes -> WireCodec.decodeValue(bytes, WriterReceipt.class))
+        .toList();
+  }
+}

@@ -196,7 +196,11 @@ final class LocalAttempt implements ResultSource {
   }
 
   private void recordFailure(PartitionSet partitions, RemoteError failure) {
-    if (failure.sqlState() != SqlState.DATA_CORRUPTED && failure.sqlState() != SqlState.IO_ERROR) {
+    if (failure.sqlState() == SqlState.CONNECTION_FAILURE) {
+      // The exchange of the fragment's sink is unreachable from this node.
+      unavailable = unavailable.plus(partitions);
+    } else if (failure.sqlState() != SqlState.DATA_CORRUPTED
+        && failure.sqlState() != SqlState.IO_ERROR) {
       error = failure;
     } else if (partitions.getCount() == 1) {
       unavailable = unavailable.plus(partitions);

@@ -2,6 +2,7 @@ package dev.cohash.dispatch.node;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.attempt.CellAggregation;
 import dev.cohash.dispatch.attempt.Requester;
@@ -21,11 +22,13 @@ import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.PartitionSet;
+import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.membership.FailureDetector;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -41,6 +44,7 @@ public final class QueryService {
 
   private final Transport transport;
   private final QueryBackend backend;
+  private final CoreScheduler scheduler;
   private final MergeService merges;
   private final TaskRegistry tasks;
   private final Requester requester;
@@ -58,7 +62,7 @@ public final class QueryService {
     this.backend = backend;
     fragmentPool =
         new MemoryPool(backend.getMemoryPool().getCapacityBytes() / FRAGMENT_POOL_DIVISOR);
-    CoreScheduler scheduler =
+    scheduler =
         new CoreScheduler(
             backend.getCoreCount(), backend.getMemoryPool(), transport.getEventLoop());
     TaskRegistry registry =
@@ -81,6 +85,18 @@ public final class QueryService {
           delayMillisByPartition = request.delayMillisByPartition();
           return CompletableFuture.completedFuture(new Acknowledgement());
         });
+  }
+
+  public CoreScheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Returns the replicated tables of {@code task}, if the store or its query still has them. */
+  public Optional<QueryBackend.Replica> findReplicatedTables(Task task) {
+    return tasks.findReplica(
+        task.policy().queryId(),
+        new PartitionContent(
+            PartitionEntry.REPLICATED_PARTITION_INDEX, task.replicatedContentId()));
   }
 
   private CompletableFuture<PartialResult> combineResults(

@@ -1,7 +1,11 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.table.ValueBounds;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The input columns of one batch. A column is requested only if an expression needs it. */
@@ -23,6 +27,12 @@ public interface ColumnSource {
   /** Returns bounds of a long-encoded column, or null unless they are known without reading it. */
   default @Nullable ValueBounds findBounds(int columnIndex) {
     return null;
+  }
+
+  /** Returns a view of the first {@code types.size()} columns, valid as long as they are. */
+  default Batch toBatch(List<DataType> types, int rowCount) {
+    return new Batch(
+        types, IntStream.range(0, types.size()).mapToObj(this::getColumn).toList(), rowCount);
   }
 
   /** Returns a view whose column {@code i} is column {@code columnIndexes[i]} of this source. */

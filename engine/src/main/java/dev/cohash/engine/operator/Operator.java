@@ -1,6 +1,7 @@
 package dev.cohash.engine.operator;
 
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.RowSelection;
@@ -27,6 +28,17 @@ public interface Operator extends ColumnSource {
 
   /** Shrinks the chunk to the rows at the first {@code rowCount > 0} ascending indexes. */
   void retainRows(int[] selection, int rowCount);
+
+  /** Passes all rows to {@code consumer}, from the first, and returns their count. */
+  default long streamChunks(ChunkConsumer consumer) {
+    long totalRowCount = 0;
+    openCursor();
+    for (int rowCount = nextChunk(); rowCount > 0; rowCount = nextChunk()) {
+      totalRowCount += rowCount;
+      consumer.consumeChunk(this, rowCount);
+    }
+    return totalRowCount;
+  }
 
   /** Shrinks the chunk to {@code rows}, of which there is at least one. */
   default void retainRows(RowSelection rows) {

@@ -32,6 +32,7 @@ final class SingleRowRewriter {
                     && join.type() == JoinType.INNER
                     && join.keys().isEmpty()
                     && join.right() instanceof PlanNode.Input input
+                    && input.inputIndex() < inputs.size()
                     && inputs.get(input.inputIndex()).rowCount() == 1
                 ? inlineRow(join, inputs.get(input.inputIndex()))
                 : node);

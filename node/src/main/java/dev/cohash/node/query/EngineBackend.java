@@ -6,13 +6,19 @@ import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.OutOfMemoryHandler;
 import dev.cohash.common.memory.QueryComputation;
+import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
+import dev.cohash.dispatch.exchange.ExchangeEndpoint;
+import dev.cohash.dispatch.exchange.RangeRows;
 import dev.cohash.dispatch.node.QueryBackend;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Worker;
@@ -37,6 +43,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Executes tasks with the engine on a replica store. */
 public final class EngineBackend implements QueryBackend, AutoCloseable {
@@ -61,6 +68,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   private final ReplicaStore store;
+  private final @Nullable ExchangeEndpoint exchanges;
   private final LongFunction<CompletableFuture<?>> versionWaiter;
   private final int coreCount = Runtime.getRuntime().availableProcessors();
 
@@ -81,7 +89,16 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           .weakValues()
           .build(CacheLoader.from(task -> OptimizedFragment.fromBytes(task.fragment())));
 
+  /** Creates a backend that has no exchanges. */
   public EngineBackend(ReplicaStore store, LongFunction<CompletableFuture<?>> versionWaiter) {
+    this(store, versionWaiter, null);
+  }
+
+  public EngineBackend(
+      ReplicaStore store,
+      LongFunction<CompletableFuture<?>> versionWaiter,
+      @Nullable ExchangeEndpoint exchanges) {
+    this.exchanges = exchanges;
     this.store = store;
     this.versionWaiter = versionWaiter;
   }
@@ -164,6 +181,64 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
         workers);
   }
 
+  /**
+   * Executes {@code task} over {@code ranges} as the only step of {@code worker}.
+   *
+   * @param replicated null if this node lacks the replicated tables of {@code task}
+   */
+  CompletableFuture<byte[]> consumeRange(
+      Worker worker,
+      Task task,
+      List<RangeRows> ranges,
+      @Nullable Replica replicated,
+      MemoryAccount jobMemory) {
+    MemoryAccount memory = jobMemory.openChild();
+    ExecutionContext context = ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
+    Supplier<byte[]> computation =
+        () -> {
+          OutOfMemoryHandler.runSharedUpdate(worker::startUnit);
+          OptimizedFragment fragment = fragments.getUnchecked(task);
+          if (replicated == null && !fragment.tablesById().isEmpty()) {
+            throw new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "the node lacks the replicated tables of load version " + task.loadVersion());
+          }
+          PartitionSnapshot tables =
+              replicated == null
+                  ? PartitionSnapshot.createEmpty(PartitionEntry.REPLICATED_PARTITION_INDEX)
+                  : getSnapshot(replicated);
+          PreparedFragment plan =
+              Engine.prepareFragment(
+                  fragment, ranges.stream().map(RangeRows::toBatch).toList(), tables, context);
+          Batch rows =
+              executeFragment(
+                  plan, fragment.sink(), UnitSource.readWholePartitions(List.of()), context);
+          OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
+          return rows.toPackedBytes();
+        };
+    return submitComputation(memory, computation, workers).whenComplete((_, _) -> memory.close());
+  }
+
+  /** Returns the rows of {@code plan}, or their receipt if {@code sink} is not null. */
+  private Batch executeFragment(
+      PreparedFragment plan,
+      @Nullable ExchangeSink sink,
+      UnitSource source,
+      ExecutionContext context) {
+    if (sink == null) {
+      return store.readSnapshots(() -> plan.execute(source));
+    }
+    try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
+      SinkWriter writer =
+          new SinkWriter(requireNonNull(exchanges), sink, plan.getOutputs(), limits);
+      return store.readSnapshots(
+          () -> {
+            plan.streamRows(source, writer);
+            return writer.finishWriter();
+          });
+    }
+  }
+
   @Override
   public int getCoreCount() {
     return coreCount;
@@ -204,12 +279,14 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   private final class EngineTask implements PreparedTask {
+    private final ExecutionContext context;
     private final MemoryAccount memory;
     private final Supplier<OptimizedFragment> fragment;
     private final Supplier<PreparedFragment> prepared;
     private final Supplier<PreparedFragment> deferred;
 
     EngineTask(Task task, PartitionSnapshot replicated, ExecutionContext context) {
+      this.context = context;
       memory = context.memory();
       fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
       prepared =
@@ -236,7 +313,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           () ->
               SplitBatches.encodeRows(
                   ScopedValue.where(CURRENT_WORKER, worker)
-                      .call(() -> store.readSnapshots(() -> plan.get().execute(source))),
+                      .call(
+                          () ->
+                              executeFragment(plan.get(), fragment.get().sink(), source, context)),
                   fragment.get().rangeKeyIndexes()),
           workers);
     }

@@ -1,5 +1,6 @@
 package dev.cohash.rpc.cluster;
 
+import dev.cohash.common.codec.Ignorable;
 import dev.cohash.rpc.Request;
 
 /**
@@ -8,6 +9,8 @@ import dev.cohash.rpc.Request;
  * @param heapUsedBytes includes garbage that is not yet collected
  * @param diskAvailableBytes of the file system that holds the data directory, as is {@code
  *     diskSizeBytes}
+ * @param spillBytes of the spill files that exist
+ * @param spillWrittenBytes of all spill files since the process started
  */
 public record NodeMetrics(
     long uptimeSeconds,
@@ -15,7 +18,9 @@ public record NodeMetrics(
     long heapUsedBytes,
     long heapMaxBytes,
     long diskAvailableBytes,
-    long diskSizeBytes) {
+    long diskSizeBytes,
+    @Ignorable long spillBytes,
+    @Ignorable long spillWrittenBytes) {
   /** Asks a node for its current metrics. */
   public record Read() implements Request<NodeMetrics> {}
 }

@@ -50,6 +50,7 @@ public final class SpillStore {
   private final Volume volume;
   private final AtomicLong fileCount = new AtomicLong();
   private final Map<String, Long> bytesByRole = new HashMap<>();
+  private long writtenBytes;
 
   SpillStore(Path directory, long minFreeBytes, Volume volume) {
     this.directory = directory;
@@ -91,6 +92,11 @@ public final class SpillStore {
     return bytesByRole.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /** Returns the bytes of all blocks that were appended, including those of deleted files. */
+  public synchronized long getWrittenBytes() {
+    return writtenBytes;
+  }
+
   Path allocatePath() {
     return directory.resolve(fileCount.getAndIncrement() + FILE_SUFFIX);
   }
@@ -119,6 +125,7 @@ public final class SpillStore {
               .formatted(roleName, roleBytes, roleQuotaBytes));
     }
     bytesByRole.put(roleName, roleBytes);
+    writtenBytes += byteCount;
   }
 
   synchronized void releaseBytes(String roleName, long byteCount) {

@@ -1,0 +1,79 @@
+package dev.cohash.node.query;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.plan.ExchangeSink;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.dispatch.exchange.ExchangeEndpoint;
+import dev.cohash.dispatch.exchange.ExchangeUnit;
+import dev.cohash.dispatch.exchange.ExchangeWriter;
+import dev.cohash.dispatch.exchange.GenerationId;
+import dev.cohash.engine.column.ChunkConsumer;
+import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.operator.Layouts;
+import dev.cohash.engine.partition.HashPartitioner;
+import dev.cohash.engine.partition.Partitioner;
+import dev.cohash.engine.partition.RangePartitioner;
+import dev.cohash.rpc.Futures;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+
+/** Writes the rows of one execution to an exchange, and blocks while its streams lack credit. */
+final class SinkWriter implements ChunkConsumer {
+  /** Long enough that the scheduler reassigns the core, and too short to count as a stall. */
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(200);
+
+  private final ExchangeWriter writer;
+  private final List<DataType> types;
+  private final List<Integer> keyIndexes;
+  private final Partitioner partitioner;
+  private final ExecutionLimits limits;
+
+  SinkWriter(
+      ExchangeEndpoint exchanges,
+      ExchangeSink sink,
+      List<Variable> layout,
+      ExecutionLimits limits) {
+    this.limits = limits;
+    writer =
+        exchanges.getGeneration(new GenerationId(sink.exchangeId(), 0)).exchange().openWriter();
+    types = Layouts.getTypes(layout);
+    List<Variable> keys;
+    switch (sink.partitioning()) {
+      case ExchangeSink.ByHash hash -> {
+        keys = hash.keys();
+        partitioner = new HashPartitioner(hash.rangeCount(), 0);
+      }
+      case ExchangeSink.ByOrder order -> {
+        keys = Plans.getSortVariables(order.keys());
+        partitioner = new RangePartitioner(order.keys(), order.boundaries());
+      }
+    }
+    keyIndexes = keys.stream().map(layout::indexOf).toList();
+  }
+
+  @Override
+  public void consumeChunk(ColumnSource columns, int rowCount) {
+    Batch rows = columns.toBatch(types, rowCount);
+    awaitResult(writer.writeRows(0, rows, partitioner.findRanges(rows.selectColumns(keyIndexes))));
+  }
+
+  /** Returns the receipt, once the relays have all rows. */
+  Batch finishWriter() {
+    return awaitResult(writer.finishWriter(List.of(new ExchangeUnit(0, 1, 0)))).toBatch();
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    CountDownLatch completion = new CountDownLatch(1);
+    var _ = future.whenComplete((_, _) -> completion.countDown());
+    while (!Uninterruptibles.awaitUninterruptibly(completion, CHECKPOINT_INTERVAL)) {
+      limits.checkCancellation();
+    }
+    return Futures.awaitResult(future);
+  }
+}
