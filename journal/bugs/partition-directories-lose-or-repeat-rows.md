@@ -9,5 +9,9 @@
   A hash of each file does not fit the 256 characters of an id. Stopping at every change would break each job that overwrites a small directory.
 - **Identical files under different partition values** counted as duplicates. The id's name now starts with a hash of the values that the path supplies. The fingerprints are unchanged, so earlier ids still match.
   Values that the file has itself, or that name no column, are left out: they do not change the rows, and the cluster recognizes an old batch only by an identical id.
-- **Limit.** A directory of up to 16 files in which a loaded file was edited or removed, and one that was both moved and extended, is loaded whole as a new batch.
+- **A directory that was both moved and extended** was loaded whole, because only loads from its own path were searched. Searching every load of the same name would stop at each `2024/02/data` of over 16 files.
+  The id now has a hash of the largest file. A directory that lacks that file cannot contain the load, so only the others are searched, and an incomplete search stops. The smallest hash would often be that of an empty part file.
+  Storing a hash of each file in the Raft state would remove the search, but costs about 40 bytes a file on every coordinator; it was not built.
+- **A moved directory whose table gained a partition column** had another hash of values. The id now also has their number, and hashes of different numbers prove no difference.
+- **Limit.** A directory in which a loaded file was edited or removed is loaded whole as a new batch, and so is a renamed one.
 - **Tests.** `FileLoaderTest`, `ResumePlannerTest`.

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -15,9 +16,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The batch id of a directory, {@code NAME@FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records
- * enough to resume a load without state on the client.
+ * The batch id of a directory, {@code NAME@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It
+ * records enough to resume a load without state on the client.
  *
+ * @param anchor a hash of the bytes of the largest file, which a directory retains when it is moved
+ *     or gains files; empty in an id of release 0.3.0
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
  * @param oidFingerprint the same with the OID of each table instead of its name. A renamed table
  *     keeps this hash, and a recreated one keeps {@code fingerprint}.
@@ -25,19 +28,25 @@ import java.util.regex.Pattern;
  * @param tables the ascending OIDs of the files' tables, as differences in base 36; or, if these
  *     are too long, an underscore and their hash
  */
-record DirectoryBatchId(String fingerprint, String oidFingerprint, String location, String tables) {
+record DirectoryBatchId(
+    String anchor, String fingerprint, String oidFingerprint, String location, String tables) {
   static final int FINGERPRINT_CHARS = 24;
+  static final int ANCHOR_CHARS = 8;
 
   private static final int HASH_CHARS = 12;
   private static final int MAX_ID_CHARS = 256;
-  private static final int MAX_TABLES_CHARS = 180;
+  private static final int MAX_TABLES_CHARS = 171;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "@(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
-              .formatted(FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
+          "@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+              .formatted(ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
   static DirectoryBatchId createId(
-      String fingerprint, String oidFingerprint, String path, Collection<Integer> tableOids) {
+      String anchor,
+      String fingerprint,
+      String oidFingerprint,
+      String path,
+      Collection<Integer> tableOids) {
     StringJoiner differences = new StringJoiner("_");
     int previousOid = 0;
     for (int oid : new TreeSet<>(tableOids)) {
@@ -46,6 +55,7 @@ record DirectoryBatchId(String fingerprint, String oidFingerprint, String locati
     }
     String tables = differences.toString();
     return new DirectoryBatchId(
+        anchor,
         fingerprint,
         oidFingerprint,
         hashText(path),
@@ -56,13 +66,25 @@ record DirectoryBatchId(String fingerprint, String oidFingerprint, String locati
     Matcher parts = FORMAT.matcher(text);
     return parts.find()
         ? Optional.of(
-            new DirectoryBatchId(parts.group(1), parts.group(2), parts.group(3), parts.group(4)))
+            new DirectoryBatchId(
+                Objects.requireNonNullElse(parts.group(1), ""),
+                parts.group(2),
+                parts.group(3),
+                parts.group(4),
+                parts.group(5)))
         : Optional.empty();
+  }
+
+  DirectoryBatchId withLocation(String otherLocation) {
+    return new DirectoryBatchId(anchor, fingerprint, oidFingerprint, otherLocation, tables);
   }
 
   /** {@code name} is only for people, and is shortened to fit. */
   String formatId(String name) {
-    String suffix = "@" + String.join("_", fingerprint, oidFingerprint, location, tables);
+    String suffix =
+        "@"
+            + (anchor.isEmpty() ? "" : anchor + "-")
+            + String.join("_", fingerprint, oidFingerprint, location, tables);
     return Ascii.truncate(name, MAX_ID_CHARS - suffix.length(), "") + suffix;
   }
 
@@ -88,7 +110,7 @@ record DirectoryBatchId(String fingerprint, String oidFingerprint, String locati
     return Optional.of(oids);
   }
 
-  private static String hashText(String text) {
+  static String hashText(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, HASH_CHARS);
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
@@ -16,6 +17,8 @@ import com.google.common.io.MoreFiles;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +68,10 @@ final class ResumePlanner {
   /** With its separator, the hash fits the shortest name that an id retains. */
   private static final int PARTITION_HASH_CHARS = 11;
 
-  /** Precedes the name in the id of a directory whose path supplies column values. */
+  /**
+   * Precedes the name in the id of a directory whose path supplies column values. The first digit
+   * is their number modulo 16, and the others are their hash.
+   */
   private static final Pattern PARTITION_PREFIX =
       Pattern.compile(
           "(?:\\d+%s)?(\\p{XDigit}{%d}#)".formatted(VERSION_MARK, PARTITION_HASH_CHARS));
@@ -75,6 +81,14 @@ final class ResumePlanner {
       String name = getPartitionPrefix() + directoryName;
       String versionPrefix = text.substring(0, text.indexOf(VERSION_MARK) + 1);
       return text.equals(id.formatId(name)) || text.equals(id.formatId(versionPrefix + name));
+    }
+
+    /** Hashes of different numbers of values do not tell whether the paths supplied the same. */
+    boolean mayHavePartitionValues(String otherPrefix) {
+      String prefix = getPartitionPrefix();
+      return prefix.isEmpty()
+          || prefix.equals(otherPrefix)
+          || !otherPrefix.startsWith(prefix.substring(0, 1));
     }
 
     String getPartitionPrefix() {
@@ -102,6 +116,11 @@ final class ResumePlanner {
   private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
+
+  private final SetMultimap<String, CommittedId> idsByAnchor = LinkedHashMultimap.create();
+
+  /** Those of this command's directories. */
+  private final Set<String> locations = new HashSet<>();
 
   /** In the order of their commits. */
   private final SetMultimap<String, CommittedId> idsByLocation = LinkedHashMultimap.create();
@@ -178,17 +197,14 @@ final class ResumePlanner {
     Plan plan =
         upsert && location.equals(id.location()) && isReverted(batch, id, relevantIds)
             ? new Plan(id.formatId(lastKnownVersion + VERSION_MARK + directory.formatName()), batch)
-            : planTables(
-                directory,
-                new DirectoryBatchId(id.fingerprint(), id.oidFingerprint(), location, id.tables()),
-                relevantIds);
+            : planTables(directory, id.withLocation(location), relevantIds);
     if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
       return plan;
     }
     boolean isUnchanged =
         relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
     Set<BatchFiles.TableFile> loadedFiles =
-        upsert || isUnchanged ? Set.of() : findLoadedFiles(batch, id);
+        upsert || isUnchanged ? Set.of() : findLoadedFiles(directory);
     if (duplicateAction == null && !loadedFiles.isEmpty()) {
       throw createAdditionError(batch, loadedFiles.size());
     }
@@ -230,7 +246,7 @@ final class ResumePlanner {
 
   /**
    * Returns the matching ids of the directory's location, or else those of its partition values, or
-   * else those that record no partition values.
+   * else those that record another number of partition values.
    */
   private List<CommittedId> selectRelevantIds(Directory directory) {
     DirectoryBatchId id = directory.id().get();
@@ -238,7 +254,7 @@ final class ResumePlanner {
     return Stream.<Predicate<CommittedId>>of(
             committed -> committed.id().location().equals(id.location()),
             committed -> committed.getPartitionPrefix().equals(directory.partitionPrefix().get()),
-            committed -> committed.getPartitionPrefix().isEmpty())
+            committed -> committed.mayHavePartitionValues(directory.partitionPrefix().get()))
         .map(filter -> matchingIds.stream().filter(filter).toList())
         .filter(ids -> !ids.isEmpty())
         .findFirst()
@@ -277,25 +293,18 @@ final class ResumePlanner {
    *
    * @throws SqlException if it cannot be determined which files were added
    */
-  private Set<BatchFiles.TableFile> findLoadedFiles(BatchFiles batch, DirectoryBatchId id) {
-    List<DirectoryBatchId> loadedIds =
-        listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
-    if (loadedIds.isEmpty()) {
-      return Set.of();
-    }
-    SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
-    // After a table is recreated, the loaded files match only by the names of their tables.
-    boolean isReplaced =
-        result.isComplete()
-            && result.subsets().isEmpty()
-            && findSubsets(batch, loadedIds, DirectoryBatchId::fingerprint).subsets().isEmpty();
-    if (!isReplaced && !result.subsets().containsKey(loadedIds.getLast().oidFingerprint())) {
-      throw createUnknownChangeError(batch);
-    }
+  private Set<BatchFiles.TableFile> findLoadedFiles(Directory directory) {
+    BatchFiles batch = directory.batch();
+    DirectoryBatchId id = directory.id().get();
+    Set<String> anchors =
+        batch.files().stream().map(this::getAnchor).collect(toCollection(HashSet::new));
+    anchors.add("");
+    List<Set<BatchFiles.TableFile>> subsets = new ArrayList<>(findOwnSubsets(batch, id, anchors));
+    subsets.addAll(findMovedSubsets(directory, anchors));
     // Subsets may differ in their choice among identical files, so each content counts as often as
     // in the subset that has it most.
     Map<List<Object>, List<BatchFiles.TableFile>> filesByContent = new HashMap<>();
-    for (Set<BatchFiles.TableFile> subset : result.subsets().values()) {
+    for (Set<BatchFiles.TableFile> subset : subsets) {
       subset.stream()
           .collect(
               groupingBy(
@@ -308,6 +317,63 @@ final class ResumePlanner {
                       content, files, BinaryOperator.maxBy(Comparator.comparingInt(List::size))));
     }
     return filesByContent.values().stream().flatMap(List::stream).collect(toSet());
+  }
+
+  /** Returns the files of each earlier load from the directory's own path that it contains. */
+  private Collection<Set<BatchFiles.TableFile>> findOwnSubsets(
+      BatchFiles batch, DirectoryBatchId id, Set<String> anchors) {
+    List<DirectoryBatchId> loadedIds =
+        listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
+    if (loadedIds.stream().map(DirectoryBatchId::anchor).noneMatch(anchors::contains)) {
+      return List.of();
+    }
+    SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
+    boolean isReplaced = result.subsets().isEmpty() && isConclusive(result, batch, loadedIds);
+    if (!isReplaced && !result.subsets().containsKey(loadedIds.getLast().oidFingerprint())) {
+      throw createUnknownChangeError(batch);
+    }
+    return result.subsets().values();
+  }
+
+  /** As {@link #findOwnSubsets}, for loads under its name from paths outside this command. */
+  private Collection<Set<BatchFiles.TableFile>> findMovedSubsets(
+      Directory directory, Set<String> anchors) {
+    BatchFiles batch = directory.batch();
+    List<DirectoryBatchId> loadedIds =
+        anchors.stream()
+            .flatMap(anchor -> idsByAnchor.get(anchor).stream())
+            .filter(
+                committed ->
+                    !locations.contains(committed.id().location())
+                        && committed.hasName(batch.name())
+                        && sharesTable(committed.id(), directory.id().get())
+                        && committed.mayHavePartitionValues(directory.partitionPrefix().get()))
+            .map(CommittedId::id)
+            .toList();
+    if (loadedIds.isEmpty()) {
+      return List.of();
+    }
+    SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
+    // An id without an anchor shares only its name, as unrelated directories often do.
+    List<DirectoryBatchId> unmatchedIds =
+        loadedIds.stream()
+            .filter(
+                id -> !id.anchor().isEmpty() && !result.subsets().containsKey(id.oidFingerprint()))
+            .toList();
+    if (!unmatchedIds.isEmpty() && !isConclusive(result, batch, unmatchedIds)) {
+      throw createUnknownChangeError(batch);
+    }
+    return result.subsets().values();
+  }
+
+  /**
+   * Returns whether no subset of the files belongs to {@code unmatchedIds}. After a table is
+   * recreated, the loaded files match only by the names of their tables.
+   */
+  private boolean isConclusive(
+      SubsetSearch.Result result, BatchFiles batch, List<DirectoryBatchId> unmatchedIds) {
+    return result.isComplete()
+        && findSubsets(batch, unmatchedIds, DirectoryBatchId::fingerprint).subsets().isEmpty();
   }
 
   private SubsetSearch.Result findSubsets(
@@ -374,6 +440,7 @@ final class ResumePlanner {
   private void addCommittedId(String text) {
     Optional<DirectoryBatchId> id = DirectoryBatchId.parseId(text);
     if (id.isPresent()) {
+      idsByAnchor.put(id.get().anchor(), new CommittedId(text, id.get()));
       idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));
@@ -387,20 +454,34 @@ final class ResumePlanner {
             Suppliers.memoize(() -> computeId(batch)),
             Suppliers.memoize(() -> computePartitionPrefix(batch)));
     directories.put(batch, directory);
+    locations.add(DirectoryBatchId.hashText(getRawPath(batch)));
     return directory;
   }
 
   /** Returns an empty string if no path supplies a value. */
   private String computePartitionPrefix(BatchFiles batch) {
-    Hasher hasher = Hashing.sha256().newHasher();
-    boolean hasValue = false;
-    for (BatchFiles.TableFile file : batch.files()) {
-      for (String value : pathValueReader.apply(file)) {
-        hasher.putString(value == null ? "\0" : "=" + value + '\0', UTF_8);
-        hasValue = true;
-      }
+    // Distinct lists, so that a further file of the same table leaves the prefix unchanged.
+    List<String> values =
+        batch.files().stream()
+            .map(pathValueReader)
+            .distinct()
+            .sorted(Comparator.comparing(List::toString))
+            .flatMap(List::stream)
+            .map(value -> value == null ? "" : "=" + value)
+            .toList();
+    if (values.isEmpty()) {
+      return "";
     }
-    return hasValue ? formatHash(hasher).substring(0, PARTITION_HASH_CHARS) + '#' : "";
+    String hash = DirectoryBatchId.hashText(String.join("\0", values));
+    return "%x%s#".formatted(values.size() % 16, hash.substring(0, PARTITION_HASH_CHARS - 1));
+  }
+
+  private String getAnchor(BatchFiles.TableFile file) {
+    return requireNonNull(contentHashes.get(file)).substring(0, DirectoryBatchId.ANCHOR_CHARS);
+  }
+
+  private static String getRawPath(BatchFiles batch) {
+    return requireNonNull(batch.directory()).toUri().getRawPath();
   }
 
   private DirectoryBatchId computeId(BatchFiles batch) {
@@ -420,9 +501,14 @@ final class ResumePlanner {
                     .putInt(catalog.getTable(file).id())
                     .putString(requireNonNull(contentHashes.get(file)), UTF_8));
     return DirectoryBatchId.createId(
+        getAnchor(
+            Collections.max(
+                batch.files(),
+                Comparator.comparingLong(BatchFiles.TableFile::byteCount)
+                    .thenComparing(this::getAnchor))),
         formatHash(nameHasher),
         formatHash(oidHasher),
-        requireNonNull(batch.directory()).toUri().getRawPath(),
+        getRawPath(batch),
         batch.files().stream().map(file -> catalog.getTable(file).id()).toList());
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ResumePlannerTest {
   @TempDir Path directory;
 
+  @TempDir Path rootDirectory;
   private final Map<String, Long> versionsByBatchId = new HashMap<>();
 
   @Test
@@ -143,6 +144,95 @@ class ResumePlannerTest {
     Files.writeString(directory.resolve("notes.2.csv"), "note\nz\n");
 
     assertThatThrownBy(() -> planTwoTables(3)).hasMessageContaining("unknown which");
+  }
+
+  @Test
+  void findsAddedFilesAfterEachMove() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 2);
+    commitDirectory(null);
+    moveDirectory("second");
+    writeFiles(2, 4);
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("2 of its 4 files");
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("2.csv", "3.csv");
+    moveDirectory("first");
+    writeFiles(4, 5);
+
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("4.csv");
+  }
+
+  @Test
+  void stopsAtAMovedDirectoryWithTooManyFilesToSearch() throws IOException {
+    selectDirectory("first");
+    writeFiles(20, 40);
+    commitDirectory(null);
+    selectDirectory("second");
+    writeFiles(10, 50);
+
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("unknown which");
+  }
+
+  @Test
+  void loadsOtherFilesUnderALoadedName() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 30);
+    commitDirectory(null);
+    moveDirectory("archive");
+
+    selectDirectory("first");
+    writeFiles(30, 60);
+    assertThat(commitDirectory(null)).hasSize(30);
+    selectDirectory("second");
+    writeFiles(60, 90);
+    assertThat(commitDirectory(null)).hasSize(30);
+  }
+
+  @Test
+  void stopsAtAMovedDirectoryWhoseTableGainedAPartitionColumn() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 1);
+    commitDirectory(null, "east");
+    moveDirectory("second");
+
+    assertThatThrownBy(() -> commitDirectory(null, "2024", "east"))
+        .hasMessageContaining("partition values");
+    assertThat(commitDirectory(DuplicateAction.SKIP, "2024", "east")).isEmpty();
+    writeFiles(1, 2);
+    assertThat(commitDirectory(DuplicateAction.SKIP, "2024", "east")).containsExactly("1.csv");
+  }
+
+  @Test
+  void loadsAllFilesOfAnotherPartition() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 1);
+    commitDirectory(null, "east");
+    selectDirectory("second");
+    writeFiles(0, 2);
+
+    assertThat(commitDirectory(null, "west")).containsExactly("0.csv", "1.csv");
+  }
+
+  @Test
+  void recognizesAnIdWithoutAnAnchor() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 1);
+    commitDirectory(null);
+    String batchId = versionsByBatchId.keySet().iterator().next();
+    versionsByBatchId.put(batchId.replaceFirst("@\\w+-", "@"), versionsByBatchId.remove(batchId));
+
+    assertThat(commitDirectory(null)).isEmpty();
+    moveDirectory("second");
+    writeFiles(1, 2);
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("1.csv");
+  }
+
+  private void selectDirectory(String parentName) throws IOException {
+    directory = Files.createDirectories(rootDirectory.resolve(parentName).resolve("day"));
+  }
+
+  private void moveDirectory(String parentName) throws IOException {
+    directory = Files.move(directory.getParent(), rootDirectory.resolve(parentName)).resolve("day");
   }
 
   private ResumePlanner.Plan planTwoTables(int tagsTableId) throws IOException {
