@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.Checkpoints;
+import dev.cohash.common.analysis.PartitionPruner;
+import dev.cohash.common.analysis.PropertyDeriver;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
@@ -37,6 +40,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.PartitionSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -73,6 +77,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
 
   private final EventLoop eventLoop;
   private final Executor decoder;
+  private final Catalog catalog;
   private final Manifest manifest;
   private final Demand demand;
   private final QueryRounds rounds;
@@ -82,8 +87,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private final ExecutionContext context;
 
   DispatchedQuery(
-      Manifest manifest, Demand demand, EventLoop eventLoop, Executor decoder, QueryRounds rounds) {
-    this.manifest = manifest;
+      ClusterState state,
+      Demand demand,
+      EventLoop eventLoop,
+      Executor decoder,
+      QueryRounds rounds) {
+    catalog = state.catalog();
+    manifest = state.manifest();
     this.demand = demand;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
@@ -154,11 +164,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     boolean isReplicatedOnly = !readsPartitions(round.fragment().plan());
     QueryRounds.TaskFactory tasks =
         createTaskFactory(round.fragment(), round.encodedFragment(), isReplicatedOnly);
+    PartitionSet prunable = findPrunable(round.fragment());
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     eventLoop.execute(
         () ->
             rounds.addRound(
-                tasks, isReplicatedOnly, round.deadlineNanos(), earlierResults, outcome));
+                tasks, isReplicatedOnly, prunable, round.deadlineNanos(), earlierResults, outcome));
     return outcome.thenApplyAsync(
         finished ->
             decodeOutcome(
@@ -167,6 +178,16 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                 isReplicatedOnly,
                 replaced),
         decoder);
+  }
+
+  private PartitionSet findPrunable(Fragment fragment) {
+    int partitionCount = manifest.partitions().size();
+    BitSet relevant =
+        new PartitionPruner(new PropertyDeriver(catalog, manifest), partitionCount)
+            .findRelevantPartitions(fragment.plan());
+    // One partition must run, since an aggregate without keys has a row for an empty input.
+    return PartitionSet.createRange(partitionCount)
+        .minus(relevant.isEmpty() ? PartitionSet.fromIndexes(0) : PartitionSet.fromBits(relevant));
   }
 
   private QueryRounds.TaskFactory createTaskFactory(
@@ -222,7 +243,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     }
     return new FragmentResult(
         layout == null ? rows : List.of(),
-        outcome.results().stream().flatMap(result -> result.listAllUnits().stream()).toList(),
+        outcome.listUnits(),
         collectMissing(outcome),
         usage.executionCount(),
         usage.hedgeCount(),
@@ -309,6 +330,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     Map<MissingReason, PartitionSet> missing = new HashMap<>(outcome.missing());
     missing.merge(MissingReason.LATE, late, PartitionSet::plus);
     missing.merge(MissingReason.CUT_OFF, cutOff, PartitionSet::plus);
+    missing.replaceAll((_, partitions) -> partitions.minus(outcome.pruned()));
     missing.values().removeIf(PartitionSet::isEmpty);
     Map<MissingReason, BitSet> missingBits = new EnumMap<>(MissingReason.class);
     missing.forEach((reason, partitions) -> missingBits.put(reason, partitions.toBits()));

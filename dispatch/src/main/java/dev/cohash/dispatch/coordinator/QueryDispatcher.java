@@ -68,7 +68,7 @@ public final class QueryDispatcher {
           SqlState.CANNOT_CONNECT_NOW, "the cluster is waiting for its initial data nodes");
     }
     return new DispatchedQuery(
-        state.manifest(),
+        state,
         demand,
         requester.getTransport().getEventLoop(),
         decoder,

@@ -95,10 +95,15 @@ final class QueryRounds implements AdmissionController.Query {
     waitListener = listener;
   }
 
-  /** The round requests only the partitions that {@code earlierResults} lack. */
+  /**
+   * The round requests only the partitions that {@code earlierResults} lack.
+   *
+   * @param prunable the partitions that provably have no rows of the fragment
+   */
   void addRound(
       TaskFactory taskFactory,
       boolean isReplicatedOnly,
+      PartitionSet prunable,
       long deadlineNanos,
       List<PartialResult> earlierResults,
       CompletableFuture<Outcome> future) {
@@ -107,7 +112,8 @@ final class QueryRounds implements AdmissionController.Query {
       return;
     }
     long endNanos = deadlineNanos + Math.min(0, demand.budget().deadlineNanos() - deadlineNanos);
-    Round round = new Round(taskFactory, isReplicatedOnly, endNanos, earlierResults, future);
+    Round round =
+        new Round(taskFactory, isReplicatedOnly, prunable, endNanos, earlierResults, future);
     rounds.add(round);
     round.scheduleCheck(endNanos);
     round.startIfAdmitted();
@@ -201,6 +207,7 @@ final class QueryRounds implements AdmissionController.Query {
   private final class Round {
     private final TaskFactory taskFactory;
     private final boolean isReplicatedOnly;
+    private final PartitionSet prunable;
     private final long endNanos;
     private final List<PartialResult> earlierResults;
     private final CompletableFuture<Outcome> future;
@@ -210,11 +217,13 @@ final class QueryRounds implements AdmissionController.Query {
     Round(
         TaskFactory taskFactory,
         boolean isReplicatedOnly,
+        PartitionSet prunable,
         long endNanos,
         List<PartialResult> earlierResults,
         CompletableFuture<Outcome> future) {
       this.taskFactory = taskFactory;
       this.isReplicatedOnly = isReplicatedOnly;
+      this.prunable = prunable;
       this.endNanos = endNanos;
       this.earlierResults = earlierResults;
       this.future = future;
@@ -234,7 +243,14 @@ final class QueryRounds implements AdmissionController.Query {
         long deadlineNanos = demand.requiresExact() ? getLatestEndNanos() : endNanos;
         TreeDispatch tree =
             new TreeDispatch(
-                context, sample, task, deadlineNanos, demand, earlierResults, this::checkRound);
+                context,
+                sample,
+                selectPruned(sample),
+                task,
+                deadlineNanos,
+                demand,
+                earlierResults,
+                this::checkRound);
         if (leases == null) {
           leases = new ResultLeases(context, queryId);
         }
@@ -251,6 +267,14 @@ final class QueryRounds implements AdmissionController.Query {
       return dispatch == null
           ? demand.requiresExact()
           : dispatch instanceof TreeDispatch tree && tree.isWaiting();
+    }
+
+    /** Prunes unless the user asked for a random sample, or more remain than were admitted. */
+    private PartitionSet selectPruned(PlannedSample admitted) {
+      boolean isRandomSample = demand.maxFraction() < 1 && !allowsExtraPartitions;
+      return isRandomSample || partitionCount - prunable.getCount() > admitted.getSize()
+          ? PartitionSet.EMPTY
+          : prunable;
     }
 
     private Task createTask(double sampleShare) {

@@ -40,6 +40,7 @@ final class TreeDispatch implements Dispatch {
 
   private final QueryContext query;
   private final PlannedSample sample;
+  private final PrunedRequest pruning;
   private final FailureDetector detector;
   private final AttemptGroup group;
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
@@ -67,6 +68,7 @@ final class TreeDispatch implements Dispatch {
   TreeDispatch(
       QueryContext query,
       PlannedSample sample,
+      PartitionSet pruned,
       Task task,
       long deadlineNanos,
       Demand demand,
@@ -74,6 +76,7 @@ final class TreeDispatch implements Dispatch {
       Runnable listener) {
     this.query = query;
     this.sample = sample;
+    pruning = new PrunedRequest(pruned, query.getPartitionCount(), demand.requiresExact());
     fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
     requiresExact = demand.requiresExact();
@@ -115,7 +118,7 @@ final class TreeDispatch implements Dispatch {
   @Override
   public boolean isFinished() {
     PartitionSet awaited = getAwaited();
-    if (awaited.isEmpty()) {
+    if (awaited.isEmpty() || pruning.isComplete(group.getResults())) {
       return true;
     }
     if (requiresExact || getIncludedCount() < minIncludedCount) {
@@ -193,7 +196,8 @@ final class TreeDispatch implements Dispatch {
         included,
         missing,
         usage,
-        hasHeldResults ? new MergeLayout(query.topology(), results) : null);
+        hasHeldResults ? new MergeLayout(query.topology(), results) : null,
+        pruning.getCountedPartitions(results));
   }
 
   private int getIncludedCount() {
@@ -379,14 +383,21 @@ final class TreeDispatch implements Dispatch {
   /** Replaces missing partitions in the sample; returns whether it has new ones to request. */
   private boolean requestSample() {
     PartitionSet missing = unavailable.getPartitions();
-    if (query.getTimeNanos() - budget.getStallDeadlineNanos() > 0) {
+    boolean isOverdue = query.getTimeNanos() - budget.getStallDeadlineNanos() > 0;
+    if (isOverdue) {
       missing = missing.plus(getStalled());
     }
     sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
-    if (requested.equals(sample.getPartitions())) {
+    PartitionSet selected =
+        pruning.selectPartitions(
+            sample.getPartitions(),
+            group.getResults(),
+            unavailable.getPartitions().plus(group.getIncluded()),
+            isOverdue);
+    if (requested.equals(selected)) {
       return false;
     }
-    requested = sample.getPartitions();
+    requested = selected;
     group.setRequired(requested);
     return true;
   }

@@ -4,6 +4,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 
 import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.analysis.PartitionPruner;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Catalog;
@@ -94,6 +95,12 @@ public final class RowSource {
 
   public PlanProperties getProperties() {
     return rowCounts.properties().getProperties(plan);
+  }
+
+  /** Returns the number of named root keys in each partition, unless the plan names none. */
+  public Optional<int[]> countNamedKeys() {
+    return new PartitionPruner(rowCounts.properties(), catalog.partitionCount())
+        .countNamedKeys(plan);
   }
 
   /** Returns the properties of the rows that satisfy {@code predicate}. */

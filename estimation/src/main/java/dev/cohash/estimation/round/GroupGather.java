@@ -29,7 +29,6 @@ import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Extent;
-import dev.cohash.estimation.manifest.NamedPartitions;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.AggregateDecomposition;
@@ -423,7 +422,7 @@ public final class GroupGather implements GatherTask {
     if (source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Confined) {
       return "complete in one partition";
     }
-    if (NamedPartitions.countNamedKeys(source).isPresent()) {
+    if (source.countNamedKeys().isPresent()) {
       return "not scaled, since the filter names root keys; hard bounds from the manifest";
     }
     return switch (call.function()) {
@@ -508,7 +507,7 @@ public final class GroupGather implements GatherTask {
       return Optional.empty();
     }
     return source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
-            && NamedPartitions.countNamedKeys(source).isEmpty()
+            && source.countNamedKeys().isEmpty()
         ? Optional.of(source.getRange(argument, summary))
         : Optional.empty();
   }

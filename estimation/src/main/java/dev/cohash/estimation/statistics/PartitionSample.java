@@ -11,7 +11,6 @@ import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.ManifestProfile;
-import dev.cohash.estimation.manifest.NamedPartitions;
 import dev.cohash.estimation.manifest.PartitionRanking;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
@@ -57,7 +56,7 @@ public final class PartitionSample {
     this.outliers = outliers;
     units = result.units();
     bucketCounts = result.getBucketCounts(source.getManifest().partitions().size());
-    namedKeyCounts = NamedPartitions.countNamedKeys(source).orElse(null);
+    namedKeyCounts = source.countNamedKeys().orElse(null);
     for (int partition = 0; partition < bucketCounts.length; partition++) {
       boolean isRelevant = namedKeyCounts == null || namedKeyCounts[partition] > 0;
       missing.set(partition, isRelevant && bucketCounts[partition] < Buckets.COUNT);
