@@ -99,3 +99,13 @@ product shows fewer estimates. `SmallestSampleTest` requires a distinct count on
 One commit restored the case of a decommissioned node that returns with a later version. Another added the assertion that `ACCEPT METADATA` fails while that
 node is down, although its rule exempts a decommissioned node on purpose. The merged test therefore failed. That assertion now applies only to a member.
 The assertions of 095798ba are unchanged in both cases.
+
+## Exchange tests after the change to slices
+
+A block now holds about seven times as many rows, and no step but spilling leaves the event loop. Four tests failed because their fault no longer occurred inside a
+stream, so the range was complete, with the right rows. Their assertions are unchanged.
+
+| Test | Before | Now |
+|---|---|---|
+| `ExchangeSimulationTest.lostNodeCostsARerunOfTheRangesThatItRelays` | The fault came after 10 ms, which is now after the exchange has ended. | It comes with the first message of the node on the second hop. A first attempt, after two blocks of the first hop, was too early: a restart then loses nothing. |
+| Three cases of `IncompleteRangeTest` | A unit had 512 rows, which no longer fill the blocks of a stream. | It has 5,120, which fill about as many blocks as before. |

@@ -5,12 +5,19 @@ import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.column.BufferMemory;
+import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.operator.ChunkReader;
 import dev.cohash.engine.rewrite.ColumnPruner;
+import dev.cohash.engine.slice.EncodedRows;
+import dev.cohash.engine.spill.PlanOpener;
+import dev.cohash.engine.spill.SpillScope;
+import dev.cohash.engine.spill.SpillingExecution;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.spill.SpillSpace;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 
 /** Executes plans. A failure of the query is a {@code SqlException}. */
 public final class Engine {
@@ -40,21 +47,54 @@ public final class Engine {
    */
   public static PreparedFragment prepareFragment(
       OptimizedFragment fragment, PartitionSnapshot replicated, ExecutionContext context) {
-    return prepareFragment(fragment, List.of(), replicated, context);
+    return new PreparedFragment(
+        fragment.decodePlan(),
+        new SharedState(
+            fragment.tablesById(), decodeInputs(fragment, context), replicated, context));
   }
 
-  /** The same for a plan whose inputs are those of {@code fragment}, and then {@code ranges}. */
-  public static PreparedFragment prepareFragment(
+  /**
+   * Executes a fragment whose own inputs are followed by {@code ranges}. Its operators spill to
+   * {@code spillSpace} if they exceed their share of the memory.
+   *
+   * @return the number of rows that {@code consumer} received
+   */
+  public static long streamRanges(
       OptimizedFragment fragment,
-      List<Batch> ranges,
+      List<EncodedRows> ranges,
       PartitionSnapshot replicated,
-      ExecutionContext context) {
+      ExecutionContext context,
+      SpillSpace spillSpace,
+      ChunkConsumer consumer) {
+    List<Batch> inputs = decodeInputs(fragment, context);
+    PlanOpener opener =
+        (plan, memory, streams) -> {
+          ExecutionContext planContext =
+              ExecutionContext.createSerial(context.cancellation(), memory);
+          return new SharedState(fragment.tablesById(), inputs, streams, replicated, planContext)
+              .openPlan(plan);
+        };
+    try (SpillScope scope = new SpillScope(context.cancellation(), context.memory(), spillSpace)) {
+      Supplier<Long> execution =
+          () -> {
+            ChunkReader reader =
+                SpillingExecution.openExecution(
+                    fragment.decodePlan(), inputs.size(), ranges, opener, scope);
+            long rowCount = 0;
+            for (Batch chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+              consumer.consumeChunk(chunk.columns()::get, chunk.rowCount());
+              rowCount += chunk.rowCount();
+            }
+            return rowCount;
+          };
+      return scope.getLimits().runWithCheckpoints(execution);
+    }
+  }
+
+  private static List<Batch> decodeInputs(OptimizedFragment fragment, ExecutionContext context) {
     new ExecutionLimits(context.cancellation(), context.memory())
         .reserveBytes(fragment.inputs().stream().mapToLong(Batch::getDecodedByteCount).sum());
-    List<Batch> inputs =
-        Stream.concat(fragment.inputs().stream().map(Batch::fromBytes), ranges.stream()).toList();
-    return new PreparedFragment(
-        fragment.decodePlan(), new SharedState(fragment.tablesById(), inputs, replicated, context));
+    return fragment.inputs().stream().map(Batch::fromBytes).toList();
   }
 
   /** Combines partial results of disjoint sets of units into one, in the smaller of their forms. */

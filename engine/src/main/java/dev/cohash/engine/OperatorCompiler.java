@@ -27,6 +27,7 @@ import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.PartitionCursor;
 import dev.cohash.engine.operator.PartitionLoopOperator;
 import dev.cohash.engine.operator.ProjectOperator;
+import dev.cohash.engine.operator.ReaderOperator;
 import dev.cohash.engine.operator.UnionOperator;
 import dev.cohash.engine.operator.Unit;
 import dev.cohash.engine.operator.UnitSequence;
@@ -105,6 +106,9 @@ final class OperatorCompiler {
       case PlanNode.Filter _, PlanNode.Project _, PlanNode.Join _ ->
           compileStreaming(node, compilePlan(node.getInputs().getFirst()));
       case PlanNode.Values values -> createBatchOperator(node, values::rows);
+      case PlanNode.Input input when shared.isStreamed(input) ->
+          new ReaderOperator(
+              Layouts.getTypes(input.outputs()), () -> shared.openStream(input.inputIndex()));
       case PlanNode.Input input ->
           createBatchOperator(node, () -> shared.getInput(input.inputIndex()));
       case PlanNode.Aggregate aggregate -> compileAggregate(aggregate);

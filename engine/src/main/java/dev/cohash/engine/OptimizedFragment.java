@@ -104,7 +104,7 @@ public record OptimizedFragment(
     return WireCodec.decodeValue(mergeFragment, Fragment.class);
   }
 
-  PlanNode decodePlan() {
+  public PlanNode decodePlan() {
     return WireCodec.decodeValue(plan, PlanNode.class);
   }
 }

@@ -10,12 +10,15 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.column.BufferMemory;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.join.JoinTable;
 import dev.cohash.engine.join.PrimaryKeyLookup;
 import dev.cohash.engine.operator.BatchOperator;
+import dev.cohash.engine.operator.ChunkReader;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import dev.cohash.engine.operator.UnitSequence;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -38,6 +42,7 @@ import java.util.function.Supplier;
 final class SharedState {
   private final Map<Integer, Table> tablesById;
   private final List<Batch> inputs;
+  private final IntFunction<ChunkReader> streams;
   private final PartitionSnapshot replicated;
   private final ExecutionContext context;
   private final ExecutionLimits limits;
@@ -53,6 +58,17 @@ final class SharedState {
       List<Batch> inputs,
       PartitionSnapshot replicated,
       ExecutionContext context) {
+    this(tablesById, inputs, List.<ChunkReader>of()::get, replicated, context);
+  }
+
+  /** {@code streams} opens the inputs whose indexes follow those of {@code inputs}. */
+  SharedState(
+      Map<Integer, Table> tablesById,
+      List<Batch> inputs,
+      IntFunction<ChunkReader> streams,
+      PartitionSnapshot replicated,
+      ExecutionContext context) {
+    this.streams = streams;
     this.tablesById = tablesById;
     this.inputs = inputs;
     this.replicated = replicated;
@@ -70,6 +86,14 @@ final class SharedState {
 
   Batch getInput(int inputIndex) {
     return inputs.get(inputIndex);
+  }
+
+  boolean isStreamed(PlanNode.Input input) {
+    return input.inputIndex() >= inputs.size();
+  }
+
+  ChunkReader openStream(int inputIndex) {
+    return streams.apply(inputIndex);
   }
 
   PartitionSnapshot getReplicatedPartition() {
@@ -130,6 +154,25 @@ final class SharedState {
     return batches.computeIfAbsent(plan, _ -> Suppliers.memoize(() -> computeRows(plan))).get();
   }
 
+  /** Returns a reader of the rows of a plan that reads no partition. */
+  ChunkReader openPlan(PlanNode plan) {
+    List<DataType> types = Layouts.getTypes(plan.getOutputs());
+    BufferMemory buffers = new BufferMemory(limits);
+    Operator root =
+        buffers.runExecution(
+            () -> {
+              Operator operator = compileInvariantPlan(plan);
+              operator.openCursor();
+              return operator;
+            });
+    Supplier<Optional<Batch>> nextChunk =
+        () -> {
+          int rowCount = root.nextChunk();
+          return rowCount == 0 ? Optional.empty() : Optional.of(root.toBatch(types, rowCount));
+        };
+    return () -> buffers.runExecution(nextChunk).orElse(null);
+  }
+
   private Optional<PrimaryKeyLookup.Target> createLookupTarget(
       PlanNode.Join join, PlanNode.Scan scan) {
     Table table = getTable(scan.tableId());
@@ -165,7 +208,9 @@ final class SharedState {
     PlanNode right = new BuildFilters(this).filterRightInput(join);
     table.buildTable(
         compileInvariantPlan(right),
-        right instanceof PlanNode.Input input ? getInput(input.inputIndex()) : null);
+        right instanceof PlanNode.Input input && !isStreamed(input)
+            ? getInput(input.inputIndex())
+            : null);
     table.enableNarrowColumns();
     return table;
   }

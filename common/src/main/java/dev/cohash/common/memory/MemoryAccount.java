@@ -34,6 +34,8 @@ public final class MemoryAccount implements AutoCloseable {
   private volatile boolean isClosed;
   private volatile long heldBytes;
 
+  private volatile boolean isSpillable;
+
   MemoryAccount(
       MemoryPool pool,
       @Nullable MemoryAccount parent,
@@ -49,6 +51,21 @@ public final class MemoryAccount implements AutoCloseable {
   /** Returns an empty account for a part of this one's work. It need not be closed by itself. */
   public MemoryAccount openChild() {
     return new MemoryAccount(pool, this, roleName, revocationListener);
+  }
+
+  /**
+   * Returns a child whose owner can spill. In it and its descendants, {@link #reserveBytes} throws
+   * {@link SpillRequiredException} long before the pool is full, so it causes no revocation.
+   */
+  public MemoryAccount openSpillableChild() {
+    MemoryAccount child = openChild();
+    child.isSpillable = true;
+    return child;
+  }
+
+  /** Makes a spillable account an ordinary one. */
+  public void disableSpilling() {
+    isSpillable = false;
   }
 
   public MemoryPool getPool() {
@@ -85,6 +102,7 @@ public final class MemoryAccount implements AutoCloseable {
    * @param checkpoint runs repeatedly while waiting, and throws to stop
    */
   public void reserveBytes(long byteCount, Runnable checkpoint) {
+    checkSpillableShare(byteCount);
     for (int pollCount = 1; !tryReserveBytes(byteCount); pollCount++) {
       if (byteCount > pool.getCapacityBytes() - root.heldBytes) {
         throw createLimitError(
@@ -173,6 +191,17 @@ public final class MemoryAccount implements AutoCloseable {
   /** Fails the owner at its next check, whatever it holds. */
   void revokeMemory() {
     OutOfMemoryHandler.runSharedAction(markRevoked());
+  }
+
+  private void checkSpillableShare(long addedBytes) {
+    for (MemoryAccount account = this; account != null; account = account.parent) {
+      long byteCount = account.isSpillable ? account.heldBytes + addedBytes : 0;
+      if (byteCount > pool.getMinSpillableBytes()
+          && (byteCount > pool.getMaxSpillableBytes()
+              || pool.getAvailableBytes() - addedBytes < pool.getMaxSpillableBytes())) {
+        throw new SpillRequiredException();
+      }
+    }
   }
 
   private boolean isOpen() {

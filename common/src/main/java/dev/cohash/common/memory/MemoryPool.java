@@ -56,6 +56,16 @@ public final class MemoryPool {
     return capacityBytes;
   }
 
+  /** Returns the bytes that a spillable account may hold even if the pool is short of memory. */
+  public long getMinSpillableBytes() {
+    return capacityBytes / 64;
+  }
+
+  /** Returns the most that one spillable account holds, which it also leaves free for others. */
+  public long getMaxSpillableBytes() {
+    return capacityBytes / 4;
+  }
+
   public long getAvailableBytes() {
     return capacityBytes - reservedBytes;
   }

@@ -1,9 +1,13 @@
 package dev.cohash.dispatch.exchange;
 
+import com.google.common.collect.Iterables;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.engine.slice.EncodedRows;
+import dev.cohash.engine.slice.SliceCursor;
 import dev.cohash.storage.spill.SpillFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -20,7 +24,9 @@ final class ExchangeConsumer {
   private final List<InboundStream> inputs;
   private final List<byte[]> retainedBlocks = new ArrayList<>();
   private final List<Long> rejectedTags = new ArrayList<>();
-  private CompletableFuture<RangeRows> result;
+  private CompletableFuture<EncodedRows> result;
+  private long rowCount;
+  private long byteCount;
   private long retainedBytes;
   private int finishedInputCount;
 
@@ -30,7 +36,12 @@ final class ExchangeConsumer {
     result = context.createFuture();
     inputs =
         IntStream.range(0, context.cellCount)
-            .mapToObj(index -> new InboundStream(context, block -> consumeBlock(index, block)))
+            .mapToObj(
+                index ->
+                    new InboundStream(
+                        context,
+                        context.settings.blockBytes(),
+                        block -> consumeBlock(index, block)))
             .toList();
     context.addFailureListener(this::discardRows);
   }
@@ -39,7 +50,7 @@ final class ExchangeConsumer {
     return inputs.get(cellIndex);
   }
 
-  CompletableFuture<RangeRows> getResult() {
+  CompletableFuture<EncodedRows> getResult() {
     return result;
   }
 
@@ -47,11 +58,15 @@ final class ExchangeConsumer {
     byte[] rows = block.rows();
     List<Long> tags = block.rejectedTags();
     CompletableFuture<?> stored =
-        rows == null ? CompletableFuture.completedFuture(null) : storeRows(rows);
+        rows.length == 0 ? CompletableFuture.completedFuture(null) : storeRows(rows);
     return tags == null ? stored : stored.thenRun(() -> finishInput(cellIndex, tags));
   }
 
   private CompletableFuture<?> storeRows(byte[] rows) {
+    byteCount += rows.length;
+    for (SliceCursor cursor = new SliceCursor(rows); cursor.nextSlice(); ) {
+      rowCount += cursor.getRowCount();
+    }
     MemoryPool pool = context.account.getPool();
     if (pool.getAvailableBytes() > pool.getCapacityBytes() * MIN_FREE_POOL_FRACTION
         && retainedBytes + rows.length <= context.settings.maxRetainedBytes()
@@ -73,12 +88,12 @@ final class ExchangeConsumer {
     rejectedTags.addAll(tags);
     if (++finishedInputCount == inputs.size()) {
       result.complete(
-          new RangeRows(
+          new EncodedRows(
               context.settings.types(),
-              context.tagColumns,
-              retainedBlocks,
-              spillFile,
-              rejectedTags));
+              Iterables.concat(List.copyOf(retainedBlocks), spillFile::readBlocks),
+              Set.copyOf(rejectedTags),
+              rowCount,
+              byteCount));
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
  * What the exchanges of a node use.
  *
  * @param addresses returns the address of a node id
- * @param workExecutor encodes, partitions and spills blocks, off the event loop
+ * @param workExecutor spills blocks, off the event loop
  * @param random must not repeat its values after a restart
  */
 public record ExchangeEnvironment(

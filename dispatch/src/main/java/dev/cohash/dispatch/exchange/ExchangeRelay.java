@@ -1,8 +1,9 @@
 package dev.cohash.dispatch.exchange;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.cohash.common.vector.Batch;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import dev.cohash.engine.slice.SliceCursor;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,38 +16,35 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the rows that the nodes of a cell have for some ranges, and streams them to their
+ * Merges the slices that the nodes of a cell have for some ranges, and streams them to their
  * consumers. Confined to the event loop.
  */
 final class ExchangeRelay {
-  private record PartitionedBlock(List<List<Slice>> slices, Map<Long, Long> rowCountsByTag) {}
 
   private final GenerationContext context;
   private final List<Generation.Route> routes;
   private final List<InboundStream> inputs;
   private final List<OutboundStream> outputs;
-  private final long sliceOverheadBytes;
+  private final RelayTable relayTable;
   private final Map<Long, Long> rowCountsByTag = new TreeMap<>();
   private final Map<Integer, CompletableFuture<?>> lastAppendsByInput = new HashMap<>();
   private @Nullable CompletableFuture<List<Integer>> commitResult;
 
-  ExchangeRelay(GenerationContext context, List<Generation.Route> routes) {
+  ExchangeRelay(GenerationContext context, RelayTable relayTable, List<Generation.Route> routes) {
+    this.relayTable = relayTable;
     this.context = context;
     this.routes = routes;
     inputs =
         IntStream.range(0, context.cell.size())
-            .mapToObj(index -> new InboundStream(context, block -> relayBlock(index, block)))
+            .mapToObj(
+                index ->
+                    new InboundStream(
+                        context, context.relayBlockBytes, block -> relayBlock(index, block)))
             .toList();
     outputs =
         routes.stream()
             .map(route -> new OutboundStream(context, route.consumerId(), route.rangeIndex()))
             .toList();
-    // A received block waits as a slice per output, with the unit id and the writer tag.
-    sliceOverheadBytes =
-        Slice.getOverheadBytes(context.settings.types().size() + 2)
-            * inputs.size()
-            * outputs.size();
-    context.reserveBytes(sliceOverheadBytes);
   }
 
   InboundStream getInput(int nodeIndex) {
@@ -65,7 +63,7 @@ final class ExchangeRelay {
                   lostRanges -> {
                     inputs.forEach(InboundStream::closeStream);
                     outputs.forEach(OutboundStream::closeStream);
-                    context.account.releaseBytes(sliceOverheadBytes);
+
                     result.complete(lostRanges);
                   }));
     }
@@ -77,41 +75,15 @@ final class ExchangeRelay {
       // A committed writer has no further rows, unless it gave up; finishOutputs detects that.
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Void> future =
-        context
-            .submitWork(() -> partitionBlock(requireNonNull(block.rows())))
-            .thenCompose(
-                partitioned -> {
-                  partitioned
-                      .rowCountsByTag()
-                      .forEach((tag, rowCount) -> rowCountsByTag.merge(tag, rowCount, Long::sum));
-                  return OutboundStream.appendToStreams(outputs, partitioned.slices());
-                });
+    ListMultimap<OutboundStream, ByteBuffer> slices =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    for (SliceCursor cursor = new SliceCursor(block.rows()); cursor.nextSlice(); ) {
+      rowCountsByTag.merge(cursor.getWriterTag(), (long) cursor.getRowCount(), Long::sum);
+      slices.put(outputs.get(relayTable.getStreamIndex(cursor.getRangeIndex())), cursor.getSlice());
+    }
+    CompletableFuture<Void> future = OutboundStream.appendToStreams(slices);
     lastAppendsByInput.put(inputIndex, future);
     return future;
-  }
-
-  /** Runs off the event loop. */
-  private PartitionedBlock partitionBlock(byte[] bytes) {
-    Batch rows = Batch.fromBytes(bytes);
-    long[] streamColumn = context.tagColumns.getStreamIndexes(rows);
-    long[] tags = context.tagColumns.getWriterTags(rows);
-    int[] streamIndexes = new int[rows.rowCount()];
-    Map<Long, Long> rowCounts = new HashMap<>();
-    for (int row = 0, start = 0; row < streamIndexes.length; row++) {
-      streamIndexes[row] = (int) streamColumn[row];
-      if (row + 1 == streamIndexes.length || tags[row + 1] != tags[row]) {
-        rowCounts.merge(tags[row], row + 1L - start, Long::sum);
-        start = row + 1;
-      }
-    }
-    return new PartitionedBlock(
-        Slice.partitionRows(
-            TagColumns.removeLastColumn(rows),
-            streamIndexes,
-            routes.size(),
-            context.settings.blockBytes()),
-        rowCounts);
   }
 
   /** Returns the indexes of the ranges whose streams did not end. */

@@ -10,8 +10,8 @@ import java.util.List;
  * The parameters of an exchange, equal on all nodes.
  *
  * @param types of the columns that producers write
- * @param blockBytes the decoded size of a block, and so the credit of a stream; only a block of one
- *     row is larger
+ * @param blockBytes the size of a block, and so the credit, of a stream to a consumer; only a block
+ *     of one row is larger
  * @param maxRetainedBytes the encoded bytes of a range that stay in memory, if the pool has them
  * @param streamTimeoutMillis how long a sender retries without a response
  */

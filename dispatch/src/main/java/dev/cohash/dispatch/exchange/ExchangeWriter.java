@@ -1,16 +1,18 @@
 package dev.cohash.dispatch.exchange;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.slice.SliceBuffer;
+import dev.cohash.engine.slice.SliceCursor;
 import dev.cohash.rpc.Futures;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -24,7 +26,7 @@ public final class ExchangeWriter {
   private final List<OutboundStream> streams;
   private final long writerTag;
   private final long[] rowCounts;
-  private final Set<Integer> unitIds = new HashSet<>();
+
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
   private boolean isFinished;
 
@@ -40,56 +42,40 @@ public final class ExchangeWriter {
     rowCounts = new long[streams.size()];
   }
 
+  /** Returns a buffer that encodes the blocks for {@link #writeBlock}. */
+  public SliceBuffer createBuffer(int rangeCount, ExecutionLimits limits) {
+    // Slices of half a block leave no block less than half full.
+    return new SliceBuffer(
+        context.settings.types(), rangeCount, writerTag, context.settings.blockBytes() / 2, limits);
+  }
+
   /**
-   * Copies the rows whose ranges are in the generation, on the calling thread. The caller accounts
-   * for that copy until the future completes, which back pressure delays.
-   *
-   * @param unitId the {@link ExchangeUnit#id} of the unit that the rows derive from
-   * @param rangeIndexes the range of each row
+   * Sends the slices of {@code block} whose ranges are in the generation. The caller accounts for
+   * {@code block} until the future completes, which back pressure delays.
    */
-  public CompletableFuture<Void> writeRows(int unitId, Batch rows, int[] rangeIndexes) {
+  public CompletableFuture<Void> writeBlock(byte[] block) {
     checkWritable();
-    unitIds.add(unitId);
-    int[] selectedRows = new int[rows.rowCount()];
-    int[] relayIndexes = new int[rows.rowCount()];
-    long[] streamIndexes = new long[rows.rowCount()];
-    int selectedCount = 0;
-    for (int row = 0; row < selectedRows.length; row++) {
-      int relayIndex = relayTable.getRelayIndex(rangeIndexes[row]);
+    ListMultimap<OutboundStream, ByteBuffer> slices =
+        MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    for (SliceCursor cursor = new SliceCursor(block); cursor.nextSlice(); ) {
+      int relayIndex = relayTable.getRelayIndex(cursor.getRangeIndex());
       if (relayIndex != RelayTable.ABSENT) {
-        rowCounts[relayIndex]++;
-        relayIndexes[selectedCount] = relayIndex;
-        streamIndexes[selectedCount] = relayTable.getStreamIndex(rangeIndexes[row]);
-        selectedRows[selectedCount++] = row;
+        rowCounts[relayIndex] += cursor.getRowCount();
+        slices.put(streams.get(relayIndex), cursor.getSlice());
       }
     }
-    Batch selected =
-        selectedCount == rows.rowCount() ? rows : rows.selectRows(selectedRows, 0, selectedCount);
-    List<List<Slice>> slices =
-        Slice.partitionRows(
-            TagColumns.appendTags(selected, unitId, writerTag, streamIndexes),
-            Arrays.copyOf(relayIndexes, selectedCount),
-            streams.size(),
-            context.settings.blockBytes());
-    lastWrite =
-        Futures.composeOn(context.eventLoop, () -> OutboundStream.appendToStreams(streams, slices));
+    lastWrite = Futures.composeOn(context.eventLoop, () -> OutboundStream.appendToStreams(slices));
     return lastWrite.copy();
   }
 
   /**
    * Completes when each relay has the rows or is unreachable, so they survive the loss of this
    * node. Fails with SQLSTATE 08006 if most relays lack rows: this node is then cut off or has
-   * restarted, and another replica should produce the units.
-   *
-   * @param units all whose rows were written, including those that had none
+   * restarted, and another replica should produce the rows.
    */
-  public CompletableFuture<WriterReceipt> finishWriter(List<ExchangeUnit> units) {
+  public CompletableFuture<WriterReceipt> finishWriter() {
     checkWritable();
-    checkArgument(
-        units.stream().map(ExchangeUnit::id).toList().containsAll(unitIds),
-        "units %s lack one of the written ids %s",
-        units,
-        unitIds);
+
     isFinished = true;
     WriterReceipt receipt =
         new WriterReceipt(
@@ -97,7 +83,6 @@ public final class ExchangeWriter {
             context.environment.nodeId(),
             context.incarnation,
             writerTag,
-            List.copyOf(units),
             Arrays.stream(rowCounts).boxed().toList());
     return Futures.composeOn(context.eventLoop, this::flushStreams).thenApply(_ -> receipt);
   }

@@ -9,22 +9,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the parts of a {@link NodeExchange} share. Confined to the event loop. */
 final class GenerationContext {
+  private static final int MAX_RELAY_BLOCK_BYTES = 256 << 10;
+
   final ExchangeEnvironment environment;
   final EventLoop eventLoop;
   final GenerationId generationId;
   final ExchangeSettings settings;
-  final TagColumns tagColumns;
+
   final MemoryAccount account;
   final long incarnation;
   final int cellCount;
   final int cellIndex;
   final List<Integer> cell;
   final int nodeIndex;
+
+  /** The credit of a stream to a relay, which carries the rows of many ranges. */
+  final int relayBlockBytes;
+
+  /** Receives the blocks that this node sends to itself, which bypass the transport. */
+  Function<PushBlock, CompletableFuture<PushBlock.Status>> localReceiver =
+      _ -> CompletableFuture.completedFuture(PushBlock.Status.UNKNOWN);
 
   /** The bytes of the rows in outbound streams and in consumers' memory. */
   long bufferedBytes;
@@ -43,7 +53,12 @@ final class GenerationContext {
     this.account = account;
     eventLoop = environment.transport().getEventLoop();
     generationId = generation.id();
-    tagColumns = new TagColumns(settings.types().size());
+    long rangesPerNode =
+        generation.rangeIndexes().size() / generation.cells().stream().mapToLong(List::size).sum();
+    relayBlockBytes =
+        Math.max(
+            settings.blockBytes(),
+            (int) Math.min(MAX_RELAY_BLOCK_BYTES, rangesPerNode * settings.blockBytes()));
     incarnation = environment.random().nextLong();
     cellCount = generation.cells().size();
     cellIndex = generation.findCellIndex(environment.nodeId());
@@ -99,11 +114,6 @@ final class GenerationContext {
                       environment.nodeId(),
                       account.getReservedBytes() + account.getPool().getAvailableBytes())));
     }
-  }
-
-  /** Returns the bytes by which a block of {@code byteCount} bytes exceeds its credit. */
-  long getExcessBytes(long byteCount) {
-    return Math.max(0, byteCount - settings.blockBytes());
   }
 
   /** Runs {@code work} off the event loop, and completes on it. An error fails the generation. */

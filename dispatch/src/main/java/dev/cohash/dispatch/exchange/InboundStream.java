@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.exchange;
 
-import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.EventLoop;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,7 @@ final class InboundStream {
       CompletableFuture<PushBlock.Status> future, EventLoop.Timer timer) {}
 
   private final GenerationContext context;
+  private final int blockBytes;
   private final Function<PushBlock.Block, CompletableFuture<?>> processor;
   private OptionalLong senderIncarnation = OptionalLong.empty();
   private long processedCount;
@@ -27,10 +27,13 @@ final class InboundStream {
    * The future of {@code processor} completes when the block no longer needs this stream's memory.
    */
   InboundStream(
-      GenerationContext context, Function<PushBlock.Block, CompletableFuture<?>> processor) {
+      GenerationContext context,
+      int blockBytes,
+      Function<PushBlock.Block, CompletableFuture<?>> processor) {
     this.context = context;
     this.processor = processor;
-    context.reserveBytes(context.settings.blockBytes());
+    this.blockBytes = blockBytes;
+    context.reserveBytes(blockBytes);
   }
 
   boolean hasSender(long incarnation) {
@@ -66,12 +69,11 @@ final class InboundStream {
   /** Releases the credit, and refuses further blocks. Called at most once. */
   void closeStream() {
     isClosed = true;
-    context.account.releaseBytes(context.settings.blockBytes());
+    context.account.releaseBytes(blockBytes);
   }
 
   private void processBlock(PushBlock.Block block) {
-    byte[] rows = block.rows();
-    long excessBytes = rows == null ? 0 : context.getExcessBytes(Batch.getDecodedByteCount(rows));
+    long excessBytes = Math.max(0, block.rows().length - blockBytes);
     context.reserveBytes(excessBytes);
     if (context.hasFailed()) {
       return;

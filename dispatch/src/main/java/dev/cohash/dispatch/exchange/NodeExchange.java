@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.engine.slice.EncodedRows;
 import dev.cohash.storage.spill.SpillSpace;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class NodeExchange {
     relay =
         new ExchangeRelay(
             context,
+            relayTable,
             routes.stream()
                 .filter(route -> route.getRelayIndex(context.cell) == context.nodeIndex)
                 .toList());
@@ -46,19 +48,20 @@ public final class NodeExchange {
             route.rangeIndex(), new ExchangeConsumer(context, spillSpace.createFile()));
       }
     }
+    context.localReceiver = this::handlePush;
   }
 
   public ExchangeWriter openWriter() {
-    // A block has the rows of one cell, whose tags are dense and so pack into few bits.
+    // Tags are dense, and so take few bytes in a slice.
     long indexInCell = writerCount.getAndIncrement() * context.cell.size() + context.nodeIndex;
-    long writerTag = ((long) context.cellIndex << Integer.SIZE) + indexInCell;
+    long writerTag = indexInCell * context.cellCount + context.cellIndex;
     return new ExchangeWriter(context, relayTable, writerStreams, writerTag);
   }
 
   /**
    * Ends the streams that this node relays, and discards what its writers still write. Idempotent.
    *
-   * @param receipts those of this node's cell, from {@link ExchangeTracker#commitGeneration}
+   * @param receipts those of this node's cell's accepted writers
    * @return the indexes of the relayed ranges whose delivery is not confirmed
    */
   public CompletableFuture<List<Integer>> commitWriters(List<WriterReceipt> receipts) {
@@ -70,7 +73,7 @@ public final class NodeExchange {
    * Returns the ranges that this node consumes, by index. One that lacks a stream stays pending
    * until the generation is closed.
    */
-  public Map<Integer, CompletableFuture<RangeRows>> getRanges() {
+  public Map<Integer, CompletableFuture<EncodedRows>> getRanges() {
     return ImmutableMap.copyOf(Maps.transformValues(consumersByRange, ExchangeConsumer::getResult));
   }
 

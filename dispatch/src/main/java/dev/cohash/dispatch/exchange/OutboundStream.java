@@ -3,16 +3,15 @@ package dev.cohash.dispatch.exchange;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Comparators;
-import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
-import dev.cohash.rpc.Address;
+import com.google.common.collect.ListMultimap;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class OutboundStream {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(1);
 
-  /** With fewer rows, the larger column headers of a packed batch outweigh its savings. */
-  private static final int MIN_PACKED_ROW_COUNT = 4;
-
-  private record Append(Queue<Slice> slices, CompletableFuture<Void> future) {}
+  private record Append(Queue<ByteBuffer> slices, CompletableFuture<Void> future) {}
 
   private record Flush(long blockCount, CompletableFuture<Boolean> future) {}
 
@@ -36,8 +32,9 @@ final class OutboundStream {
   private final int rangeIndex;
   private final Queue<Append> appends = new ArrayDeque<>();
   private final Queue<Flush> flushes = new ArrayDeque<>();
-  private final List<Batch> openRows = new ArrayList<>();
-  private long openBytes;
+  private final int blockBytes;
+  private byte[] openBlock = {};
+  private int openBytes;
   private @Nullable List<Long> openRejectedTags;
   private boolean hasSealedBlock;
   private long sealedBytes;
@@ -50,17 +47,18 @@ final class OutboundStream {
     this.context = context;
     this.receiverId = receiverId;
     this.rangeIndex = rangeIndex;
-    context.reserveBytes(2L * context.settings.blockBytes());
+    blockBytes =
+        rangeIndex == PushBlock.RELAY ? context.relayBlockBytes : context.settings.blockBytes();
+    context.reserveBytes(2L * blockBytes);
     context.addFailureListener(this::closeStream);
   }
 
   /** Appends to each stream. Completes when every slice is in a block or discarded. */
   static CompletableFuture<Void> appendToStreams(
-      List<OutboundStream> streams, List<List<Slice>> slicesByStream) {
+      ListMultimap<OutboundStream, ByteBuffer> slicesByStream) {
     return CompletableFuture.allOf(
-        IntStream.range(0, streams.size())
-            .filter(index -> !slicesByStream.get(index).isEmpty())
-            .mapToObj(index -> streams.get(index).appendSlices(slicesByStream.get(index)))
+        slicesByStream.keySet().stream()
+            .map(stream -> stream.appendSlices(slicesByStream.get(stream)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -91,11 +89,10 @@ final class OutboundStream {
     }
     isClosed = true;
     context.account.releaseBytes(
-        2L * context.settings.blockBytes()
-            + context.getExcessBytes(openBytes)
-            + context.getExcessBytes(sealedBytes));
+        2L * blockBytes + getExcessBytes(openBytes) + getExcessBytes(sealedBytes));
     addBufferedBytes(-bufferedBytes);
-    openRows.clear();
+    openBlock = new byte[0];
+    openBytes = 0;
     List<Append> discardedAppends = List.copyOf(appends);
     List<Flush> discardedFlushes = List.copyOf(flushes);
     appends.clear();
@@ -107,12 +104,12 @@ final class OutboundStream {
     }
   }
 
-  private CompletableFuture<Void> appendSlices(List<Slice> slices) {
+  private CompletableFuture<Void> appendSlices(List<ByteBuffer> slices) {
     CompletableFuture<Void> future = context.createFuture();
     if (isClosed) {
       future.complete(null);
     } else {
-      slices.forEach(slice -> addBufferedBytes(slice.byteCount()));
+      slices.forEach(slice -> addBufferedBytes(slice.remaining()));
       appends.add(new Append(new ArrayDeque<>(slices), future));
       advanceStream();
     }
@@ -120,7 +117,7 @@ final class OutboundStream {
   }
 
   private boolean hasOpenBlock() {
-    return !openRows.isEmpty() || openRejectedTags != null;
+    return openBytes > 0 || openRejectedTags != null;
   }
 
   private void advanceStream() {
@@ -139,57 +136,39 @@ final class OutboundStream {
 
   private void fillOpenBlock(List<Append> completedAppends) {
     while (!appends.isEmpty()) {
-      Queue<Slice> slices = appends.element().slices();
-      long byteCount = openBytes + slices.element().byteCount();
-      if (byteCount > context.settings.blockBytes() && !openRows.isEmpty()) {
-        if (compactOpenBlock()) {
-          continue;
-        }
+      Queue<ByteBuffer> slices = appends.element().slices();
+      int byteCount = Math.addExact(openBytes, slices.element().remaining());
+      if (byteCount > blockBytes && openBytes > 0) {
         return;
       }
-      openRows.add(slices.remove().rows());
+      if (byteCount > openBlock.length) {
+        openBlock =
+            Arrays.copyOf(openBlock, Math.max(byteCount, Math.min(2 * byteCount, blockBytes)));
+      }
+      slices.remove().get(openBlock, openBytes, byteCount - openBytes);
       openBytes = byteCount;
       if (slices.isEmpty()) {
         completedAppends.add(appends.remove());
       }
-      context.reserveBytes(context.getExcessBytes(byteCount));
+      context.reserveBytes(getExcessBytes(byteCount));
     }
   }
 
-  /** Concatenates the slices of the open block, if that frees a quarter of a block. */
-  private boolean compactOpenBlock() {
-    List<DataType> types = openRows.getFirst().types();
-    long freedBytes = (openRows.size() - 1) * Slice.getOverheadBytes(types.size());
-    if (freedBytes <= context.settings.blockBytes() / 4) {
-      return false;
-    }
-    Batch rows = Batch.concatenateBatches(types, openRows);
-    openRows.clear();
-    openRows.add(rows);
-    openBytes -= freedBytes;
-    addBufferedBytes(-freedBytes);
-    return true;
+  /** Returns the bytes by which a block of {@code byteCount} bytes exceeds its credit. */
+  private long getExcessBytes(long byteCount) {
+    return Math.max(0, byteCount - blockBytes);
   }
 
   private void sealOpenBlock() {
-    List<Batch> batches = List.copyOf(openRows);
-    List<Long> rejectedTags = openRejectedTags;
+    PushBlock.Block block =
+        new PushBlock.Block(Arrays.copyOf(openBlock, openBytes), openRejectedTags);
     hasSealedBlock = true;
     sealedBytes = openBytes;
-    openRows.clear();
+    openBlock = openBytes > blockBytes ? new byte[0] : openBlock;
     openBytes = 0;
     openRejectedTags = null;
-    context.propagateFailure(
-        context
-            .submitWork(() -> new PushBlock.Block(encodeRows(batches), rejectedTags))
-            .thenAccept(block -> sendPush(block, false)));
-  }
-
-  private static byte @Nullable [] encodeRows(List<Batch> batches) {
-    return batches.isEmpty()
-        ? null
-        : Batch.concatenateBatches(batches.getFirst().types(), batches)
-            .toPackedBytes(MIN_PACKED_ROW_COUNT);
+    // A local receiver may respond at once, which must not reenter this stream.
+    context.eventLoop.execute(() -> sendPush(block, false));
   }
 
   private void sendPush(PushBlock.Block block, boolean isPoll) {
@@ -204,16 +183,21 @@ final class OutboundStream {
             context.incarnation,
             grantedCount,
             isPoll ? null : block);
-    Address address = context.environment.addresses().apply(receiverId);
     long startNanos = context.eventLoop.getTimeNanos();
     context.propagateFailure(
-        context
-            .environment
-            .transport()
-            .sendRequest(address, push, context.settings.getRequestTimeout())
-            .handle(
-                (response, error) -> error == null ? response.status() : PushBlock.Status.UNKNOWN)
-            .thenAccept(status -> handleStatus(status, block, startNanos)));
+        deliverPush(push).thenAccept(status -> handleStatus(status, block, startNanos)));
+  }
+
+  private CompletableFuture<PushBlock.Status> deliverPush(PushBlock push) {
+    ExchangeEnvironment environment = context.environment;
+    if (receiverId == environment.nodeId()) {
+      return CompletableFuture.completedFuture(push).thenCompose(context.localReceiver);
+    }
+    return environment
+        .transport()
+        .sendRequest(
+            environment.addresses().apply(receiverId), push, context.settings.getRequestTimeout())
+        .handle((response, error) -> error == null ? response.status() : PushBlock.Status.UNKNOWN);
   }
 
   private void handleStatus(PushBlock.Status status, PushBlock.Block block, long startNanos) {
@@ -233,7 +217,7 @@ final class OutboundStream {
   }
 
   private void releaseSealedBlock() {
-    context.account.releaseBytes(context.getExcessBytes(sealedBytes));
+    context.account.releaseBytes(getExcessBytes(sealedBytes));
     addBufferedBytes(-sealedBytes);
     sealedBytes = 0;
     hasSealedBlock = false;

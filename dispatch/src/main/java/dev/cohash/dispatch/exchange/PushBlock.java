@@ -29,10 +29,10 @@ record PushBlock(
   /**
    * The unit of transfer.
    *
-   * @param rows a packed batch with the {@link TagColumns}; null if there are no rows
+   * @param rows concatenated slices, which may be none
    * @param rejectedTags the writers whose rows do not count; not null only in a stream's last block
    */
-  record Block(byte @Nullable [] rows, @Nullable List<Long> rejectedTags) {}
+  record Block(byte[] rows, @Nullable List<Long> rejectedTags) {}
 
   record Response(Status status) {}
 

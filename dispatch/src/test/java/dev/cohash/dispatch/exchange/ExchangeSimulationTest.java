@@ -72,8 +72,8 @@ class ExchangeSimulationTest {
   @ValueSource(strings = {"kill", "pause", "restart"})
   void lostNodeCostsARerunOfTheRangesThatItRelays(String fault) {
     SimulatedExchange exchange = createExchange(POOL_BYTES, new SimulatedRows(40, 0));
-    cluster.simulation.scheduleTask(
-        Duration.ofMillis(10),
+    runOnSecondHop(
+        5,
         () -> {
           switch (fault) {
             case "kill" -> cluster.killNode(5);
@@ -211,6 +211,16 @@ class ExchangeSimulationTest {
     assertThat(messages.getAverage()).isLessThan(2 * maxBlockCount);
     assertThat(bytes.getAverage()).isLessThan(1.6 * minBytes + 200 * messages.getAverage());
     assertReleasedAfter(Duration.ofSeconds(1));
+  }
+
+  /** Runs {@code fault} once the node has a peer outside its cell of four, on the second hop. */
+  private void runOnSecondHop(int nodeId, Runnable fault) {
+    if (cluster.getTraffic(SimulatedCells.getAddress(nodeId)).peers.size() > 3) {
+      fault.run();
+    } else {
+      cluster.simulation.scheduleTask(
+          Duration.ofNanos(50_000), () -> runOnSecondHop(nodeId, fault));
+    }
   }
 
   private SimulatedExchange runRandomScenario(long seed) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.slice.EncodedRows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 class IncompleteRangeTest {
   private static final int CONSUMER_ID = 0;
   private static final int PRODUCER_ID = 1;
-  private static final SimulatedRows TABLE = new SimulatedRows(4, 0);
+
+  /** A unit fills more than ten blocks, so each fault occurs inside a stream. */
+  private static final SimulatedRows TABLE = new SimulatedRows(40, 0);
+
   private static final ExchangeSettings SETTINGS =
       new ExchangeSettings(SimulatedRows.TYPES, 2048, 1024, 200);
   private static final ExchangeUnit FIRST_UNIT = SimulatedRows.createUnit(0, 0, Buckets.COUNT);
@@ -63,7 +67,7 @@ class IncompleteRangeTest {
     cluster.simulation.setNetworkPartition((sender, destination) -> !sender.equals(destination));
     writeUnit(writer, SECOND_UNIT);
     cluster.simulation.setNetworkPartition((_, _) -> false);
-    assertRangeIsLost(cluster.awaitResult(writer.finishWriter(List.of(FIRST_UNIT, SECOND_UNIT))));
+    assertRangeIsLost(cluster.awaitResult(writer.finishWriter()));
   }
 
   @Test
@@ -71,10 +75,9 @@ class IncompleteRangeTest {
     startCells(1, 1);
     cluster.killNode(CONSUMER_ID);
     Batch rows = TABLE.generateRows(FIRST_UNIT);
+    ExchangeWriter writer = openNode(PRODUCER_ID).openWriter();
     CompletableFuture<Void> write =
-        openNode(PRODUCER_ID)
-            .openWriter()
-            .writeRows(FIRST_UNIT.id(), rows, new int[rows.rowCount()]);
+        writer.writeBlock(SimulatedRows.encodeBlock(writer, rows, 1, 0));
     cluster.simulation.runFor(SETTINGS.getStreamTimeout().dividedBy(2));
     assertThat(write).isNotDone();
     assertThat(cluster.awaitResult(openNode(PRODUCER_ID).commitWriters(List.of())))
@@ -85,7 +88,7 @@ class IncompleteRangeTest {
   void expiredLeaseReleasesARangeAndFailsItsReader() {
     startCells(1, 1);
     assertThat(commitWriter(produceUnit(FIRST_UNIT))).isEmpty();
-    RangeRows rows = openNode(CONSUMER_ID).getRanges().get(0).resultNow();
+    EncodedRows rows = openNode(CONSUMER_ID).getRanges().get(0).resultNow();
     assertThat(cluster.spillStore.getUsedBytes()).isPositive();
     cluster.simulation.runFor(SimulatedNode.LEASE_DURATION.plusSeconds(1));
     assertThat(cluster.spillStore.getUsedBytes()).isZero();
@@ -105,13 +108,13 @@ class IncompleteRangeTest {
 
   private void writeUnit(ExchangeWriter writer, ExchangeUnit unit) {
     Batch rows = TABLE.generateRows(unit);
-    cluster.awaitResult(writer.writeRows(unit.id(), rows, new int[rows.rowCount()]));
+    cluster.awaitResult(writer.writeBlock(SimulatedRows.encodeBlock(writer, rows, 1, 0)));
   }
 
   private WriterReceipt produceUnit(ExchangeUnit unit) {
     ExchangeWriter writer = openNode(PRODUCER_ID).openWriter();
     writeUnit(writer, unit);
-    return cluster.awaitResult(writer.finishWriter(List.of(unit)));
+    return cluster.awaitResult(writer.finishWriter());
   }
 
   /** Returns the ranges that a relay reports as lost. */

@@ -8,6 +8,9 @@ import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.engine.operator.ChunkReader;
+import dev.cohash.engine.slice.EncodedRows;
+import dev.cohash.engine.slice.SliceBuffer;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
@@ -18,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -114,14 +116,19 @@ class LoopbackExchangeTest {
                     .get(nodeId)
                     .openGeneration(
                         generation, SETTINGS, account, spillSpace, Duration.ofMinutes(5)));
-    runOnNodes(_ -> workers, nodeId -> writePartition(exchanges.get(nodeId).openWriter(), nodeId))
-        .forEach(receipt -> assertThat(tracker.acceptReceipt(receipt)).isTrue());
+    runOnNodes(_ -> workers, nodeId -> writePartition(exchanges.get(nodeId).openWriter()))
+        .forEach(
+            receipt ->
+                assertThat(
+                        tracker.acceptReceipt(
+                            receipt, SimulatedRows.createUnit(receipt.nodeId(), 0, Buckets.COUNT)))
+                    .isTrue());
     List<List<WriterReceipt>> commits = tracker.commitGeneration();
     runOnEventLoops(
             nodeId ->
                 exchanges.get(nodeId).commitWriters(commits.get(generation.findCellIndex(nodeId))))
         .forEach(lostRanges -> assertThat(lostRanges.join()).isEmpty());
-    Map<Integer, CompletableFuture<RangeRows>> ranges = new HashMap<>();
+    Map<Integer, CompletableFuture<EncodedRows>> ranges = new HashMap<>();
     runOnEventLoops(nodeId -> exchanges.get(nodeId).getRanges()).forEach(ranges::putAll);
     List<Long> sums =
         runOnNodes(_ -> workers, rangeIndex -> sumKeys(ranges.get(rangeIndex).join()));
@@ -134,18 +141,21 @@ class LoopbackExchangeTest {
     return sums;
   }
 
-  private static WriterReceipt writePartition(ExchangeWriter writer, int partitionIndex) {
-    ExchangeUnit unit = SimulatedRows.createUnit(partitionIndex, 0, Buckets.COUNT);
+  private static WriterReceipt writePartition(ExchangeWriter writer) {
+    SliceBuffer buffer = writer.createBuffer(NODE_COUNT, SimulatedRows.createLimits());
     for (int index = 0; index < CHUNK_COUNT; index++) {
-      writer.writeRows(unit.id(), CHUNK, SimulatedRows.findRanges(CHUNK, NODE_COUNT, 0)).join();
+      buffer.appendRows(CHUNK, SimulatedRows.findRanges(CHUNK, NODE_COUNT, 0));
+      if (buffer.isFull() || index == CHUNK_COUNT - 1) {
+        writer.writeBlock(buffer.drainBlock()).join();
+      }
     }
-    return writer.finishWriter(List.of(unit)).join();
+    return writer.finishWriter().join();
   }
 
-  private static long sumKeys(RangeRows range) {
+  private static long sumKeys(EncodedRows range) {
     long sum = 0;
-    for (Iterator<Batch> batches = range.readBatches(); batches.hasNext(); ) {
-      Batch rows = batches.next();
+    ChunkReader reader = range.openReader(SimulatedRows.createLimits());
+    for (Batch rows = reader.readChunk(); rows != null; rows = reader.readChunk()) {
       sum +=
           Arrays.stream(((LongVector) rows.columns().getFirst()).values(), 0, rows.rowCount())
               .sum();

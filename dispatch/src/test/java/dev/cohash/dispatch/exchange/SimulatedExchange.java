@@ -33,10 +33,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * A coordinator that runs one exchange with the production {@link ExchangeTracker}. It stands in
- * for the query tree: it hedges producers, and repeats control requests over the faulty network.
- * Each range that a consumer completes is compared with the rows of its generation's committed
- * writers.
+ * A coordinator that runs one exchange with an {@link ExchangeTracker}. It stands in for the query
+ * tree: it hedges producers, and repeats control requests over the faulty network. Each range that
+ * a consumer completes is compared with the rows of its generation's committed writers.
  */
 final class SimulatedExchange {
   private static final int MAX_REQUEST_COUNT = 3;
@@ -60,6 +59,7 @@ final class SimulatedExchange {
   private final SimulatedTransport transport;
   private final RandomGenerator random;
   private final Map<WriterReceipt, Long> hashSeeds = new HashMap<>();
+  private final Map<WriterReceipt, ExchangeUnit> unitsByReceipt = new HashMap<>();
 
   SimulatedExchange(
       SimulatedCells cluster,
@@ -129,7 +129,7 @@ final class SimulatedExchange {
       maxCommitBytes =
           Math.max(maxCommitBytes, WireCodec.encodeValue(message, message.getClass()).length);
       for (WriterReceipt receipt : receipts) {
-        receipt.units().forEach(unit -> addChecksums(unit, hashSeeds.get(receipt), expected));
+        addChecksums(unitsByReceipt.get(receipt), hashSeeds.get(receipt), expected);
       }
     }
     commitListener.run();
@@ -209,6 +209,7 @@ final class SimulatedExchange {
     } else if (units.isEmpty()) {
       units = List.of(SimulatedRows.createUnit(partitionIndex, 0, Buckets.COUNT));
     }
+    List<ExchangeUnit> producedUnits = units;
     long hashSeed = isDeterministic ? 0 : random.nextLong();
     return sendRequest(
         nodeId,
@@ -216,9 +217,12 @@ final class SimulatedExchange {
             open, table, units, units.size() - abandonedCount, rangeCount, hashSeed),
         MAX_REQUEST_COUNT,
         response -> {
-          for (WriterReceipt receipt : response.receipts()) {
+          for (int index = 0; index < response.receipts().size(); index++) {
+            WriterReceipt receipt = response.receipts().get(index);
+            unitsByReceipt.put(receipt, producedUnits.get(index));
             hashSeeds.put(receipt, hashSeed);
-            rejectedReceiptCount += tracker.acceptReceipt(receipt) ? 0 : 1;
+            rejectedReceiptCount +=
+                tracker.acceptReceipt(receipt, producedUnits.get(index)) ? 0 : 1;
           }
         });
   }
@@ -228,7 +232,7 @@ final class SimulatedExchange {
     Batch rows = table.generateRows(unit);
     int[] ranges = SimulatedRows.findRanges(rows, checksums.length, hashSeed);
     for (int row = 0; row < ranges.length; row++) {
-      checksums[ranges[row]] += SimulatedRows.hashRow(rows, row, unit.id());
+      checksums[ranges[row]] += SimulatedRows.hashRow(rows, row);
     }
   }
 

@@ -41,6 +41,7 @@ final class SimulatedNode {
       long hashSeed)
       implements Request<Receipts> {}
 
+  /** In the order of the units. */
   record Receipts(List<WriterReceipt> receipts) {}
 
   record Commit(Open open, List<WriterReceipt> receipts) implements Request<LostRanges> {}
@@ -121,9 +122,9 @@ final class SimulatedNode {
     for (ExchangeUnit unit : produce.units()) {
       ExchangeWriter writer = exchange.openWriter();
       CompletableFuture<Void> writes =
-          writeChunks(writer, produce, unit, produce.table().generateRows(unit), 0);
+          writeChunks(writer, produce, produce.table().generateRows(unit), 0);
       if (receipts.size() < produce.finishedCount()) {
-        receipts.add(writes.thenCompose(_ -> writer.finishWriter(List.of(unit))));
+        receipts.add(writes.thenCompose(_ -> writer.finishWriter()));
       }
     }
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
@@ -131,23 +132,19 @@ final class SimulatedNode {
   }
 
   private CompletableFuture<Void> writeChunks(
-      ExchangeWriter writer, Produce produce, ExchangeUnit unit, Batch rows, int start) {
+      ExchangeWriter writer, Produce produce, Batch rows, int start) {
     if (start == rows.rowCount()) {
       return CompletableFuture.completedFuture(null);
     }
     int end = Math.min(rows.rowCount(), start + CHUNK_ROW_COUNT);
     Batch chunk = rows.selectRows(IntStream.range(start, end).toArray());
-    // The tag columns double a chunk, and its slices have an overhead.
-    long copyBytes =
-        2 * chunk.countExpandedBytes() + Slice.getOverheadBytes(6) * Math.min(end - start, 128);
-    writerBytes += copyBytes;
+    byte[] block =
+        SimulatedRows.encodeBlock(writer, chunk, produce.rangeCount(), produce.hashSeed());
+    writerBytes += block.length;
     return writer
-        .writeRows(
-            unit.id(),
-            chunk,
-            SimulatedRows.findRanges(chunk, produce.rangeCount(), produce.hashSeed()))
-        .whenComplete((_, _) -> writerBytes -= copyBytes)
-        .thenComposeAsync(_ -> writeChunks(writer, produce, unit, rows, end), this::scheduleWork);
+        .writeBlock(block)
+        .whenComplete((_, _) -> writerBytes -= block.length)
+        .thenComposeAsync(_ -> writeChunks(writer, produce, rows, end), this::scheduleWork);
   }
 
   private Checksums consumeRanges(Consume consume) {

@@ -1,14 +1,18 @@
 package dev.cohash.dispatch.exchange;
 
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.VectorBuilder;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.operator.ChunkReader;
 import dev.cohash.engine.partition.HashPartitioner;
+import dev.cohash.engine.slice.EncodedRows;
+import dev.cohash.engine.slice.SliceBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -55,24 +59,34 @@ record SimulatedRows(int rowsPerBucket, int commentBytes) {
   }
 
   /** The sum of these hashes is the checksum of a multiset of rows. */
-  static long hashRow(Batch rows, int row, long unitId) {
+  static long hashRow(Batch rows, int row) {
     TextVector comments = (TextVector) rows.columns().get(2);
     int code = comments.codes()[row];
     int length = comments.dictionary().getEnd(code) - comments.dictionary().getStart(code);
-    long bits =
-        (((unitId << KEY_BITS) | getLong(rows, 0, row)) << AMOUNT_BITS) | getLong(rows, 1, row);
+    long bits = (getLong(rows, 0, row) << AMOUNT_BITS) | getLong(rows, 1, row);
     return new SplittableRandom(bits).nextLong() * (2L * length + 1);
   }
 
-  static long computeChecksum(RangeRows range) {
+  static long computeChecksum(EncodedRows range) {
     long checksum = 0;
-    for (Iterator<Batch> batches = range.readBatches(); batches.hasNext(); ) {
-      Batch rows = batches.next();
+    ChunkReader reader = range.openReader(createLimits());
+    for (Batch rows = reader.readChunk(); rows != null; rows = reader.readChunk()) {
       for (int row = 0; row < rows.rowCount(); row++) {
-        checksum += hashRow(rows, row, getLong(rows, TYPES.size(), row));
+        checksum += hashRow(rows, row);
       }
     }
     return checksum;
+  }
+
+  /** Returns the argument of {@link ExchangeWriter#writeBlock}. */
+  static byte[] encodeBlock(ExchangeWriter writer, Batch rows, int rangeCount, long hashSeed) {
+    SliceBuffer buffer = writer.createBuffer(rangeCount, createLimits());
+    buffer.appendRows(rows, findRanges(rows, rangeCount, hashSeed));
+    return buffer.drainBlock();
+  }
+
+  static ExecutionLimits createLimits() {
+    return new ExecutionLimits(() -> false, new MemoryPool(Long.MAX_VALUE).openAccount());
   }
 
   private static long getLong(Batch rows, int columnIndex, int row) {

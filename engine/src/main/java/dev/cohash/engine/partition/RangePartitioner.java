@@ -75,6 +75,21 @@ public final class RangePartitioner implements Partitioner {
     return ranges;
   }
 
+  /**
+   * Returns {@code 2 * i + 1} for a key that equals the boundary at index {@code i}, and twice its
+   * range index for any other. So a frequent key has a range of its own.
+   */
+  public int[] findRangesAndTies(Batch keys) {
+    int[] ranges = findRanges(keys);
+    for (int row = 0; row < ranges.length; row++) {
+      int range = ranges[row];
+      boolean isTie =
+          range < boundaries.rowCount() && order.compareRows(boundaries, range, keys, row) == 0;
+      ranges[row] = 2 * range + (isTie ? 1 : 0);
+    }
+    return ranges;
+  }
+
   /** Runs one step of the binary search of every row, so that their loads overlap. */
   private static void advanceSearches(long[] boundaries, long[] keys, int step, int[] ranges) {
     for (int row = 0; row < ranges.length; row++) {

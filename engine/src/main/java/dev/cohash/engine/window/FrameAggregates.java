@@ -13,19 +13,15 @@ import dev.cohash.engine.column.GatherBuffer;
 import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.scalar.NumberFunctions;
 import dev.cohash.engine.sort.OrderCodes;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates one column over the frame of each row. */
 final class FrameAggregates {
   private static final double MAX_PREFIX_SUM = 0x1p62;
 
-  /** Adding this many doubles again costs about as much as one row of {@link #reduceFrames}. */
+  /** Adding this many doubles again costs about as much as one row of a {@link SlidingReducer}. */
   private static final int MAX_REPEATED_ROW_COUNT = 128;
-
-  /** An associative operation for which NULL is the identity. */
-  private interface Reducer {
-    @Nullable Object reduceValues(@Nullable Object left, @Nullable Object right);
-  }
 
   private final Frames frames;
   private final int rowCount;
@@ -71,15 +67,27 @@ final class FrameAggregates {
       return sums;
     }
     VectorBuilder results = new VectorBuilder(outputType);
-    Reducer adder =
-        (left, right) ->
-            left instanceof Double first && right instanceof Double second
-                ? (Object) NumberFunctions.addFloats(first, second, outputType)
-                : BoxedSums.addValues(left, right);
-    for (Object sum : reduceFrames(input, inputType, adder)) {
+    SlidingReducer adder =
+        createAdder(() -> row -> input.getValue(inputType, (int) row), inputType, outputType);
+    for (int row = 0; row < rowCount; row++) {
+      Object sum = adder.reduceFrame(frames.starts()[row], frames.ends()[row]);
       results.appendValue(BoxedSums.convertSum(sum, outputType));
     }
     return results.build();
+  }
+
+  /** Returns a reducer whose results are arguments of {@link BoxedSums#convertSum}. */
+  static SlidingReducer createAdder(
+      Supplier<RowValues> values, DataType inputType, DataType outputType) {
+    // Short floating-point frames are added in order, as in sumDoubles.
+    return new SlidingReducer(
+        values.get(),
+        values.get(),
+        (left, right) ->
+            left instanceof Double first && right instanceof Double second
+                ? (Object) NumberFunctions.addFloats(first, second, outputType)
+                : BoxedSums.addValues(left, right),
+        inputType.kind().isFloatingPoint() ? MAX_REPEATED_ROW_COUNT : 0);
   }
 
   /** Keeps a queue of the frame's rows that no later one beats, whose head is the extreme. */
@@ -152,46 +160,6 @@ final class FrameAggregates {
     long[] results = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
       results[row] = prefixes[frames.ends()[row]] - prefixes[frames.starts()[row]];
-    }
-    return results;
-  }
-
-  /**
-   * Extends the previous result while only the end moves. Once the start moves, a frame is a stored
-   * suffix of an earlier frame and the rows after that. The grouping of the terms, and so the
-   * rounding of a floating-point sum, does not depend on the other partitions.
-   */
-  private @Nullable Object[] reduceFrames(Vector input, DataType type, Reducer reducer) {
-    // Short floating-point frames are added in order, as in sumDoubles.
-    int maxRepeatedRowCount = type.kind().isFloatingPoint() ? MAX_REPEATED_ROW_COUNT : 0;
-    @Nullable Object[] results = new Object[rowCount];
-    @Nullable Object[] suffixes = new Object[rowCount + 1];
-    Object tail = null;
-    int start = 0;
-    int tailStart = 0;
-    int end = 0;
-    for (int row = 0; row < rowCount; row++) {
-      Checkpoints.passCheckpoint();
-      int newStart = frames.starts()[row];
-      int newEnd = frames.ends()[row];
-      if ((newStart != start || newEnd < end) && end - newStart <= maxRepeatedRowCount) {
-        tail = null;
-        tailStart = newStart;
-        end = newStart;
-      } else if (newStart < start || newStart > tailStart || newEnd < end) {
-        tail = null;
-        tailStart = newEnd;
-        end = newEnd;
-        suffixes[end] = null;
-        for (int index = end - 1; index >= newStart; index--) {
-          suffixes[index] = reducer.reduceValues(input.getValue(type, index), suffixes[index + 1]);
-        }
-      }
-      start = newStart;
-      for (; end < newEnd; end++) {
-        tail = reducer.reduceValues(tail, input.getValue(type, end));
-      }
-      results[row] = start < tailStart ? reducer.reduceValues(suffixes[start], tail) : tail;
     }
     return results;
   }

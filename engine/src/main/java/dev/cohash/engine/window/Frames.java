@@ -8,11 +8,11 @@ import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.plan.WindowCall.BoundKind;
 import dev.cohash.common.plan.WindowCall.Unit;
-import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.scalar.ValueOrder;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The frame of row {@code i} is {@code [starts[i], ends[i])}, and {@code starts[i] <= ends[i]}. */
 record Frames(int[] starts, int[] ends) {
@@ -39,7 +39,12 @@ record Frames(int[] starts, int[] ends) {
       case UNBOUNDED_PRECEDING -> shiftByRows(rows, -rows.rowCount());
       case UNBOUNDED_FOLLOWING -> shiftByRows(rows, rows.rowCount());
       case CURRENT_ROW, PRECEDING, FOLLOWING -> {
-        long magnitude = offset == null ? 0 : getDistance(rows, offset);
+        long magnitude =
+            offset == null
+                ? 0
+                : Math.min(
+                    checkDistance(rows.getColumn(offset).getValue(offset.type(), 0)),
+                    Integer.MAX_VALUE);
         long distance = (bound.kind() == BoundKind.PRECEDING ? -magnitude : magnitude) + endOffset;
         yield unit == Unit.ROWS ? shiftByRows(rows, distance) : shiftByPeers(rows, distance);
       }
@@ -71,15 +76,22 @@ record Frames(int[] starts, int[] ends) {
     return bounds;
   }
 
-  private static long getDistance(WindowRows rows, Expression offset) {
-    LongVector distances = (LongVector) rows.getColumn(offset);
-    if (distances.isNull(0) || distances.values()[0] < 0) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "frame offset must not be null or negative, but is %s"
-              .formatted(distances.getValue(offset.type(), 0)));
+  /** Returns the offset of a ROWS or GROUPS bound. */
+  static long checkDistance(@Nullable Object offset) {
+    if (offset instanceof Long distance && distance >= 0) {
+      return distance;
     }
-    return Math.min(distances.values()[0], Integer.MAX_VALUE);
+    throw new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "frame offset must not be null or negative, but is %s".formatted(offset));
+  }
+
+  /**
+   * Returns whether a row whose key is {@code value} precedes the RANGE bound at {@code target}.
+   */
+  static boolean precedesBound(SortKey key, @Nullable Object value, Object target, int endOffset) {
+    int order = Integer.signum(ValueOrder.compareValues(value, target));
+    return value == null ? key.nullsFirst() : (key.descending() ? -order : order) < endOffset;
   }
 
   private static IntUnaryOperator createRangeBound(
@@ -97,8 +109,7 @@ record Frames(int[] starts, int[] ends) {
       while (low < high) {
         int middle = (low + high) >>> 1;
         Object value = keys.getValue(key.variable().type(), middle);
-        int order = Integer.signum(ValueOrder.compareValues(value, target));
-        if (value == null ? key.nullsFirst() : (key.descending() ? -order : order) < endOffset) {
+        if (precedesBound(key, value, target, endOffset)) {
           low = middle + 1;
         } else {
           high = middle;

@@ -53,11 +53,7 @@ public final class Window {
     List<Variable> layout = window.input().getOutputs();
 
     inputColumnCount = layout.size();
-    expressions = new ArrayList<>(layout);
-    Plans.getExpressions(window).stream()
-        .distinct()
-        .filter(expression -> !layout.contains(expression) && !(expression instanceof Literal))
-        .forEach(expressions::add);
+    expressions = listStoredExpressions(window);
 
     arguments = new ProjectOperator(input, layout, expressions);
     buffer = new RowAppender(Layouts.getTypes(expressions), limits);
@@ -65,6 +61,17 @@ public final class Window {
     partitionTable = GroupTable.createTable(Layouts.getTypes(window.partitionBy()), limits);
     sorter = new RowSorter(limits);
     sortedColumns = new GatheredColumns(Layouts.getTypes(expressions));
+  }
+
+  /** Returns the input columns of {@code window}, and then its other non-constant expressions. */
+  public static List<Expression> listStoredExpressions(PlanNode.Window window) {
+    List<Variable> layout = window.input().getOutputs();
+    List<Expression> expressions = new ArrayList<>(layout);
+    Plans.getExpressions(window).stream()
+        .distinct()
+        .filter(expression -> !layout.contains(expression) && !(expression instanceof Literal))
+        .forEach(expressions::add);
+    return expressions;
   }
 
   /** Returns the input rows with the results of the calls, valid until the next call. */

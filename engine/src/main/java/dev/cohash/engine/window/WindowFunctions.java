@@ -119,17 +119,23 @@ final class WindowFunctions {
         results.appendNull();
         continue;
       }
-      long tileCount =
-          checkPositive(tileCounts.values()[start], "ntile", SqlState.INVALID_ARGUMENT_FOR_NTILE);
-      long smallSize = getPartitionSize(row) / tileCount;
-      long largeTileCount = getPartitionSize(row) % tileCount;
-      long position = (long) row - start;
       results.appendLong(
-          position < largeTileCount * (smallSize + 1)
-              ? position / (smallSize + 1) + 1
-              : (position - largeTileCount) / smallSize + 1);
+          computeTile((long) row - start, getPartitionSize(row), tileCounts.values()[start]));
     }
     return results.build();
+  }
+
+  static long computeTile(long position, long partitionSize, long tileCount) {
+    long smallSize =
+        partitionSize / checkPositive(tileCount, "ntile", SqlState.INVALID_ARGUMENT_FOR_NTILE);
+    long largeTileCount = partitionSize % tileCount;
+    return position < largeTileCount * (smallSize + 1)
+        ? position / (smallSize + 1) + 1
+        : (position - largeTileCount) / smallSize + 1;
+  }
+
+  static long checkNthPosition(long position) {
+    return checkPositive(position, "nth_value", SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE);
   }
 
   private Vector shiftValues(int direction) {
@@ -196,10 +202,7 @@ final class WindowFunctions {
 
   private static IntToLongFunction createNthPositions(LongVector positions) {
     return row ->
-        positions.isNull(row)
-            ? Long.MAX_VALUE
-            : checkPositive(
-                positions.values()[row], "nth_value", SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE);
+        positions.isNull(row) ? Long.MAX_VALUE : checkNthPosition(positions.values()[row]);
   }
 
   private static long checkPositive(long argument, String functionName, SqlState sqlState) {

@@ -14,11 +14,11 @@ import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.OutOfMemoryHandler;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.ExchangeSink;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
-import dev.cohash.dispatch.exchange.RangeRows;
 import dev.cohash.dispatch.node.QueryBackend;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Worker;
@@ -28,10 +28,15 @@ import dev.cohash.engine.GroupSampler;
 import dev.cohash.engine.OptimizedFragment;
 import dev.cohash.engine.PreparedFragment;
 import dev.cohash.engine.RangePlan;
+import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.UnitSource;
+import dev.cohash.engine.slice.EncodedRows;
 import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.spill.SpillSpace;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +45,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -189,9 +195,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   CompletableFuture<byte[]> consumeRange(
       Worker worker,
       Task task,
-      List<RangeRows> ranges,
+      List<EncodedRows> ranges,
       @Nullable Replica replicated,
-      MemoryAccount jobMemory) {
+      MemoryAccount jobMemory,
+      SpillSpace spillSpace) {
     MemoryAccount memory = jobMemory.openChild();
     ExecutionContext context = ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
     Supplier<byte[]> computation =
@@ -207,33 +214,35 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
               replicated == null
                   ? PartitionSnapshot.createEmpty(PartitionEntry.REPLICATED_PARTITION_INDEX)
                   : getSnapshot(replicated);
-          PreparedFragment plan =
-              Engine.prepareFragment(
-                  fragment, ranges.stream().map(RangeRows::toBatch).toList(), tables, context);
           Batch rows =
-              executeFragment(
-                  plan, fragment.sink(), UnitSource.readWholePartitions(List.of()), context);
+              collectRows(
+                  fragment.decodePlan().getOutputs(),
+                  fragment.sink(),
+                  context,
+                  consumer ->
+                      Engine.streamRanges(fragment, ranges, tables, context, spillSpace, consumer));
           OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
           return rows.toPackedBytes();
         };
     return submitComputation(memory, computation, workers).whenComplete((_, _) -> memory.close());
   }
 
-  /** Returns the rows of {@code plan}, or their receipt if {@code sink} is not null. */
-  private Batch executeFragment(
-      PreparedFragment plan,
+  /** Returns the rows of {@code producer}, or their receipt if {@code sink} is not null. */
+  private Batch collectRows(
+      List<Variable> outputs,
       @Nullable ExchangeSink sink,
-      UnitSource source,
-      ExecutionContext context) {
-    if (sink == null) {
-      return store.readSnapshots(() -> plan.execute(source));
-    }
+      ExecutionContext context,
+      Consumer<ChunkConsumer> producer) {
     try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
-      SinkWriter writer =
-          new SinkWriter(requireNonNull(exchanges), sink, plan.getOutputs(), limits);
       return store.readSnapshots(
           () -> {
-            plan.streamRows(source, writer);
+            if (sink == null) {
+              RowAppender rows = new RowAppender(Layouts.getTypes(outputs), limits);
+              producer.accept(rows::appendRows);
+              return rows.getBatch();
+            }
+            SinkWriter writer = new SinkWriter(requireNonNull(exchanges), sink, outputs, limits);
+            producer.accept(writer);
             return writer.finishWriter();
           });
     }
@@ -313,11 +322,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           () ->
               SplitBatches.encodeRows(
                   ScopedValue.where(CURRENT_WORKER, worker)
-                      .call(
-                          () ->
-                              executeFragment(plan.get(), fragment.get().sink(), source, context)),
+                      .call(() -> executePlan(plan.get(), source)),
                   fragment.get().rangeKeyIndexes()),
           workers);
+    }
+
+    private Batch executePlan(PreparedFragment plan, UnitSource source) {
+      return collectRows(
+          plan.getOutputs(),
+          fragment.get().sink(),
+          context,
+          consumer -> plan.streamRows(source, consumer));
     }
   }
 }

@@ -9,7 +9,6 @@ import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.exchange.ConsumeRange;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
 import dev.cohash.dispatch.exchange.GenerationId;
-import dev.cohash.dispatch.exchange.RangeRows;
 import dev.cohash.dispatch.node.QueryBackend;
 import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
@@ -17,8 +16,10 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.CoreScheduler;
 import dev.cohash.dispatch.scheduler.Job;
 import dev.cohash.dispatch.scheduler.StepQueue;
+import dev.cohash.engine.slice.EncodedRows;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
+import dev.cohash.storage.spill.SpillSpace;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +78,7 @@ public final class RangeService {
   }
 
   private CompletableFuture<byte[]> consumeRange(ConsumeRange request) {
-    List<CompletableFuture<RangeRows>> ranges =
+    List<CompletableFuture<EncodedRows>> ranges =
         request.inputIds().stream()
             .map(id -> exchanges.getGeneration(id).exchange().getRanges())
             .map(
@@ -91,7 +92,7 @@ public final class RangeService {
             _ -> enqueueRange(request, ranges.stream().map(CompletableFuture::join).toList()));
   }
 
-  private CompletableFuture<byte[]> enqueueRange(ConsumeRange request, List<RangeRows> ranges) {
+  private CompletableFuture<byte[]> enqueueRange(ConsumeRange request, List<EncodedRows> ranges) {
     Task task = request.task();
     RangeJob job =
         jobs.computeIfAbsent(
@@ -100,10 +101,12 @@ public final class RangeService {
       job.replicated = queries.findReplicatedTables(task).orElse(null);
     }
     QueryBackend.Replica replicated = job.replicated;
+    SpillSpace spillSpace = exchanges.getGeneration(request.inputIds().getFirst()).spillSpace();
     StepQueue queue =
         StepQueue.fromPartitions(
             new int[] {0},
-            worker -> backend.consumeRange(worker, task, ranges, replicated, job.memory));
+            worker ->
+                backend.consumeRange(worker, task, ranges, replicated, job.memory, spillSpace));
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     job.results.put(queue, result);
     var _ =

@@ -7,7 +7,6 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
-import dev.cohash.dispatch.exchange.ExchangeUnit;
 import dev.cohash.dispatch.exchange.ExchangeWriter;
 import dev.cohash.dispatch.exchange.GenerationId;
 import dev.cohash.engine.column.ChunkConsumer;
@@ -17,6 +16,7 @@ import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.partition.HashPartitioner;
 import dev.cohash.engine.partition.Partitioner;
 import dev.cohash.engine.partition.RangePartitioner;
+import dev.cohash.engine.slice.SliceBuffer;
 import dev.cohash.rpc.Futures;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +33,8 @@ final class SinkWriter implements ChunkConsumer {
   private final List<Integer> keyIndexes;
   private final Partitioner partitioner;
   private final ExecutionLimits limits;
+  private final SliceBuffer buffer;
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
   SinkWriter(
       ExchangeEndpoint exchanges,
@@ -55,17 +57,29 @@ final class SinkWriter implements ChunkConsumer {
       }
     }
     keyIndexes = keys.stream().map(layout::indexOf).toList();
+    buffer = writer.createBuffer(partitioner.getRangeCount(), limits);
   }
 
   @Override
   public void consumeChunk(ColumnSource columns, int rowCount) {
     Batch rows = columns.toBatch(types, rowCount);
-    awaitResult(writer.writeRows(0, rows, partitioner.findRanges(rows.selectColumns(keyIndexes))));
+    buffer.appendRows(rows, partitioner.findRanges(rows.selectColumns(keyIndexes)));
+    if (buffer.isFull()) {
+      flushBuffer();
+    }
   }
 
   /** Returns the receipt, once the relays have all rows. */
   Batch finishWriter() {
-    return awaitResult(writer.finishWriter(List.of(new ExchangeUnit(0, 1, 0)))).toBatch();
+    flushBuffer();
+    awaitResult(lastWrite);
+    return awaitResult(writer.finishWriter()).toBatch();
+  }
+
+  /** Waits only for the previous block, so that the plan runs while this one is sent. */
+  private void flushBuffer() {
+    awaitResult(lastWrite);
+    lastWrite = writer.writeBlock(buffer.drainBlock());
   }
 
   private <T> T awaitResult(CompletableFuture<T> future) {

@@ -45,8 +45,11 @@ public final class SpillFile implements AutoCloseable {
     path = store.allocatePath();
   }
 
-  /** Fails with SQLSTATE 53100 if the disk or the role's quota has no room for {@code payload}. */
-  public synchronized void appendBlock(byte[] payload) {
+  /**
+   * Returns the offset of the new block. Fails with SQLSTATE 53100 if the disk or the role's quota
+   * has no room for {@code payload}.
+   */
+  public synchronized long appendBlock(byte[] payload) {
     checkOpen();
     long offset = byteCount;
     long blockBytes = (long) HEADER_BYTES + payload.length;
@@ -61,6 +64,7 @@ public final class SpillFile implements AutoCloseable {
       }
       writeBytes(channel, offset, header.array());
       writeBytes(channel, offset + HEADER_BYTES, payload);
+      return offset;
     } catch (IOException exception) {
       throw deleteFile(Disk.translateException(path, exception));
     } catch (SqlException exception) {
@@ -96,7 +100,7 @@ public final class SpillFile implements AutoCloseable {
   }
 
   /** Returns null if {@code offset} is the end of the file. */
-  private synchronized byte @Nullable [] readBlock(long offset) {
+  public synchronized byte @Nullable [] readBlock(long offset) {
     checkOpen();
     if (offset == byteCount) {
       return null;

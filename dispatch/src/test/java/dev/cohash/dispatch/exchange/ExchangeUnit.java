@@ -7,13 +7,13 @@ import dev.cohash.common.catalog.Buckets;
 /**
  * A sampling unit with its exact buckets, so that another replica can produce its rows again.
  *
- * @param id the value that its rows carry: {@link #computeId} of its partition and of one of its
- *     buckets, so disjoint units have distinct ids
+ * @param id {@link #computeId} of its partition and of one of its buckets, so disjoint units have
+ *     distinct ids
  * @param lowBuckets a bit for each of the buckets 0 to 63
  * @param highBuckets a bit for each of the buckets 64 to 127
  */
-public record ExchangeUnit(int id, long lowBuckets, long highBuckets) {
-  public ExchangeUnit {
+record ExchangeUnit(int id, long lowBuckets, long highBuckets) {
+  ExchangeUnit {
     int bucketIndex = id % Buckets.COUNT;
     long buckets = bucketIndex < Long.SIZE ? lowBuckets : highBuckets;
     checkArgument(
@@ -23,11 +23,11 @@ public record ExchangeUnit(int id, long lowBuckets, long highBuckets) {
         bucketIndex);
   }
 
-  public static int computeId(int partitionIndex, int bucketIndex) {
+  static int computeId(int partitionIndex, int bucketIndex) {
     return partitionIndex * Buckets.COUNT + bucketIndex;
   }
 
-  public int getPartitionIndex() {
+  int getPartitionIndex() {
     return id / Buckets.COUNT;
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <R> what a consumer computes from its range
  */
-public final class ExchangeTracker<R> {
+final class ExchangeTracker<R> {
   private final long exchangeId;
   private final int rangeCount;
   private final boolean isDeterministic;
@@ -44,7 +44,7 @@ public final class ExchangeTracker<R> {
    * @param isDeterministic whether each execution of a unit writes the same rows to the same
    *     ranges; otherwise all results must come from one generation
    */
-  public ExchangeTracker(long exchangeId, int rangeCount, boolean isDeterministic) {
+  ExchangeTracker(long exchangeId, int rangeCount, boolean isDeterministic) {
     this.exchangeId = exchangeId;
     this.rangeCount = rangeCount;
     this.isDeterministic = isDeterministic;
@@ -54,7 +54,7 @@ public final class ExchangeTracker<R> {
    * Returns a generation for the ranges without a result, on the live nodes in {@code cells}. It
    * replaces an uncommitted one. After a commit, it should produce {@link #getCountedUnits}.
    */
-  public Generation startGeneration(List<List<Integer>> cells) {
+  Generation startGeneration(List<List<Integer>> cells) {
     checkState(!isComplete(), "all %s ranges have a result", rangeCount);
     receipts.clear();
     unitsByPartition.clear();
@@ -71,16 +71,14 @@ public final class ExchangeTracker<R> {
   }
 
   /** Accepts a writer of the open generation, unless it shares a bucket with an accepted one. */
-  public boolean acceptReceipt(WriterReceipt receipt) {
+  boolean acceptReceipt(WriterReceipt receipt, ExchangeUnit unit) {
     if (openGeneration == null || !receipt.generationId().equals(openGeneration.id())) {
       return false;
     }
-    for (ExchangeUnit unit : receipt.units()) {
-      if (unitsByPartition.get(unit.getPartitionIndex()).stream().anyMatch(unit::overlapsUnit)) {
-        return false;
-      }
+    if (unitsByPartition.get(unit.getPartitionIndex()).stream().anyMatch(unit::overlapsUnit)) {
+      return false;
     }
-    receipt.units().forEach(unit -> unitsByPartition.put(unit.getPartitionIndex(), unit));
+    unitsByPartition.put(unit.getPartitionIndex(), unit);
     receipts.add(receipt);
     return true;
   }
@@ -91,7 +89,7 @@ public final class ExchangeTracker<R> {
    *
    * @return by cell, the argument of {@link NodeExchange#commitWriters} for each of its nodes
    */
-  public List<List<WriterReceipt>> commitGeneration() {
+  List<List<WriterReceipt>> commitGeneration() {
     Generation generation = requireNonNull(openGeneration, "no generation is open");
     openGeneration = null;
     ImmutableSet<ExchangeUnit> units = ImmutableSet.copyOf(unitsByPartition.values());
@@ -109,22 +107,22 @@ public final class ExchangeTracker<R> {
   }
 
   /** Accepts the first result of a range that derives from the counted units. */
-  public boolean acceptResult(GenerationId generationId, int rangeIndex, R result) {
+  boolean acceptResult(GenerationId generationId, int rangeIndex, R result) {
     return validGenerations.contains(generationId)
         && resultsByRange.putIfAbsent(Objects.checkIndex(rangeIndex, rangeCount), result) == null;
   }
 
-  public boolean isComplete() {
+  boolean isComplete() {
     return resultsByRange.size() == rangeCount;
   }
 
   /** Returns the units of the last commit. */
-  public Set<ExchangeUnit> getCountedUnits() {
+  Set<ExchangeUnit> getCountedUnits() {
     return countedUnits;
   }
 
   /** Returns a view of the results by range index, which a commit may clear. */
-  public Map<Integer, R> getResults() {
+  Map<Integer, R> getResults() {
     return Collections.unmodifiableMap(resultsByRange);
   }
 }
