@@ -49,9 +49,20 @@ A sum over `CUBE` groups had once missed in 4 of 20 draws at 50%. Forty such sum
 
 A shed query that joins a broadcast group sample gets only hard bounds, which were already open. With its estimate gone, that answer has nothing but its label.
 
+## Groups of few rows
+
+A type describes a column, but a total of two seen rows is biased in a column whose other rows are sound. With a tenth of the data, the shares of four equal stores in a product averaged far more than a quarter.
+
+| Option | Outcome |
+|---|---|
+| One threshold for every group | Rejected on paper. A threshold biases the groups near it by 0.8 standard errors, so at 20q contributors it would add 18% to groups that are now unbiased. |
+| Hide the whole column if any group is small | Rejected on paper. The best-selling products of a long tail would lose their estimates. |
+| Reuse `BoundedValue.unvalidated` | A flag cannot be added up. The sum of a product's four stores must be hidden, and that of a category's thousand products must not. |
+| A number, `BoundedValue.support`, which sums add up, with a high threshold only where many groups fail a low one | Chosen. |
+
+A mean is exempt, since the mean of any random rows is unbiased. A conditional total counts the units in which it is not 0, which costs the nodes one more column.
+
 ## What remains biased
 
-- A listed group that was seen in one or two units is too high, since it is listed only when it is lucky. So is a conditional total that is hidden whenever it is 0. Hiding by support only moves that selection to the threshold.
-- A share or an interquartile range within a group of a few rows, and an R² whose true value is near 0, have the bias of any small sample.
+- No rule removes the selection at its own threshold. A lone small group among large ones is shown from three contributors on, and is then too high.
 - Rare groups of which the sample has no trace are taken not to exist, so a `lag` can skip them.
-- The few rows of split and NULL keys are ignored in the type of a count, even in a group that has no other rows.

@@ -23,7 +23,10 @@ record EstimateFilter(Supplier<RelationType> type) {
     if (isNarrow(column, rowIndex)) {
       return false;
     }
-    ValueType valueType = type.get().getValueType(output);
+    if (column.lacksSupport()[rowIndex] == 1) {
+ return true;
+ }
+ ValueType valueType = type.get().getValueType(output);
     return valueType.isBounded()
         || (valueType.hasTrait(Trait.VALIDATED_BY_ROW) && column.isUnvalidated()[rowIndex] == 1)
         || ((valueType.hasTrait(Trait.CONDITIONAL) || valueType.hasTrait(Trait.DIFFERENCE))

@@ -1,5 +1,7 @@
 package dev.cohash.estimation;
 
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createCast;
 
 import dev.cohash.common.plan.Assignment;
@@ -31,9 +33,9 @@ final class EstimatedRows {
       double[] highs,
       double[] isUnseen,
       double[] isCertain,
-      double[] isUnvalidated) {}
+      double[] isUnvalidated, double[] lacksSupport) {}
 
-  private static final int PART_COUNT = 6;
+  private static final int PART_COUNT = 7;
 
   private final Batch estimates;
 
@@ -58,7 +60,7 @@ final class EstimatedRows {
                 value.high(),
                 value.unseen(),
                 value.isCertain(),
-                value.unvalidated()));
+                value.unvalidated(), isLess(value.support(), ONE)));
       }
     }
     Batch rows =
@@ -88,7 +90,7 @@ final class EstimatedRows {
                 parts.get(2),
                 parts.get(3),
                 parts.get(4),
-                parts.get(5));
+                parts.get(5), parts.get(6));
         nextIndex += PART_COUNT;
       }
       columns.add(column);

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.MINUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
@@ -200,7 +201,7 @@ record HeldAggregateBounder(
                   createCoalesce(createSum(center, highMargin), PLUS_INFINITY),
                   isAbsent(center),
                   Literal.FALSE,
-                  negatePredicate(isTrue(hasSmallBias)))));
+                  negatePredicate(isTrue(hasSmallBias)), ONE)));
     }
     RowState state =
         columns.bindState(

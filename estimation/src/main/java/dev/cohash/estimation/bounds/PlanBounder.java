@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds;
 
+import com.google.common.collect.Streams;
 import static dev.cohash.common.plan.Expressions.createAnd;
 
 import dev.cohash.common.plan.Assignment;
@@ -134,7 +135,7 @@ public final class PlanBounder {
             AggregateBounder bounder = new AggregateBounder(aggregate, rows, context);
             yield bounder.boundGroups(BoundedPlan.createCertain(bounder.getPlainAggregate()));
           }
-          case PlanNode.UnionAll union -> BranchBounder.boundUnion(union, inputs, context);
+          case PlanNode.UnionAll union -> boundUnion(union, inputs);
           case PlanNode.Expand expand -> BranchBounder.boundExpand(expand, input, context);
           default -> throw new IllegalArgumentException("no source provides " + node);
         };
@@ -159,6 +160,16 @@ public final class PlanBounder {
         && !context.requiresHardBounds()
         && inputs.stream().anyMatch(input -> input.isUncertain(predicate))
         && !context.isAggregated(node);
+  }
+
+  /** A count of split and NULL keys is sound only as a small part of that of all keys. */
+  private BoundedPlan boundUnion(PlanNode.UnionAll union, List<BoundedPlan> inputs) {
+    List<BoundedPlan> branches =
+        context.isAggregated(union)
+            ? Streams.zip(union.inputs().stream(), inputs.stream(),
+                (branch, rows) -> rows.removeSupport(context.getSpanningKeys().listIgnoredOutputs(union, branch))).toList()
+            : inputs;
+    return BranchBounder.boundUnion(union, branches, context);
   }
 
   private BoundedPlan boundJoin(PlanNode.Join join, BoundedPlan left, BoundedPlan right) {

@@ -1,5 +1,9 @@
 package dev.cohash.estimation.statistics;
 
+import java.util.Collection;
+import static java.util.Objects.requireNonNull;
+import java.util.Arrays;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createIsNull;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
 
@@ -57,7 +61,7 @@ final class EstimateColumns {
       Vector estimates,
       IntFunction<Range> ranges,
       boolean isUnseen,
-      IntPredicate isUnvalidated) {
+      IntPredicate isUnvalidated, Expression support) {
     double[] lows = new double[groupCount];
     double[] highs = new double[groupCount];
     boolean[] areNull = new boolean[groupCount];
@@ -76,7 +80,18 @@ final class EstimateColumns {
             addColumn("high", DataType.DOUBLE, new DoubleVector(highs, areNull)),
             estimates.nulls() == null ? Literal.FALSE : createIsNull(estimate),
             toLiteral(isUnseen),
-            addFlag(isUnvalidated)));
+            addFlag(isUnvalidated), support));
+  }
+
+  /** Returns a {@link BoundedValue#support} with the given values, which are at most 1. */
+  Expression addSupport(double[] supports) {
+    return Arrays.stream(supports).allMatch(support -> support == 1)
+        ? ONE
+        : addColumn("support", DataType.DOUBLE, new DoubleVector(supports, null));
+  }
+
+  Expression findLeastSupport(Collection<Variable> keys) {
+    return BoundedValue.findLeastSupport(keys.stream().map(key -> requireNonNull(values.get(key)).support()));
   }
 
   private Expression addFlag(IntPredicate isSet) {

@@ -1,5 +1,9 @@
 package dev.cohash.estimation.statistics;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.analysis.Locality;
@@ -42,8 +46,7 @@ public final class GroupEstimator {
   /** Exceeds the relative error of a total that was converted to a double. */
   private static final double ROUNDING_ERROR = 1e-9;
 
-  /** A variance or regression of n seen rows has a relative bias near the missing share over n. */
-  private static final double MAX_SPREAD_BIAS = 0.05;
+  
 
   /**
    * One SUM or COUNT.
@@ -73,6 +76,7 @@ public final class GroupEstimator {
 
   private final boolean isUnseen;
   private final EstimateColumns columns;
+ private final Supplier<Expression> groupSupport;
   private final boolean isSummedAgain;
   private final Set<AggregateFunction> selectedExtremes;
 
@@ -106,6 +110,13 @@ public final class GroupEstimator {
     isUnseen = decomposition.getAggregate().keys().isEmpty() && supports[0] == 0;
     columns = new EstimateColumns(context, groups.getGroupCount());
     findLocalGroups();
+    groupSupport = Suppliers.memoize(() -> addSupport(supports));
+  }
+
+  private Expression addSupport(double[] unitCounts) {
+    double[] values = new ContributorCounts(sample).computeSupports(unitCounts);
+    localGroups.stream().forEach(group -> values[group] = 1);
+    return columns.addSupport(values);
   }
 
   /** Returns the number of groups that were seen in exactly one unit. */
@@ -365,8 +376,10 @@ public final class GroupEstimator {
           }
           return seenVector.isNull(group) ? Range.EMPTY : new Range(seen[group], seen[group]);
         };
-    columns.addBoundedColumn(
-        call.output(), type, estimates.build(), ranges, isUnseen, estimate.isUnvalidated());
+    Expression support =
+        decomposition.findMeasure(call.output()).map(Measure::contributingUnitCount)
+            .map(unitCount -> addSupport(groups.readSums(unitCount))).orElseGet(groupSupport);
+    columns.addBoundedColumn(call.output(), type, estimates.build(), ranges, isUnseen, estimate.isUnvalidated(), support);
   }
 
   private void estimateSmoothExpression(Expression expression) {
@@ -404,6 +417,11 @@ public final class GroupEstimator {
         formulas.findSquaredDeviations(expression).values().stream()
             .map(comoment -> groups.readSums(comoment.count().output()))
             .toList();
+    double minRowCount = new SupportThresholds(sample.getRowWeights().getMissingShare()).getMinRowCount();
+    // The bias of a squared correlation is a share of 1, and not of its value.
+    Expression support = formulas.isSquaredCorrelation(expression) && !spreadRowCounts.isEmpty()
+        ? columns.addSupport(IntStream.range(0, estimates.length).mapToDouble(group -> areNull[group] ? 1 : Math.min(1, spreadRowCounts.getFirst()[group] * estimates[group] / minRowCount)).toArray())
+        : findSupport(expression);
     IntFunction<Range> sampled = createIntervals(estimator);
     IntFunction<Range> ranges =
         group ->
@@ -421,8 +439,12 @@ public final class GroupEstimator {
                 || spreadRowCounts.stream()
                     .anyMatch(
                         counts ->
-                            MAX_SPREAD_BIAS * counts[group]
-                                < sample.getRowWeights().getMissingShare()));
+                            counts[group] < minRowCount), support);
+  }
+
+  /** A mean of however few rows is unbiased; any other formula needs the support of all its totals. */
+  private Expression findSupport(Expression formula) {
+    return formulas.findAveragedSum(formula) == null ? columns.findLeastSupport(Expressions.getVariables(formula)) : ONE;
   }
 
   private SampledTotal scaleByRowCount(Total total) {
@@ -454,6 +476,6 @@ public final class GroupEstimator {
     boolean[] areNull = new boolean[sums.length];
     Arrays.fill(areNull, true);
     columns.addBoundedColumn(
-        expression, DataType.DOUBLE, new DoubleVector(sums, areNull), ranges, isUnseen, _ -> false);
+        expression, DataType.DOUBLE, new DoubleVector(sums, areNull), ranges, isUnseen, _ -> false, findSupport(expression));
   }
 }

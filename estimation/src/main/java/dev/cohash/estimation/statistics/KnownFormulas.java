@@ -46,9 +46,8 @@ final class KnownFormulas {
     if (quotient == null) {
       return Range.UNBOUNDED;
     }
-    AggregateCall sum = findCall(quotient.left(), AggregateFunction.SUM);
-    AggregateCall count = findCall(quotient.right(), AggregateFunction.COUNT);
-    if (sum != null && count != null && readSameRows(sum, count)) {
+    AggregateCall sum = findAveragedSum(expression);
+ if (sum != null) {
       return getValueRange(sum);
     }
     Comoment comoment = findComoment(quotient.left());
@@ -80,6 +79,23 @@ final class KnownFormulas {
       }
     }
     return found;
+  }
+
+  /** Returns the dividend of {@code expression} if that is the mean of some rows. */
+  @Nullable AggregateCall findAveragedSum(Expression expression) {
+    Operands quotient = findOperands(expression, ScalarFunction.DIVIDE);
+    if (quotient == null) {
+      return null;
+    }
+    AggregateCall sum = findCall(quotient.left(), AggregateFunction.SUM);
+    AggregateCall count = findCall(quotient.right(), AggregateFunction.COUNT);
+    return sum != null && count != null && readSameRows(sum, count) ? sum : null;
+  }
+
+  boolean isSquaredCorrelation(Expression expression) {
+    Operands quotient = findOperands(expression, ScalarFunction.DIVIDE);
+    Operands square = quotient == null ? null : findOperands(quotient.left(), ScalarFunction.MULTIPLY);
+    return square != null && square.left().equals(square.right()) && findComoment(square.left()) != null;
   }
 
   private @Nullable Comoment findComoment(Expression expression) {

@@ -1,5 +1,8 @@
 package dev.cohash.estimation.statistics;
 
+import static dev.cohash.common.plan.Expressions.createNot;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
@@ -98,7 +101,10 @@ final class MomentColumns {
         design.outliers().isEmpty()
             ? null
             : addMoment(
-                "outlier_yy", AggregateFunction.SUM, createProduct(outlierValue, outlierValue)));
+                "outlier_yy", AggregateFunction.SUM, createProduct(outlierValue, outlierValue)),
+        design.conditionalTotals().contains(call.output())
+            ? addMoment("units", AggregateFunction.SUM, keepWhere(createNot(isEqual(encoded, ZERO)), ONE))
+            : null);
   }
 
   /**

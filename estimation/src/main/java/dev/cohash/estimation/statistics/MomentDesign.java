@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -22,13 +23,14 @@ import java.util.stream.Collectors;
  * @param rowCovariate scales all totals of a smooth expression, so that their errors cancel
  * @param covariates for the totals that by themselves do not use {@code rowCovariate}
  * @param smoothExpressions need the products of each pair of their totals
+ * @param conditionalTotals those to which only some rows of a group may contribute
  * @param outliers the partitions whose totals are counted but not scaled
  */
 public record MomentDesign(
     Covariate rowCovariate,
     Map<Variable, Covariate> covariates,
     Set<Expression> smoothExpressions,
-    BitSet outliers) {
+    Set<Variable> conditionalTotals, BitSet outliers) {
   /** With this many units, Student's quantile is within 5% of the normal one. */
   private static final int MIN_UNIT_COUNT = 32;
 
@@ -53,8 +55,17 @@ public record MomentDesign(
         covariates.put(call.output(), source.getDistinctCovariate(call.arguments().getFirst()));
       }
     }
-    return new MomentDesign(
-        source.getRowCovariate(), covariates, smoothExpressions, source.findOutliers(summands));
+    Set<Variable> conditionalTotals =
+        totals.stream().filter(call -> isConditional(call, source)).map(AggregateCall::output).collect(Collectors.toSet());
+    return new MomentDesign(source.getRowCovariate(), covariates, smoothExpressions, conditionalTotals, source.findOutliers(summands));
+  }
+
+  private static boolean isConditional(AggregateCall total, RowSource source) {
+    return total.filter() != null
+        || total.arguments().stream().anyMatch(source.getProperties()::isNullable)
+        || total.arguments().stream()
+            .map(source.getFacts()::inlineProjections)
+            .anyMatch(argument -> Expressions.containsMatch(argument, operand -> operand.type().equals(DataType.BOOLEAN)));
   }
 
   /** Returns the number of units into which each of {@code partitionCount} should be divided. */

@@ -69,7 +69,7 @@ public final class SampledValueSets {
               PLUS_INFINITY,
               Literal.FALSE,
               Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen)),
-              subset.unvalidated()));
+              subset.unvalidated(), subset.support()));
     }
     List<UnseenRows> unseenRows =
         groups.unseenRows().isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN);

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
@@ -156,12 +157,13 @@ final class ValueSetEstimator {
     Range missingRange = getMissingRange(call);
     double[] rowCounts = groups.readSums(decomposition.findValueSet(call).orElseThrow().rowCount());
     double fraction = ExtremeCalls.findFraction(call).orElseThrow();
+    double missingShare = sample.getRowWeights().getMissingShare();
     double minRowCount =
-        ExtremeCalls.selectsOuterValue(call)
-            ? MIN_TAIL_ROW_COUNT
-                * sample.getRowWeights().getMissingShare()
-                / Math.min(fraction, 1 - fraction)
-            : 0;
+        Math.max(
+            new SupportThresholds(missingShare).getMinRowCount(),
+            ExtremeCalls.selectsOuterValue(call)
+                ? MIN_TAIL_ROW_COUNT * missingShare / Math.min(fraction, 1 - fraction)
+                : 0);
     return new CallEstimate(
         group -> seen[group],
         group -> {

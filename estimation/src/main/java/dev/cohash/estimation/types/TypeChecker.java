@@ -1,5 +1,6 @@
 package dev.cohash.estimation.types;
 
+import dev.cohash.estimation.bounds.relation.SpanningKeys;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
@@ -103,7 +104,7 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
     boolean isDecided =
         input.rows() == RowType.COMPLETE
             && !input.areExact(conjuncts)
-            && new SpanningKeys(properties, inputs).hasFewRows(filter)
+            && new SpanningKeys(properties, inputs::getMaxGroupCount).hasFewRows(filter)
             && inputs.hasCertainRows(filter);
     return isDecided ? input : filterRows(input, filter.predicate());
   }
@@ -168,7 +169,7 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
   }
 
   private RelationType deriveAggregatedType(PlanNode.Aggregate aggregate) {
-    SpanningKeys keys = new SpanningKeys(properties, inputs);
+    SpanningKeys keys = new SpanningKeys(properties, inputs::getMaxGroupCount);
     if (!(aggregate.input() instanceof PlanNode.UnionAll union) || keys.hasFewRows(union)) {
       return deriveType(aggregate.input());
     }

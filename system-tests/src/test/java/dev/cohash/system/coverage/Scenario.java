@@ -1,5 +1,6 @@
 package dev.cohash.system.coverage;
 
+import dev.cohash.demo.retail.SqlScripts;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
@@ -89,11 +90,12 @@ record Scenario(
 
   /** Reads a resource such as one of {@link #SCRIPT_NAMES}. */
   static Scenario readScript(String name, long seed) throws IOException {
-    return parseScript(
-        name,
-        Resources.toString(
-            Resources.getResource("coverage/" + name + ".sql"), StandardCharsets.UTF_8),
-        seed);
+    return parseScript(name, readResource(name), seed);
+  }
+
+  private static String readResource(String name) throws IOException {
+    return Resources.toString(
+            Resources.getResource("coverage/" + name + ".sql"), StandardCharsets.UTF_8);
   }
 
   /**
@@ -132,6 +134,12 @@ record Scenario(
   static List<PricingQuery> listRetailQueries() {
     return Stream.concat(
             PricingQuery.listQueries().stream(), CoverageReport.listConstructQueries().stream())
+        .toList();
+  }
+
+  static List<PricingQuery> readPricingQuestions() throws IOException {
+    return SqlScripts.parseNamedStatements(readResource("pricing_questions")).entrySet().stream()
+        .map(query -> new PricingQuery(query.getKey(), query.getValue()))
         .toList();
   }
 

@@ -41,6 +41,7 @@ final class SweepCommand implements Callable<Integer> {
       description = {
         "scripts: the scripts in src/test/resources/coverage.",
         "pricing: the pricing mix.",
+        "questions: lifts, regressions, margins and other derived figures on the retail data.",
         "retail: the pricing mix and each SQL construct.",
         "skewed: the skewed tables of bench coverage.",
         "random: random queries on random data.",
@@ -133,6 +134,8 @@ final class SweepCommand implements Callable<Integer> {
           scenarios.add(Scenario.createRetail(retail, batchCount, Scenario.listRetailQueries()));
       case "pricing" ->
           scenarios.add(Scenario.createRetail(retail, batchCount, PricingQuery.listQueries()));
+      case "questions" ->
+          scenarios.add(Scenario.createRetail(retail, batchCount, Scenario.readPricingQuestions()));
       case "skewed" -> scenarios.add(Scenario.createSkewed(seed, 25_000, batchCount));
       case "random", "spreads", "contrasts", "nested" -> {
         for (int index = 0; index * RANDOM_QUERIES_PER_DATA_SET < randomQueryCount; index++) {
@@ -251,7 +254,8 @@ final class SweepCommand implements Callable<Integer> {
             "with open bounds",
             "mostly NULL",
             "within ±5%",
-            "median width / error");
+            "median width / error",
+ "90th percentile");
     for (double percent : percents) {
       List<Result> level = results.stream().filter(result -> result.percent() == percent).toList();
       table.addRow(
@@ -263,7 +267,8 @@ final class SweepCommand implements Callable<Integer> {
           level.stream().filter(result -> result.nullShare() > 0.5).count(),
           level.stream().filter(result -> result.halfWidth() <= 0.05).count(),
           formatNumber(
-              ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 50)));
+              ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 50)),
+ formatNumber(ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 90)));
     }
     System.out.println(table);
   }

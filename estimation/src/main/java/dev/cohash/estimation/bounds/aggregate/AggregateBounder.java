@@ -1,5 +1,7 @@
 package dev.cohash.estimation.bounds.aggregate;
 
+import dev.cohash.common.plan.Expressions;
+import java.util.Set;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createBigint;
 import static dev.cohash.common.plan.Expressions.createCast;
@@ -124,7 +126,7 @@ public final class AggregateBounder {
       currentCall = call;
       values.put(
           call.output(),
-          boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction));
+          boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction).replaceSupport(reduceSupport(call)));
     }
     for (Variable key : unseenGroups.listBoundedKeys()) {
       currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
@@ -151,6 +153,39 @@ public final class AggregateBounder {
         selectCase(isKnown, encoded, high),
         createAnd(negatePredicate(isKnown), reduction.holdsForAnyRow(value.isNullPossible(), side)),
         negatePredicate(reduction.holdsForAnyRow(negatePredicate(value.unseen()), side)));
+  }
+
+  /**
+   * Returns the {@link BoundedValue#support} of {@code call}. Sums and weighted percentiles pool
+   * the contributors of their terms, and no group has more support than its estimated keys.
+   */
+  private Expression reduceSupport(AggregateCall call) {
+    if (!context.canExecute()) {
+      return ONE;
+    }
+    List<Expression> supports = new ArrayList<>();
+    boolean isWeighted = call.arguments().size() > 2;
+    BoundedValue term =
+        isWeighted
+            ? boundWeight(call)
+            : new ExpressionBounder(input, inputColumns::bindExpression)
+                .boundExpression(Reduction.getAggregatedValue(call.arguments(), call.filter()));
+    double minRowCount = input.getSupportThresholds().getMinContributorCount();
+    if (!term.hasFullSupport()) {
+      boolean isPooled = isWeighted || call.function() == AggregateFunction.SUM || call.function() == AggregateFunction.COUNT;
+      supports.add(reduceSupport(isPooled ? AggregateFunction.SUM : AggregateFunction.MAX, term.getAddedSupport()));
+    } else if (minRowCount > 1) {
+      supports.add(reduceSupport(AggregateFunction.SUM, createDouble(1 / minRowCount)));
+    }
+    aggregate.keys().stream()
+        .map(input::getValue)
+        .filter(key -> !key.hasFullSupport())
+        .forEach(key -> supports.add(reduceSupport(AggregateFunction.MAX, key.support())));
+    return BoundedValue.findLeastSupport(supports.stream());
+  }
+
+  private Expression reduceSupport(AggregateFunction function, Expression support) {
+    return addCall(createPlainCall(function, DataType.DOUBLE, support), Reduction.Side.ESTIMATE);
   }
 
   /** Weights only move rows between uncertain values, so the terms of such a call need none. */
@@ -195,7 +230,7 @@ public final class AggregateBounder {
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
-    values.forEach((output, value) -> boundValues.put(output, columns.bindValue(value)));
+    values.forEach((output, value) -> boundValues.put(output, columns.bindValue(inheritSupport(value, plain))));
     for (Variable key : aggregate.keys()) {
       // An uncertain variable is no column of the plan, so its estimate needs another one.
       boundValues.computeIfPresent(
@@ -217,6 +252,18 @@ public final class AggregateBounder {
       }
     }
     return new BoundedPlan(columns.buildPlan(node), boundValues, state, unseenRows, List.of());
+  }
+
+  /** Gives {@code value} the support of the outputs of {@code plain}, if the nodes computed those. */
+  private BoundedValue inheritSupport(BoundedValue value, BoundedPlan plain) {
+    Set<Variable> operands = Expressions.getVariables(value.estimate());
+    return placeholders.stream()
+        .filter(item -> operands.contains(item.placeholder()))
+        .map(item -> plain.getValue(item.output()))
+        .filter(operand -> !operand.hasFullSupport())
+        .findFirst()
+        .map(operand -> value.replaceSupport(operand.support()))
+        .orElse(value);
   }
 
   private BoundedValue boundCall(AggregateCall call, Reduction reduction) {

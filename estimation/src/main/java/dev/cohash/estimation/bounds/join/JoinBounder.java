@@ -405,7 +405,7 @@ public final class JoinBounder {
                       keepWhere(mayMatchUnseen, unseen.high())),
                   createOr(negatePredicate(match.certain()), isTrue(value.mayBeNull())),
                   selectCase(match.possible(), isTrue(value.unseen()), mayMatchUnseen),
-                  isTrue(value.unvalidated()))));
+                  isTrue(value.unvalidated()), value.support())));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds.relation;
 
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 
@@ -47,6 +48,20 @@ public record BoundedPlan(
   /** Returns whether each row of {@link #node} is a row of the true relation. */
   public boolean hasCertainRows() {
     return values.isEmpty() && state.isCertain();
+  }
+
+  /** Returns the thresholds for the seen rows, whose missing share is 0 unless they are a sample. */
+  public SupportThresholds getSupportThresholds() {
+    return SupportThresholds.fromRatio(
+        unseenRows.stream().map(UnseenRows::frequency).filter(UnseenRows.Frequency::isSample)
+            .mapToDouble(UnseenRows.Frequency::ratio).reduce(0, Math::max));
+  }
+
+  /** Returns this relation with a {@link BoundedValue#support} of 0 in {@code variables}. */
+  public BoundedPlan removeSupport(Collection<Variable> variables) {
+    Map<Expression, BoundedValue> changed = new LinkedHashMap<>(values);
+    variables.forEach(variable -> changed.computeIfPresent(variable, (_, value) -> value.replaceSupport(ZERO)));
+    return new BoundedPlan(node, changed, state, unseenRows, order);
   }
 
   public boolean isUncertain(Expression expression) {

@@ -273,7 +273,11 @@ public final class BoundingContext {
                 && Plans.containsMatch(node.getInputs().getFirst(), logicalPlan::equals));
   }
 
-  public PlanNode getQuery() {
+  public SpanningKeys getSpanningKeys() {
+ return new SpanningKeys(properties, facts::getMaxGroupCount);
+ }
+
+ public PlanNode getQuery() {
     return facts.query();
   }
 

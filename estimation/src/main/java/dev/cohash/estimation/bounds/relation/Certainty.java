@@ -80,6 +80,6 @@ public final class Certainty {
         open.high(),
         open.mayBeNull(),
         value.unseen(),
-        value.unvalidated());
+        value.unvalidated(), value.support());
   }
 }

@@ -1,5 +1,7 @@
 package dev.cohash.estimation.bounds.relation;
 
+import java.util.stream.Stream;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
@@ -90,9 +92,15 @@ public final class ExpressionBounder {
     if (linearized != null) {
       value = applyLinearization(bindValue(value), linearized);
     }
-    value = value.replaceUnvalidated(isUnvalidated(call));
+    value = value.replaceUnvalidated(isUnvalidated(call)).replaceSupport(findSupport(call));
     return bindValue(
         MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value), Literal.TRUE) : value);
+  }
+
+  /** Returns the least {@link BoundedValue#support} of the operands of {@code expression}. */
+  private Expression findSupport(Expression expression) {
+    BoundedValue value = values.get(expression);
+    return value != null ? value.support() : BoundedValue.findLeastSupport(Expressions.getOperands(expression).stream().map(this::findSupport));
   }
 
   /** A formula that has an estimate of its own is validated as a whole. */

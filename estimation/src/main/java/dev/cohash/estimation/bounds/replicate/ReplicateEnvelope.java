@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.Range;
+import static dev.cohash.estimation.bounds.value.SupportThresholds.MAX_RELATIVE_BIAS;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,8 +48,7 @@ public final class ReplicateEnvelope {
    */
   private static final double MAX_NOISE_SHARE = Math.sqrt(2) - 1;
 
-  /** The largest relative bias, by the replicates, of a result that is shown. */
-  private static final double MAX_RELATIVE_BIAS = 0.05;
+  
 
   private final ReplicatePlan plan;
   private final BoundingContext context;

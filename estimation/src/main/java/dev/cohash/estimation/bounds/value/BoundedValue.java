@@ -1,5 +1,9 @@
 package dev.cohash.estimation.bounds.value;
 
+import java.util.stream.Stream;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createOr;
@@ -24,6 +28,8 @@ import java.util.List;
  * @param unseen whether the value describes a group of which no row was seen; never NULL
  * @param unvalidated whether the estimator of the value has failed to validate it in this row,
  *     which matters only if the value's type needs that; never NULL
+ * @param support the seen contributors of the estimate, relative to the fewest that leave it nearly
+ *     unbiased; NULL counts as 1
  */
 public record BoundedValue(
     Expression estimate,
@@ -31,14 +37,14 @@ public record BoundedValue(
     Expression high,
     Expression mayBeNull,
     Expression unseen,
-    Expression unvalidated) {
+    Expression unvalidated, Expression support) {
   public BoundedValue(
       Expression estimate,
       Expression low,
       Expression high,
       Expression mayBeNull,
       Expression unseen) {
-    this(estimate, low, high, mayBeNull, unseen, Literal.FALSE);
+    this(estimate, low, high, mayBeNull, unseen, Literal.FALSE, ONE);
   }
 
   public static BoundedValue createBounded(Expression estimate, Expression low, Expression high) {
@@ -72,25 +78,43 @@ public record BoundedValue(
   }
 
   public BoundedValue replaceEstimate(Expression newEstimate) {
-    return new BoundedValue(newEstimate, low, high, mayBeNull, unseen, unvalidated);
+    return new BoundedValue(newEstimate, low, high, mayBeNull, unseen, unvalidated, support);
   }
 
   public BoundedValue replaceBounds(Expression newLow, Expression newHigh) {
-    return new BoundedValue(estimate, newLow, newHigh, mayBeNull, unseen, unvalidated);
+    return new BoundedValue(estimate, newLow, newHigh, mayBeNull, unseen, unvalidated, support);
   }
 
   public BoundedValue replaceUnvalidated(Expression newUnvalidated) {
-    return new BoundedValue(estimate, low, high, mayBeNull, unseen, newUnvalidated);
+    return new BoundedValue(estimate, low, high, mayBeNull, unseen, newUnvalidated, support);
+  }
+
+  public BoundedValue replaceSupport(Expression newSupport) {
+    return new BoundedValue(estimate, low, high, mayBeNull, unseen, unvalidated, newSupport);
+  }
+
+  public static Expression findLeastSupport(Stream<Expression> supports) {
+    return supports.filter(support -> !support.equals(ONE)).distinct().reduce((first, second) -> createLeast(first, second)).orElse(ONE);
+  }
+
+  /** Returns false if {@link #support} may be below 1 in some row. */
+  public boolean hasFullSupport() {
+    return support.equals(ONE);
+  }
+
+  /** Returns what a row with this value adds to the {@link #support} of a sum. */
+  public Expression getAddedSupport() {
+    return keepWhere(negatePredicate(isAbsent(estimate)), support);
   }
 
   public List<Expression> getParts() {
-    return List.of(estimate, low, high, mayBeNull, unseen, unvalidated);
+    return List.of(estimate, low, high, mayBeNull, unseen, unvalidated, support);
   }
 
   /** The inverse of {@link #getParts}. */
   public static BoundedValue fromParts(List<? extends Expression> parts) {
     return new BoundedValue(
-        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5));
+        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5), parts.get(6));
   }
 
   /** Returns whether the true value, unless it is NULL, is the estimate. */

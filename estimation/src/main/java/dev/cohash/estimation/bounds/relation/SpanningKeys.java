@@ -1,4 +1,4 @@
-package dev.cohash.estimation.types;
+package dev.cohash.estimation.bounds.relation;
 
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.analysis.RankLimit;
@@ -12,15 +12,23 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToDoubleBiFunction;
 
 /**
  * Recognizes the branch that an operator by root key has for the split keys and the NULL key, whose
  * rows span partitions, if it has only a few rows per key. Beside the rows of all other keys, such
  * a branch biases no count or percentile, whatever its own type. It can dominate a sum.
  */
-record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
+public record SpanningKeys(PropertyDeriver properties, ToDoubleBiFunction<PlanNode, List<Variable>> maxGroupCounts) {
+  /** Returns the outputs of {@code branch} that the type of an Aggregate of {@code union} ignores. */
+  public List<Variable> listIgnoredOutputs(PlanNode.UnionAll union, PlanNode branch) {
+    return hasFewRows(branch) && !hasFewRows(union)
+        ? branch.getOutputs().stream().filter(output -> !isSumOfValues(branch, output)).toList()
+        : List.of();
+  }
+
   /** Returns whether {@code node} has a few rows for each such key, or aggregates such rows. */
-  boolean hasFewRows(PlanNode node) {
+  public boolean hasFewRows(PlanNode node) {
     return switch (node) {
       case PlanNode.Values _ -> true;
       case PlanNode.Aggregate aggregate ->
@@ -43,7 +51,7 @@ record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
   }
 
   /** Returns false if {@code output} of {@code branch} is a group key, or counts rows. */
-  static boolean isSumOfValues(PlanNode branch, Expression output) {
+  public static boolean isSumOfValues(PlanNode branch, Expression output) {
     return switch (branch) {
       case PlanNode.Project project ->
           project.assignments().stream()
@@ -68,7 +76,7 @@ record SpanningKeys(PropertyDeriver properties, TypeChecker.Inputs inputs) {
   }
 
   private boolean isListedKey(PlanNode rows, List<Variable> keys) {
-    return Double.isFinite(inputs.getMaxGroupCount(rows, keys))
+    return Double.isFinite(maxGroupCounts.applyAsDouble(rows, keys))
         && properties.getProperties(rows).getPartitionKeys().stream()
             .anyMatch(key -> !Collections.disjoint(key.columns().getFirst(), keys));
   }

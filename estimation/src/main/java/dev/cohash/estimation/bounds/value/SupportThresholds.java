@@ -1,0 +1,40 @@
+package dev.cohash.estimation.bounds.value;
+
+/**
+ * The fewest seen contributors with which an estimate is nearly unbiased.
+ *
+ * @param missingShare the probability that a given contributor is missing
+ */
+public record SupportThresholds(double missingShare) {
+  /** The largest relative bias of an estimate that is shown. */
+  public static final double MAX_RELATIVE_BIAS = 0.05;
+
+  /** The same for one that is so near its threshold that only half of the samples show it. */
+  private static final double MAX_SELECTION_BIAS = 2 * MAX_RELATIVE_BIAS;
+
+  /** {@code ratio} is the missing size per counted size. */
+  public static SupportThresholds fromRatio(double ratio) {
+    return new SupportThresholds(1 - 1 / (1 + ratio));
+  }
+
+  /** A spread or quantile of n seen rows has a relative bias near the missing share over n. */
+  public double getMinRowCount() {
+    return missingShare / MAX_RELATIVE_BIAS;
+  }
+
+  /**
+   * A total of N contributors is unseen with probability qᴺ, for the missing share q, and where it
+   * is seen it is that much too high. n seen contributors stand for N = n / (1 − q).
+   */
+  public double getMinContributorCount() {
+    return Math.log(MAX_RELATIVE_BIAS) * (1 - missingShare) / Math.log(missingShare);
+  }
+
+  /**
+   * Returns the threshold for groups of all sizes. One that only the upper half of its samples
+   * shows is too high by √(2/π) times its relative standard error, √(q/n).
+   */
+  public double getMinSelectedCount() {
+    return 2 / Math.PI * missingShare / (MAX_SELECTION_BIAS * MAX_SELECTION_BIAS);
+  }
+}
