@@ -10,12 +10,12 @@ WITH w AS (SELECT product_id, date_trunc('week', order_date) AS week, sum(quanti
 SELECT product_id, regr_slope(ln(units), ln(price)) AS elasticity FROM w GROUP BY 1 ORDER BY 1;
 
 -- name: product_correlation
-WITH w AS (SELECT product_id, date_trunc('week', order_date) AS week, sum(quantity) AS units FROM line_items JOIN orders USING (order_id) WHERE product_id <= 6 GROUP BY 1, 2)
+WITH w AS (SELECT product_id, date_trunc('week', order_date) AS week, sum(quantity) AS units FROM line_items JOIN orders USING (order_id) WHERE product_id IN (4, 7, 10, 13) GROUP BY 1, 2)
 SELECT a.product_id AS first_id, b.product_id AS second_id, corr(a.units, b.units) AS correlation FROM w a JOIN w b ON a.week = b.week AND a.product_id < b.product_id GROUP BY 1, 2;
 
 -- name: pivoted_correlation
-SELECT corr(first_units, second_units) AS correlation FROM (SELECT sum(quantity) FILTER (WHERE product_id = 1) AS first_units, sum(quantity) FILTER (WHERE product_id = 2) AS second_units
-  FROM line_items JOIN orders USING (order_id) WHERE product_id <= 2 GROUP BY date_trunc('week', order_date)) w;
+SELECT corr(first_units, second_units) AS correlation FROM (SELECT sum(quantity) FILTER (WHERE product_id = 4) AS first_units, sum(quantity) FILTER (WHERE product_id = 7) AS second_units
+  FROM line_items JOIN orders USING (order_id) GROUP BY date_trunc('week', order_date)) w;
 
 -- name: mean_store_growth
 WITH s AS (SELECT store_id, sum(amount) FILTER (WHERE order_date >= '2025-07-01') / sum(amount) FILTER (WHERE order_date < '2025-07-01') AS growth
@@ -108,7 +108,7 @@ SELECT date_trunc('quarter', order_date)::date AS quarter, sum(unit_price * quan
 SELECT sum(amount) AS revenue, sum(amount) / sum(quantity) AS price FROM line_items JOIN orders USING (order_id) JOIN products USING (product_id) WHERE category = 'beverages' AND order_date >= '2026-10-01';
 
 -- name: one_product_price
-SELECT channel, avg(unit_price) AS price FROM line_items JOIN orders USING (order_id) WHERE product_id = 3 GROUP BY 1;
+SELECT channel, avg(unit_price) AS price FROM line_items JOIN orders USING (order_id) WHERE product_id = ${popular_product} GROUP BY 1;
 
 -- name: promoted_unit_lift
 SELECT category, avg(quantity) FILTER (WHERE promotion_id IS NOT NULL) / avg(quantity) FILTER (WHERE promotion_id IS NULL) AS lift FROM line_items JOIN products USING (product_id) GROUP BY 1;

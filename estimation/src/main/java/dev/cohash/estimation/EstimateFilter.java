@@ -24,9 +24,9 @@ record EstimateFilter(Supplier<RelationType> type) {
       return false;
     }
     if (column.lacksSupport()[rowIndex] == 1) {
- return true;
- }
- ValueType valueType = type.get().getValueType(output);
+      return true;
+    }
+    ValueType valueType = type.get().getValueType(output);
     return valueType.isBounded()
         || (valueType.hasTrait(Trait.VALIDATED_BY_ROW) && column.isUnvalidated()[rowIndex] == 1)
         || ((valueType.hasTrait(Trait.CONDITIONAL) || valueType.hasTrait(Trait.DIFFERENCE))

@@ -1,8 +1,8 @@
 package dev.cohash.estimation;
 
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createCast;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
@@ -33,7 +33,8 @@ final class EstimatedRows {
       double[] highs,
       double[] isUnseen,
       double[] isCertain,
-      double[] isUnvalidated, double[] lacksSupport) {}
+      double[] isUnvalidated,
+      double[] lacksSupport) {}
 
   private static final int PART_COUNT = 7;
 
@@ -60,7 +61,8 @@ final class EstimatedRows {
                 value.high(),
                 value.unseen(),
                 value.isCertain(),
-                value.unvalidated(), isLess(value.support(), ONE)));
+                value.unvalidated(),
+                isLess(value.support(), ONE)));
       }
     }
     Batch rows =
@@ -90,7 +92,8 @@ final class EstimatedRows {
                 parts.get(2),
                 parts.get(3),
                 parts.get(4),
-                parts.get(5), parts.get(6));
+                parts.get(5),
+                parts.get(6));
         nextIndex += PART_COUNT;
       }
       columns.add(column);

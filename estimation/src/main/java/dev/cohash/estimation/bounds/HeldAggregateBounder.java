@@ -1,8 +1,8 @@
 package dev.cohash.estimation.bounds;
 
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
@@ -201,7 +201,8 @@ record HeldAggregateBounder(
                   createCoalesce(createSum(center, highMargin), PLUS_INFINITY),
                   isAbsent(center),
                   Literal.FALSE,
-                  negatePredicate(isTrue(hasSmallBias)), ONE)));
+                  negatePredicate(isTrue(hasSmallBias)),
+                  ONE)));
     }
     RowState state =
         columns.bindState(

@@ -1,8 +1,8 @@
 package dev.cohash.estimation.bounds;
 
-import com.google.common.collect.Streams;
 import static dev.cohash.common.plan.Expressions.createAnd;
 
+import com.google.common.collect.Streams;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -166,8 +166,13 @@ public final class PlanBounder {
   private BoundedPlan boundUnion(PlanNode.UnionAll union, List<BoundedPlan> inputs) {
     List<BoundedPlan> branches =
         context.isAggregated(union)
-            ? Streams.zip(union.inputs().stream(), inputs.stream(),
-                (branch, rows) -> rows.removeSupport(context.getSpanningKeys().listIgnoredOutputs(union, branch))).toList()
+            ? Streams.zip(
+                    union.inputs().stream(),
+                    inputs.stream(),
+                    (branch, rows) ->
+                        rows.removeSupport(
+                            context.getSpanningKeys().listIgnoredOutputs(union, branch)))
+                .toList()
             : inputs;
     return BranchBounder.boundUnion(union, branches, context);
   }

@@ -76,6 +76,7 @@ public final class GroupGather implements GatherTask {
   private final @Nullable MomentDesign design;
   private final AggregateDecomposition decomposition;
   private final Fragment fragment;
+  private final double maxGroupCount;
 
   /**
    * @param filter is {@link GroupFilter#NONE} unless the input rows are certain
@@ -113,10 +114,8 @@ public final class GroupGather implements GatherTask {
             .filter(call -> !call.distinct() || isLocal(call))
             .map(call -> getOrigin(call).replaceOutput(call.output()))
             .toList();
-    design =
-        scope.needsEstimates()
-            ? MomentDesign.designMoments(source, aggregate, totals, scope.query())
-            : null;
+    maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
+    design = scope.needsEstimates() ? designMoments(totals) : null;
     decomposition =
         new AggregateDecomposition(
             plain, this::isLocal, this::findBinnedRange, hasCoarseBins, design, scope.variables());
@@ -137,6 +136,16 @@ public final class GroupGather implements GatherTask {
                 (PlanNode.Aggregate) decomposition.getFragmentPlan(),
                 source,
                 scope.query()));
+  }
+
+  private MomentDesign designMoments(List<AggregateCall> totals) {
+    MomentDesign moments = MomentDesign.designMoments(source, aggregate, totals, scope.query());
+    return supportsVariants() ? moments : moments.removeBlocks();
+  }
+
+  /** A few listed groups, such as those of the split keys, are bounded one by one. */
+  private boolean supportsVariants() {
+    return bounder == null && !Double.isFinite(maxGroupCount);
   }
 
   @Override
@@ -163,7 +172,6 @@ public final class GroupGather implements GatherTask {
     Supplier<Optional<PlanNode>> candidates =
         Suppliers.memoize(
             new GroupCandidates(aggregate, source, scope, replicatedQueries)::findCandidates);
-    double maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
     return new Source() {
       @Override
       public BoundedPlan boundRows(BoundingContext context) {
@@ -239,9 +247,7 @@ public final class GroupGather implements GatherTask {
 
       @Override
       public Optional<GroupErrors> describeErrors(BoundingContext context) {
-        // A few listed groups, such as those of the split keys, are bounded one by one.
-        return bounder != null
-                || Double.isFinite(maxGroupCount)
+        return !supportsVariants()
                 || (isOnlyCounted() && measureSupport(context).estimateGroupWeight().isPresent())
             ? Optional.empty()
             : GroupErrorEstimator.describeErrors(

@@ -46,11 +46,23 @@ record SourceTypes(
   /** Runs {@code plan} again, unless it is a part of a fragment. */
   @Override
   public boolean hasCertainRows(PlanNode plan) {
-    if (sources.values().stream().allMatch(BroadcastSource.class::isInstance)) {
+    if (isFragment()) {
       return false;
     }
     BoundedPlan rows = new PlanBounder(context, sources::get).boundPlan(plan);
     return context.countRows(rows.node(), Expressions.createNot(rows.state().certain())) == 0;
+  }
+
+  /** Runs the branches again, unless they are a part of a fragment. */
+  @Override
+  public boolean hasNegligibleBias(PlanNode.Aggregate aggregate, PlanNode branch, int outputIndex) {
+    return !isFragment()
+        && new BranchBias(new PlanBounder(context, sources::get), context)
+            .isNegligible(aggregate, branch, outputIndex);
+  }
+
+  private boolean isFragment() {
+    return sources.values().stream().allMatch(BroadcastSource.class::isInstance);
   }
 
   @Override

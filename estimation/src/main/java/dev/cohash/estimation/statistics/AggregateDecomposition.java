@@ -93,6 +93,7 @@ public final class AggregateDecomposition {
   private final Variable support;
   private final @Nullable Variable rowCount;
   private final PlanNode.Aggregate fragmentPlan;
+  private @Nullable UnitBlocks blocks;
 
   /**
    * @param aggregate its input is the plan of one partition
@@ -270,6 +271,10 @@ public final class AggregateDecomposition {
         Expressions.createCast(value, call.arguments().getFirst().type()),
         call.arguments().get(1),
         valueWeight);
+  }
+
+  Optional<UnitBlocks> findBlocks() {
+    return Optional.ofNullable(blocks);
   }
 
   Optional<Measure> findMeasure(Variable total) {
@@ -533,6 +538,7 @@ public final class AggregateDecomposition {
       }
     }
     products.putAll(moments.addProducts());
+    blocks = design.hasBlocks() ? moments.addBlocks() : null;
     Expression hasRows =
         rowCount == null
             ? null

@@ -1,8 +1,8 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.Arrays;
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
+import java.util.Arrays;
 
 /** Derives the {@link BoundedValue#support} of totals from the units that contribute to them. */
 record ContributorCounts(PartitionSample sample) {

@@ -1,11 +1,9 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.Collection;
-import static java.util.Objects.requireNonNull;
-import java.util.Arrays;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createIsNull;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import dev.cohash.common.plan.Expression;
@@ -24,6 +22,8 @@ import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,8 @@ final class EstimateColumns {
       Vector estimates,
       IntFunction<Range> ranges,
       boolean isUnseen,
-      IntPredicate isUnvalidated, Expression support) {
+      IntPredicate isUnvalidated,
+      Expression support) {
     double[] lows = new double[groupCount];
     double[] highs = new double[groupCount];
     boolean[] areNull = new boolean[groupCount];
@@ -80,7 +81,8 @@ final class EstimateColumns {
             addColumn("high", DataType.DOUBLE, new DoubleVector(highs, areNull)),
             estimates.nulls() == null ? Literal.FALSE : createIsNull(estimate),
             toLiteral(isUnseen),
-            addFlag(isUnvalidated), support));
+            addFlag(isUnvalidated),
+            support));
   }
 
   /** Returns a {@link BoundedValue#support} with the given values, which are at most 1. */
@@ -91,7 +93,8 @@ final class EstimateColumns {
   }
 
   Expression findLeastSupport(Collection<Variable> keys) {
-    return BoundedValue.findLeastSupport(keys.stream().map(key -> requireNonNull(values.get(key)).support()));
+    return BoundedValue.findLeastSupport(
+        keys.stream().map(key -> requireNonNull(values.get(key)).support()));
   }
 
   private Expression addFlag(IntPredicate isSet) {

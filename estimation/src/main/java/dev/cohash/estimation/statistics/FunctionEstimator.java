@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;

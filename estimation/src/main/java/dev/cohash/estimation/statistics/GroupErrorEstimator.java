@@ -11,6 +11,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
@@ -127,7 +128,11 @@ public final class GroupErrorEstimator {
             weights.getMissingShare(),
             sample.countUnrepresentedRows(interval),
             new ClusteringEstimator(sample).estimateClustering(sizeTotals, supports.length),
-            areCompared));
+            areCompared,
+            decomposition
+                .findBlocks()
+                .flatMap(blocks -> blocks.describeDeletions(totals, groups, sample))
+                .orElse(null)));
   }
 
   private GroupErrors.Column estimateColumn(

@@ -1,11 +1,9 @@
 package dev.cohash.estimation.statistics;
 
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.plan.AggregateCall;
@@ -21,7 +19,9 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.math.RoundingMode;
@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class GroupEstimator {
   /** Exceeds the relative error of a total that was converted to a double. */
   private static final double ROUNDING_ERROR = 1e-9;
-
-  
 
   /**
    * One SUM or COUNT.
@@ -76,7 +75,7 @@ public final class GroupEstimator {
 
   private final boolean isUnseen;
   private final EstimateColumns columns;
- private final Supplier<Expression> groupSupport;
+  private final Supplier<Expression> groupSupport;
   private final boolean isSummedAgain;
   private final Set<AggregateFunction> selectedExtremes;
 
@@ -377,9 +376,19 @@ public final class GroupEstimator {
           return seenVector.isNull(group) ? Range.EMPTY : new Range(seen[group], seen[group]);
         };
     Expression support =
-        decomposition.findMeasure(call.output()).map(Measure::contributingUnitCount)
-            .map(unitCount -> addSupport(groups.readSums(unitCount))).orElseGet(groupSupport);
-    columns.addBoundedColumn(call.output(), type, estimates.build(), ranges, isUnseen, estimate.isUnvalidated(), support);
+        decomposition
+            .findMeasure(call.output())
+            .map(Measure::contributingUnitCount)
+            .map(unitCount -> addSupport(groups.readSums(unitCount)))
+            .orElseGet(groupSupport);
+    columns.addBoundedColumn(
+        call.output(),
+        type,
+        estimates.build(),
+        ranges,
+        isUnseen,
+        estimate.isUnvalidated(),
+        support);
   }
 
   private void estimateSmoothExpression(Expression expression) {
@@ -417,11 +426,24 @@ public final class GroupEstimator {
         formulas.findSquaredDeviations(expression).values().stream()
             .map(comoment -> groups.readSums(comoment.count().output()))
             .toList();
-    double minRowCount = new SupportThresholds(sample.getRowWeights().getMissingShare()).getMinRowCount();
+    double minRowCount =
+        new SupportThresholds(sample.getRowWeights().getMissingShare()).getMinRowCount();
     // The bias of a squared correlation is a share of 1, and not of its value.
-    Expression support = formulas.isSquaredCorrelation(expression) && !spreadRowCounts.isEmpty()
-        ? columns.addSupport(IntStream.range(0, estimates.length).mapToDouble(group -> areNull[group] ? 1 : Math.min(1, spreadRowCounts.getFirst()[group] * estimates[group] / minRowCount)).toArray())
-        : findSupport(expression);
+    Expression support =
+        formulas.isSquaredCorrelation(expression) && !spreadRowCounts.isEmpty()
+            ? columns.addSupport(
+                IntStream.range(0, estimates.length)
+                    .mapToDouble(
+                        group ->
+                            areNull[group]
+                                ? 1
+                                : Math.min(
+                                    1,
+                                    spreadRowCounts.getFirst()[group]
+                                        * estimates[group]
+                                        / minRowCount))
+                    .toArray())
+            : findSupport(expression);
     IntFunction<Range> sampled = createIntervals(estimator);
     IntFunction<Range> ranges =
         group ->
@@ -436,15 +458,17 @@ public final class GroupEstimator {
         isUnseen,
         group ->
             operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0)
-                || spreadRowCounts.stream()
-                    .anyMatch(
-                        counts ->
-                            counts[group] < minRowCount), support);
+                || spreadRowCounts.stream().anyMatch(counts -> counts[group] < minRowCount),
+        support);
   }
 
-  /** A mean of however few rows is unbiased; any other formula needs the support of all its totals. */
+  /**
+   * A mean of however few rows is unbiased; any other formula needs the support of all its totals.
+   */
   private Expression findSupport(Expression formula) {
-    return formulas.findAveragedSum(formula) == null ? columns.findLeastSupport(Expressions.getVariables(formula)) : ONE;
+    return formulas.findAveragedSum(formula) == null
+        ? columns.findLeastSupport(Expressions.getVariables(formula))
+        : ONE;
   }
 
   private SampledTotal scaleByRowCount(Total total) {
@@ -476,6 +500,12 @@ public final class GroupEstimator {
     boolean[] areNull = new boolean[sums.length];
     Arrays.fill(areNull, true);
     columns.addBoundedColumn(
-        expression, DataType.DOUBLE, new DoubleVector(sums, areNull), ranges, isUnseen, _ -> false, findSupport(expression));
+        expression,
+        DataType.DOUBLE,
+        new DoubleVector(sums, areNull),
+        ranges,
+        isUnseen,
+        _ -> false,
+        findSupport(expression));
   }
 }

@@ -47,7 +47,7 @@ final class KnownFormulas {
       return Range.UNBOUNDED;
     }
     AggregateCall sum = findAveragedSum(expression);
- if (sum != null) {
+    if (sum != null) {
       return getValueRange(sum);
     }
     Comoment comoment = findComoment(quotient.left());
@@ -94,8 +94,11 @@ final class KnownFormulas {
 
   boolean isSquaredCorrelation(Expression expression) {
     Operands quotient = findOperands(expression, ScalarFunction.DIVIDE);
-    Operands square = quotient == null ? null : findOperands(quotient.left(), ScalarFunction.MULTIPLY);
-    return square != null && square.left().equals(square.right()) && findComoment(square.left()) != null;
+    Operands square =
+        quotient == null ? null : findOperands(quotient.left(), ScalarFunction.MULTIPLY);
+    return square != null
+        && square.left().equals(square.right())
+        && findComoment(square.left()) != null;
   }
 
   private @Nullable Comoment findComoment(Expression expression) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param covariateProducts also has the row count if the total is part of a smooth expression
  * @param outlierTotal the sum of y over the outlier partitions; null if there is none
  * @param outlierSquares likewise the sum of y²
- * @param contributingUnitCount the counted units in which y is neither 0 nor NULL; null unless a condition selects the rows of the total
+ * @param contributingUnitCount the counted units in which y is neither 0 nor NULL; null unless a
+ *     condition selects the rows of the total
  */
 public record Measure(
     Variable total,
@@ -22,4 +23,5 @@ public record Measure(
     Map<Covariate, Variable> covariateProducts,
     Variable maxMagnitude,
     @Nullable Variable outlierTotal,
-    @Nullable Variable outlierSquares, @Nullable Variable contributingUnitCount) {}
+    @Nullable Variable outlierSquares,
+    @Nullable Variable contributingUnitCount) {}

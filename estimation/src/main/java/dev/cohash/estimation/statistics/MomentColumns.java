@@ -1,18 +1,19 @@
 package dev.cohash.estimation.statistics;
 
-import static dev.cohash.common.plan.Expressions.createNot;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createNot;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -34,10 +35,13 @@ import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Builds the aggregates that reduce the per-unit values of totals to their moments. */
 final class MomentColumns {
@@ -53,12 +57,13 @@ final class MomentColumns {
   private final VariableAllocator variables;
   private final ColumnSink sink;
   private final Expression isOutlier;
+  private final Supplier<Variable> partitionIndex = Suppliers.memoize(this::addPartitionIndex);
   private final List<PartitionAttribute> attributes = new ArrayList<>();
   private final List<Assignment> assignments = new ArrayList<>();
   private final Map<Covariate, Expression> covariates = new HashMap<>();
 
   /** For each total, its value in a unit as a double; NULL in an outlier partition. */
-  private final Map<Variable, Variable> scaledValues = new HashMap<>();
+  private final Map<Variable, Variable> scaledValues = new LinkedHashMap<>();
 
   MomentColumns(MomentDesign design, VariableAllocator variables, ColumnSink sink) {
     this.design = design;
@@ -103,7 +108,8 @@ final class MomentColumns {
             : addMoment(
                 "outlier_yy", AggregateFunction.SUM, createProduct(outlierValue, outlierValue)),
         design.conditionalTotals().contains(call.output())
-            ? addMoment("units", AggregateFunction.SUM, keepWhere(createNot(isEqual(encoded, ZERO)), ONE))
+            ? addMoment(
+                "units", AggregateFunction.SUM, keepWhere(createNot(isEqual(encoded, ZERO)), ONE))
             : null);
   }
 
@@ -125,6 +131,38 @@ final class MomentColumns {
     return products;
   }
 
+  /** Adds, after all measures, the columns of {@link UnitBlocks}. */
+  UnitBlocks addBlocks() {
+    Variable block = variables.createVariable("block", DataType.DOUBLE);
+    Expression remainder =
+        Call.createCall(
+            DataType.INTEGER,
+            ScalarFunction.MODULO,
+            partitionIndex.get(),
+            new Literal(DataType.INTEGER, (long) UnitBlocks.COUNT));
+    assignments.add(
+        new Assignment(
+            block,
+            selectCase(isOutlier, createDouble(-1), ValueEncoding.encodeExpression(remainder))));
+    Map<Variable, List<Variable>> totals = new HashMap<>();
+    scaledValues.forEach(
+        (total, value) ->
+            totals.put(
+                total,
+                IntStream.range(0, UnitBlocks.COUNT)
+                    .mapToObj(
+                        index ->
+                            addMoment(
+                                "block_y",
+                                AggregateFunction.SUM,
+                                keepWhere(isEqual(block, createDouble(index)), value)))
+                    .toList()));
+    return new UnitBlocks(
+        addMoment("first_block", AggregateFunction.MIN, block),
+        addMoment("last_block", AggregateFunction.MAX, block),
+        totals);
+  }
+
   /**
    * Returns the rows of {@code local} in all partitions, with the variables that the terms read.
    */
@@ -132,10 +170,14 @@ final class MomentColumns {
     return Plans.appendAssignments(new PlanNode.ForEachPartition(local, attributes), assignments);
   }
 
-  private Expression createOutlierTest() {
+  private Variable addPartitionIndex() {
     Variable index = variables.createVariable("partition", DataType.INTEGER);
     attributes.add(new PartitionAttribute.PartitionIndex(index));
-    List<Expression> operands = new ArrayList<>(List.of(index));
+    return index;
+  }
+
+  private Expression createOutlierTest() {
+    List<Expression> operands = new ArrayList<>(List.of(partitionIndex.get()));
     design.outliers().stream()
         .forEach(partition -> operands.add(new Literal(DataType.INTEGER, (long) partition)));
     return new Call(DataType.BOOLEAN, ScalarFunction.IN, operands);

@@ -1,13 +1,17 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.common.type.DataType;
+import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.source.BlockDeletions;
 import dev.cohash.estimation.manifest.Covariate;
+import dev.cohash.estimation.manifest.GroupCountEstimator;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,13 +28,16 @@ import java.util.stream.Collectors;
  * @param covariates for the totals that by themselves do not use {@code rowCovariate}
  * @param smoothExpressions need the products of each pair of their totals
  * @param conditionalTotals those to which only some rows of a group may contribute
+ * @param hasBlocks whether each total is also computed by {@link UnitBlocks}
  * @param outliers the partitions whose totals are counted but not scaled
  */
 public record MomentDesign(
     Covariate rowCovariate,
     Map<Variable, Covariate> covariates,
     Set<Expression> smoothExpressions,
-    Set<Variable> conditionalTotals, BitSet outliers) {
+    Set<Variable> conditionalTotals,
+    boolean hasBlocks,
+    BitSet outliers) {
   /** With this many units, Student's quantile is within 5% of the normal one. */
   private static final int MIN_UNIT_COUNT = 32;
 
@@ -56,8 +63,46 @@ public record MomentDesign(
       }
     }
     Set<Variable> conditionalTotals =
-        totals.stream().filter(call -> isConditional(call, source)).map(AggregateCall::output).collect(Collectors.toSet());
-    return new MomentDesign(source.getRowCovariate(), covariates, smoothExpressions, conditionalTotals, source.findOutliers(summands));
+        totals.stream()
+            .filter(call -> isConditional(call, source))
+            .map(AggregateCall::output)
+            .collect(Collectors.toSet());
+    return new MomentDesign(
+        source.getRowCovariate(),
+        covariates,
+        smoothExpressions,
+        conditionalTotals,
+        needsBlocks(source, aggregate, totals.size(), query),
+        source.findOutliers(summands));
+  }
+
+  /**
+   * Returns whether {@code query} will bound an Aggregate of the groups by variants of all of them.
+   */
+  private static boolean needsBlocks(
+      RowSource source, PlanNode.Aggregate aggregate, int totalCount, PlanNode query) {
+    return !aggregate.keys().isEmpty()
+        && aggregate.calls().stream()
+                .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
+                .count()
+            == totalCount
+        && Plans.containsMatch(
+            query,
+            node ->
+                node instanceof PlanNode.Aggregate outer && readsDirectly(outer.input(), aggregate))
+        && source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
+        && new GroupCountEstimator(source).estimateGroupCount(aggregate.keys())
+            <= BlockDeletions.MAX_GROUP_COUNT;
+  }
+
+  /** Variants pass neither through the nodes nor through an operator with branches. */
+  private static boolean readsDirectly(PlanNode node, PlanNode.Aggregate groups) {
+    return switch (node) {
+      case PlanNode.Gather _, PlanNode.UnionAll _, PlanNode.Expand _ -> false;
+      default ->
+          node.equals(groups)
+              || node.getInputs().stream().anyMatch(input -> readsDirectly(input, groups));
+    };
   }
 
   private static boolean isConditional(AggregateCall total, RowSource source) {
@@ -65,12 +110,21 @@ public record MomentDesign(
         || total.arguments().stream().anyMatch(source.getProperties()::isNullable)
         || total.arguments().stream()
             .map(source.getFacts()::inlineProjections)
-            .anyMatch(argument -> Expressions.containsMatch(argument, operand -> operand.type().equals(DataType.BOOLEAN)));
+            .anyMatch(
+                argument ->
+                    Expressions.containsMatch(
+                        argument, operand -> operand.type().equals(DataType.BOOLEAN)));
   }
 
   /** Returns the number of units into which each of {@code partitionCount} should be divided. */
   public static int getMinUnitsPerPartition(int partitionCount) {
     return Math.ceilDiv(MIN_UNIT_COUNT, partitionCount);
+  }
+
+  /** Returns this design for groups that no variants will read. */
+  public MomentDesign removeBlocks() {
+    return new MomentDesign(
+        rowCovariate, covariates, smoothExpressions, conditionalTotals, false, outliers);
   }
 
   Covariate getCovariate(Variable total) {

@@ -1,11 +1,13 @@
 package dev.cohash.estimation.statistics;
 
+import com.google.common.primitives.Ints;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
@@ -108,6 +110,28 @@ public final class PartitionSample {
   /** Returns whether the manifest has the true size of each counted unit. */
   boolean hasWholeUnits() {
     return units.stream().allMatch(unit -> unit.bucketCount() == Buckets.COUNT);
+  }
+
+  /** Returns a value that equals that of another sample only if both have the same units. */
+  Object getIdentity() {
+    return hasWholeUnits() ? Ints.asList(bucketCounts) : this;
+  }
+
+  /**
+   * Returns the share of each of the {@link UnitBlocks} in the counted sum of {@code covariate}.
+   */
+  double[] computeBlockShares(Covariate covariate) {
+    double[] values = source.getProfile().getDistribution(covariate).values();
+    double sum = getWeights(covariate).sum();
+    double[] shares = new double[UnitBlocks.COUNT];
+    for (SamplingUnit unit : units) {
+      int partition = unit.partitionIndex();
+      if (!outliers.get(partition) && sum > 0) {
+        shares[partition % shares.length] +=
+            values[partition] * unit.bucketCount() / Buckets.COUNT / sum;
+      }
+    }
+    return shares;
   }
 
   /** Returns the number of partitions that were running at the deadline and returned nothing. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.math.Quantiles;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.Arrays;
@@ -116,6 +117,30 @@ final class SampledTotal {
                 / (1 - 1.0 / outlierWeights.unitCount());
     double excess = total - getScaledTotal(group) * outlierWeights.sum() / weights.sum();
     return getEstimate(group) + (weight > 0 ? weight * excess * outlierWeights.ratio() : 0);
+  }
+
+  /**
+   * Returns {@link #getEstimate} without each of the {@link UnitBlocks}, by block and then by
+   * group. In it and in {@code blockTotals}, NaN stands for NULL.
+   */
+  double[][] estimateWithoutBlocks(double[][] blockTotals) {
+    double[] shares = sample.computeBlockShares(covariate);
+    double[][] estimates = new double[shares.length][totals.length];
+    for (int group = 0; group < totals.length; group++) {
+      int valueCount = outlierTotals[group] == 0 ? 0 : 1;
+      for (double[] values : blockTotals) {
+        valueCount += Double.isNaN(values[group]) ? 0 : 1;
+      }
+      for (int block = 0; block < shares.length; block++) {
+        double deleted = blockTotals[block][group];
+        boolean hasValue = !Double.isNaN(deleted);
+        double rest = getScaledTotal(group) - (hasValue ? deleted : 0);
+        double factor = shares[block] < 1 ? (1 + weights.ratio()) / (1 - shares[block]) : 0;
+        estimates[block][group] =
+            valueCount == (hasValue ? 1 : 0) ? Double.NaN : outlierTotals[group] + factor * rest;
+      }
+    }
+    return estimates;
   }
 
   double getResidualSquares(int group) {

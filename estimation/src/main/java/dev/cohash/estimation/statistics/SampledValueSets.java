@@ -69,7 +69,8 @@ public final class SampledValueSets {
               PLUS_INFINITY,
               Literal.FALSE,
               Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen)),
-              subset.unvalidated(), subset.support()));
+              subset.unvalidated(),
+              subset.support()));
     }
     List<UnseenRows> unseenRows =
         groups.unseenRows().isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN);

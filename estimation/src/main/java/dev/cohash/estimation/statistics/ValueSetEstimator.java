@@ -1,6 +1,5 @@
 package dev.cohash.estimation.statistics;
 
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
@@ -24,8 +23,10 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.aggregate.QuantileBounder;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ExtremeCalls;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.RoundingErrors;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;

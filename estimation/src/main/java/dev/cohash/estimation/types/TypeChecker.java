@@ -1,11 +1,11 @@
 package dev.cohash.estimation.types;
 
-import dev.cohash.estimation.bounds.relation.SpanningKeys;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.analysis.PropertyDeriver;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -14,6 +14,8 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.plan.WindowCall;
+import dev.cohash.estimation.bounds.relation.SpanningKeys;
 import dev.cohash.estimation.types.ValueType.Kind;
 import dev.cohash.estimation.types.ValueType.Trait;
 import java.util.ArrayList;
@@ -35,6 +37,12 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
 
     /** Returns whether the bounds show that each seen row of {@code plan} is a true row. */
     boolean hasCertainRows(PlanNode plan);
+
+    /**
+     * Returns whether an output of {@code branch}, of the union below {@code aggregate}, hardly
+     * biases its sums.
+     */
+    boolean hasNegligibleBias(PlanNode.Aggregate aggregate, PlanNode branch, int outputIndex);
 
     /** Returns the most groups that {@code keys} form in {@code plan}, which may be infinity. */
     double getMaxGroupCount(PlanNode plan, List<Variable> keys);
@@ -69,7 +77,7 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
         yield isLocal(node) ? rules.deriveLocalType() : rules.deriveType();
       }
       case PlanNode.Window window ->
-          new WindowTypes(window, deriveType(window.input()), isLocal(window)).deriveType();
+          new WindowTypes(window, deriveWindowInputType(window), isLocal(window)).deriveType();
       case PlanNode.Limit limit -> limitRows(limit);
       case PlanNode.Gather _,
           PlanNode.Broadcast _,
@@ -114,9 +122,11 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
       return input;
     }
     // Replicates can validate an aggregate of the groups that pass a guard, such as that of a
-    // logarithm.
+    // logarithm, or a threshold on estimates from many units.
     RelationType selected =
-        input.rows().isUnscaled() && new ExpressionTypes(input).isGuard(predicate)
+        input.rows().isUnscaled()
+                && (new ExpressionTypes(input).isGuard(predicate)
+                    || readsDenseEstimates(input, predicate))
             ? new RelationType(
                 RowType.SEEN_GROUPS,
                 Map.copyOf(
@@ -128,6 +138,12 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
             .anyMatch(conjunct -> maySelectSmallGroups(input, conjunct))
         ? selectSmallGroups(selected)
         : selected;
+  }
+
+  private static boolean readsDenseEstimates(RelationType input, Expression predicate) {
+    return Expressions.getVariables(predicate).stream()
+        .map(input::getValueType)
+        .allMatch(value -> value.isAtMost(Kind.SMOOTH) && !value.hasTrait(Trait.SPARSE));
   }
 
   /** The true groups that are small lack the fewest rows, so their scaled totals are too high. */
@@ -182,12 +198,51 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
         Variable output = branch.getOutputs().get(index);
         ValueType value = branchType.getValueType(output);
         if (SpanningKeys.isSumOfValues(branch, output)
-            && !value.isAtMost(value.hasTrait(Trait.SPARSE) ? Kind.TOTAL : Kind.SMOOTH)) {
+            && !value.isAtMost(
+                value.hasTrait(Trait.SPARSE) || value.hasTrait(Trait.VALIDATED_BY_ROW)
+                    ? Kind.TOTAL
+                    : Kind.SMOOTH)
+            && !(isOnlySummed(aggregate, union.outputs().get(index))
+                && inputs.hasNegligibleBias(aggregate, branch, index))) {
           type = type.addValues(Map.of(union.outputs().get(index), ValueType.BOUNDED));
         }
       }
     }
     return type;
+  }
+
+  private static boolean isOnlySummed(PlanNode.Aggregate aggregate, Variable value) {
+    return value.type().kind().isNumber()
+        && !aggregate.keys().contains(value)
+        && aggregate.calls().stream()
+            .allMatch(
+                call ->
+                    call.function() == AggregateFunction.SUM
+                        && !call.distinct()
+                        && call.filter() == null
+                        && call.arguments().getFirst() instanceof Variable);
+  }
+
+  /** The totals of a few split keys hardly move the limits of the tiles of all keys. */
+  private RelationType deriveWindowInputType(PlanNode.Window window) {
+    SpanningKeys keys = new SpanningKeys(properties, inputs::getMaxGroupCount);
+    if (window.input() instanceof PlanNode.UnionAll union
+        && window.calls().stream().allMatch(call -> call.function() == WindowCall.Function.NTILE)
+        && !keys.hasFewRows(union)
+        && union.inputs().stream()
+            .filter(keys::hasFewRows)
+            .map(this::deriveType)
+            .allMatch(TypeChecker::hasOnlyTotals)) {
+      return uniteBranches(
+          union, union.inputs().stream().filter(branch -> !keys.hasFewRows(branch)).toList());
+    }
+    return deriveType(window.input());
+  }
+
+  private static boolean hasOnlyTotals(RelationType groups) {
+    return groups.rows().isUnscaled()
+        && groups.values().values().stream()
+            .allMatch(value -> value.isAtMost(Kind.TOTAL) && !value.hasTrait(Trait.CONDITIONAL));
   }
 
   private RelationType uniteBranches(PlanNode.UnionAll union, List<PlanNode> branches) {

@@ -3,6 +3,7 @@ package dev.cohash.estimation.statistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import java.util.SplittableRandom;
 import org.apache.commons.statistics.distribution.BinomialDistribution;
 import org.junit.jupiter.api.Test;

@@ -178,6 +178,18 @@ final class CoverageSweepTest {
             result -> assertThat(result.halfWidth()).as(result.queryName()).isLessThan(0.05));
   }
 
+  @Test
+  void liftsAndRegressionsAreWithinFiveTrueErrors() throws IOException {
+    Scenario scenario =
+        Scenario.createRetail(new RetailSpec(SEED, 400_000, 0), 1, Scenario.readPricingQuestions())
+            .selectQueries(
+                "lift_against_control_stores|weekly_elasticity|product_correlation|weekend_lift");
+
+    assertThat(sweepScenario(scenario, 400, List.of(99.5)))
+        .hasSize(4)
+        .allSatisfy(result -> assertThat(result.widthRatio()).as(result.queryName()).isLessThan(5));
+  }
+
   /**
    * No honest interval is narrower than the true error, which for two slopes is 5% and 8%. The one
    * over estimated groups also allows for customers whose rows all move it in one direction.

@@ -1,6 +1,5 @@
 package dev.cohash.system.coverage;
 
-import dev.cohash.demo.retail.SqlScripts;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
@@ -8,6 +7,7 @@ import dev.cohash.bench.coverage.CoverageReport;
 import dev.cohash.bench.coverage.SkewedSales;
 import dev.cohash.demo.retail.PricingQuery;
 import dev.cohash.demo.retail.RetailSpec;
+import dev.cohash.demo.retail.SqlScripts;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -95,7 +95,7 @@ record Scenario(
 
   private static String readResource(String name) throws IOException {
     return Resources.toString(
-            Resources.getResource("coverage/" + name + ".sql"), StandardCharsets.UTF_8);
+        Resources.getResource("coverage/" + name + ".sql"), StandardCharsets.UTF_8);
   }
 
   /**

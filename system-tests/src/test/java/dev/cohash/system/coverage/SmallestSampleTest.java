@@ -58,7 +58,7 @@ final class SmallestSampleTest {
 
     assertThat(rowCount.sum()).isBetween(1L, 1_000L);
     assertThat(answer.notice()).contains("sampled");
-    assertThat(answer.table().getValue(0, "n")).isNotNull();
+    assertThat(answer.table().getValue(0, "n_low")).isNotNull();
     assertThat(answer.table().getValue(0, "_groups_possibly_missing")).isEqualTo("t");
   }
 
@@ -72,14 +72,17 @@ final class SmallestSampleTest {
         "SELECT week, avg(amount) AS n, sum(DISTINCT product_id) AS m FROM lines GROUP BY 1",
         "SELECT week, count(*) AS n, percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) AS m FROM lines GROUP BY 1"
       })
-  void everyAggregateHasBoundsAndEveryTotalAnEstimate(String sql) {
+  void everyAggregateHasBoundsAndEveryLargeTotalAnEstimate(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
     SampleTally tally = new SampleTally(query.computeTruth());
     SplittableRandom random = new SplittableRandom(1);
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
       query.filterGroups(SAMPLE_BYTES, draw < DRAW_COUNT / 2);
       LabeledAnswer answer = query.runSample(draw % 2 == 0 ? 2 : 10, random);
-      if (!sql.contains("FROM (")) {
+      if (sql.startsWith("SELECT product_id")) {
+        // A product has 13 lines, so the total of one that was seen is too high.
+        assertThat(answer.table().getValue(0, "n")).isNull();
+      } else if (!sql.contains("FROM (")) {
         assertThat(answer.table().getValue(0, "n")).isNotNull();
       }
       assertThat(answer.table().getValue(0, "n_low")).isNotNull();

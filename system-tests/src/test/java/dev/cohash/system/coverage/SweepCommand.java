@@ -255,7 +255,7 @@ final class SweepCommand implements Callable<Integer> {
             "mostly NULL",
             "within ±5%",
             "median width / error",
- "90th percentile");
+            "90th percentile");
     for (double percent : percents) {
       List<Result> level = results.stream().filter(result -> result.percent() == percent).toList();
       table.addRow(
@@ -268,7 +268,8 @@ final class SweepCommand implements Callable<Integer> {
           level.stream().filter(result -> result.halfWidth() <= 0.05).count(),
           formatNumber(
               ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 50)),
- formatNumber(ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 90)));
+          formatNumber(
+              ErrorTally.findPercentile(level.stream().mapToDouble(Result::widthRatio), 90)));
     }
     System.out.println(table);
   }

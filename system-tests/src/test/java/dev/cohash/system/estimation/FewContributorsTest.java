@@ -1,16 +1,18 @@
 package dev.cohash.system.estimation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** An item has one sale in each of 4 stores, a brand 400 sales, and a store 10,000. */
 final class FewContributorsTest {
   @TempDir private static Path directory;
@@ -70,7 +72,9 @@ final class FewContributorsTest {
         "98 | SELECT sum(amount), item FROM sales GROUP BY item"
       })
   void showsAnUnbiasedValue(double percent, String sql) {
-    assertThat(runSample(sql, percent)).isNotEmpty().allSatisfy(row -> assertThat(row.getFirst()).isNotNull());
+    assertThat(runSample(sql, percent))
+        .isNotEmpty()
+        .allSatisfy(row -> assertThat(row.getFirst()).isNotNull());
   }
 
   private static List<List<@Nullable String>> runSample(String sql, double percent) {

@@ -116,6 +116,41 @@ final class SplitKeyIntervalTest {
         .hasToString(warehouse.computeTruth(customers).getValue(0, "n"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(store) AS n FROM (SELECT store, row_number() OVER (PARTITION BY customer_id ORDER BY day, order_id) AS position FROM orders WHERE customer_id IS NOT NULL) numbered WHERE position = 1",
+        "SELECT avg(total) AS n FROM (SELECT total, ntile(4) OVER (ORDER BY total) AS tile FROM (SELECT sum(day) AS total FROM orders WHERE customer_id IS NOT NULL GROUP BY customer_id) totals) tiles WHERE tile = 3",
+        "SELECT sum(total) AS n FROM (SELECT sum(day) AS total FROM orders WHERE customer_id > 1 GROUP BY customer_id HAVING count(*) < 1000) totals",
+        "SELECT sum(total) AS n FROM (SELECT sum(store) AS total FROM orders GROUP BY day / 7 HAVING count(*) > 300) totals"
+      })
+  void showsASumThatItsUndecidedGroupsHardlyBias(String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    ResultTable truth = query.computeTruth();
+    SplittableRandom random = new SplittableRandom(3);
+    CoverageTally tally = new CoverageTally();
+    for (int draw = 0; draw < 20; draw++) {
+      tally.addAnswer(query.runSample(30, random), truth);
+    }
+
+    assertThat(tally.getErrors().getNullShare()).isLessThan(0.2);
+    assertThat(tally.getErrors().getMeanEstimate()).isBetween(0.95, 1.05);
+  }
+
+  @Test
+  void onlyBoundsASumOfFirstRowsThatSplitKeysDominate() {
+    String sql =
+        "SELECT sum(day + 1) AS n FROM (SELECT day, row_number() OVER (PARTITION BY customer_id ORDER BY order_id) AS position FROM orders WHERE customer_id % 4000 < 10) numbered WHERE position = 1";
+
+    assertThat(
+            warehouse
+                .prepareQuery(sql)
+                .runSample(30, new SplittableRandom(3))
+                .table()
+                .getValue(0, "n"))
+        .isNull();
+  }
+
   /** The only nonzero value is that of a root row which every order of its split key repeats. */
   @Test
   void boundsARootColumnOverAllChildrenOfASplitKey(@TempDir Path accountDirectory) {

@@ -1,7 +1,5 @@
 package dev.cohash.estimation.bounds.aggregate;
 
-import dev.cohash.common.plan.Expressions;
-import java.util.Set;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createBigint;
 import static dev.cohash.common.plan.Expressions.createCast;
@@ -29,6 +27,7 @@ import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -58,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +126,8 @@ public final class AggregateBounder {
       currentCall = call;
       values.put(
           call.output(),
-          boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction).replaceSupport(reduceSupport(call)));
+          boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction)
+              .replaceSupport(reduceSupport(call)));
     }
     for (Variable key : unseenGroups.listBoundedKeys()) {
       currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
@@ -172,8 +173,13 @@ public final class AggregateBounder {
                 .boundExpression(Reduction.getAggregatedValue(call.arguments(), call.filter()));
     double minRowCount = input.getSupportThresholds().getMinContributorCount();
     if (!term.hasFullSupport()) {
-      boolean isPooled = isWeighted || call.function() == AggregateFunction.SUM || call.function() == AggregateFunction.COUNT;
-      supports.add(reduceSupport(isPooled ? AggregateFunction.SUM : AggregateFunction.MAX, term.getAddedSupport()));
+      boolean isPooled =
+          isWeighted
+              || call.function() == AggregateFunction.SUM
+              || call.function() == AggregateFunction.COUNT;
+      supports.add(
+          reduceSupport(
+              isPooled ? AggregateFunction.SUM : AggregateFunction.MAX, term.getAddedSupport()));
     } else if (minRowCount > 1) {
       supports.add(reduceSupport(AggregateFunction.SUM, createDouble(1 / minRowCount)));
     }
@@ -230,7 +236,9 @@ public final class AggregateBounder {
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
-    values.forEach((output, value) -> boundValues.put(output, columns.bindValue(inheritSupport(value, plain))));
+    values.forEach(
+        (output, value) ->
+            boundValues.put(output, columns.bindValue(inheritSupport(value, plain))));
     for (Variable key : aggregate.keys()) {
       // An uncertain variable is no column of the plan, so its estimate needs another one.
       boundValues.computeIfPresent(
@@ -254,7 +262,9 @@ public final class AggregateBounder {
     return new BoundedPlan(columns.buildPlan(node), boundValues, state, unseenRows, List.of());
   }
 
-  /** Gives {@code value} the support of the outputs of {@code plain}, if the nodes computed those. */
+  /**
+   * Gives {@code value} the support of the outputs of {@code plain}, if the nodes computed those.
+   */
   private BoundedValue inheritSupport(BoundedValue value, BoundedPlan plain) {
     Set<Variable> operands = Expressions.getVariables(value.estimate());
     return placeholders.stream()

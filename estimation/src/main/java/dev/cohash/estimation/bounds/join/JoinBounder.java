@@ -405,7 +405,8 @@ public final class JoinBounder {
                       keepWhere(mayMatchUnseen, unseen.high())),
                   createOr(negatePredicate(match.certain()), isTrue(value.mayBeNull())),
                   selectCase(match.possible(), isTrue(value.unseen()), mayMatchUnseen),
-                  isTrue(value.unvalidated()), value.support())));
+                  isTrue(value.unvalidated()),
+                  value.support())));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.bounds.relation;
 
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 
@@ -12,6 +11,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -50,17 +50,23 @@ public record BoundedPlan(
     return values.isEmpty() && state.isCertain();
   }
 
-  /** Returns the thresholds for the seen rows, whose missing share is 0 unless they are a sample. */
+  /**
+   * Returns the thresholds for the seen rows, whose missing share is 0 unless they are a sample.
+   */
   public SupportThresholds getSupportThresholds() {
     return SupportThresholds.fromRatio(
-        unseenRows.stream().map(UnseenRows::frequency).filter(UnseenRows.Frequency::isSample)
-            .mapToDouble(UnseenRows.Frequency::ratio).reduce(0, Math::max));
+        unseenRows.stream()
+            .map(UnseenRows::frequency)
+            .filter(UnseenRows.Frequency::isSample)
+            .mapToDouble(UnseenRows.Frequency::ratio)
+            .reduce(0, Math::max));
   }
 
   /** Returns this relation with a {@link BoundedValue#support} of 0 in {@code variables}. */
   public BoundedPlan removeSupport(Collection<Variable> variables) {
     Map<Expression, BoundedValue> changed = new LinkedHashMap<>(values);
-    variables.forEach(variable -> changed.computeIfPresent(variable, (_, value) -> value.replaceSupport(ZERO)));
+    variables.forEach(
+        variable -> changed.computeIfPresent(variable, (_, value) -> value.replaceSupport(ZERO)));
     return new BoundedPlan(node, changed, state, unseenRows, order);
   }
 

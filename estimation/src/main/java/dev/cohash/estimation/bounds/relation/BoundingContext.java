@@ -274,10 +274,10 @@ public final class BoundingContext {
   }
 
   public SpanningKeys getSpanningKeys() {
- return new SpanningKeys(properties, facts::getMaxGroupCount);
- }
+    return new SpanningKeys(properties, facts::getMaxGroupCount);
+  }
 
- public PlanNode getQuery() {
+  public PlanNode getQuery() {
     return facts.query();
   }
 

@@ -80,6 +80,7 @@ public final class Certainty {
         open.high(),
         open.mayBeNull(),
         value.unseen(),
-        value.unvalidated(), value.support());
+        value.unvalidated(),
+        value.support());
   }
 }

@@ -1,7 +1,5 @@
 package dev.cohash.estimation.bounds.relation;
 
-import java.util.stream.Stream;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
@@ -100,7 +98,10 @@ public final class ExpressionBounder {
   /** Returns the least {@link BoundedValue#support} of the operands of {@code expression}. */
   private Expression findSupport(Expression expression) {
     BoundedValue value = values.get(expression);
-    return value != null ? value.support() : BoundedValue.findLeastSupport(Expressions.getOperands(expression).stream().map(this::findSupport));
+    return value != null
+        ? value.support()
+        : BoundedValue.findLeastSupport(
+            Expressions.getOperands(expression).stream().map(this::findSupport));
   }
 
   /** A formula that has an estimate of its own is validated as a whole. */

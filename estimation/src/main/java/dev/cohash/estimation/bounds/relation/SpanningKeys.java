@@ -19,8 +19,11 @@ import java.util.function.ToDoubleBiFunction;
  * rows span partitions, if it has only a few rows per key. Beside the rows of all other keys, such
  * a branch biases no count or percentile, whatever its own type. It can dominate a sum.
  */
-public record SpanningKeys(PropertyDeriver properties, ToDoubleBiFunction<PlanNode, List<Variable>> maxGroupCounts) {
-  /** Returns the outputs of {@code branch} that the type of an Aggregate of {@code union} ignores. */
+public record SpanningKeys(
+    PropertyDeriver properties, ToDoubleBiFunction<PlanNode, List<Variable>> maxGroupCounts) {
+  /**
+   * Returns the outputs of {@code branch} that the type of an Aggregate of {@code union} ignores.
+   */
   public List<Variable> listIgnoredOutputs(PlanNode.UnionAll union, PlanNode branch) {
     return hasFewRows(branch) && !hasFewRows(union)
         ? branch.getOutputs().stream().filter(output -> !isSumOfValues(branch, output)).toList()

@@ -11,6 +11,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.source.BlockDeletions;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
@@ -186,6 +187,15 @@ final class GroupReplicator {
                 ? drawValues(column, isMirrored ? -1 : 1, new SplittableRandom(seed))
                 : column.estimates(),
         _ -> true);
+  }
+
+  /** Returns the groups as they would be estimated without the units of {@code block}. */
+  Batch deleteBlock(int block) {
+    BlockDeletions blocks = requireNonNull(errors.blocks());
+    return createRows(
+        column ->
+            column.formula().apply(total -> requireNonNull(blocks.estimates().get(total))[block]),
+        group -> blocks.soleBlocks()[group] != block);
   }
 
   private Variable getVariable(GroupErrors.Column column) {

@@ -1,9 +1,9 @@
 package dev.cohash.estimation.bounds.replicate;
 
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.NULL_DOUBLE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
@@ -163,7 +163,8 @@ public record ReplicateBounder(
       vectors.add(createFlags(rows, row -> !envelope.hasSmallBias(index, row)));
       values.put(
           result,
-          new BoundedValue(estimate, low, high, isAbsent(estimate), Literal.FALSE, mayBeBiased, ONE));
+          new BoundedValue(
+              estimate, low, high, isAbsent(estimate), Literal.FALSE, mayBeBiased, ONE));
     }
     Variable isReliable = context.createVariable("is_reliable", DataType.BOOLEAN);
     outputs.add(isReliable);

@@ -1,10 +1,12 @@
 package dev.cohash.estimation.bounds.replicate;
 
+import static dev.cohash.estimation.bounds.value.SupportThresholds.MAX_RELATIVE_BIAS;
+
 import com.google.common.base.Suppliers;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.source.BlockDeletions;
 import dev.cohash.estimation.bounds.value.Range;
-import static dev.cohash.estimation.bounds.value.SupportThresholds.MAX_RELATIVE_BIAS;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.apache.commons.statistics.distribution.NormalDistribution;
 import org.apache.commons.statistics.distribution.TDistribution;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link ReplicatePlan} on its estimates and on variants, and derives an interval for each
@@ -30,8 +33,8 @@ public final class ReplicateEnvelope {
   /** The replicates read about this many groups in all, so many groups get fewer of them. */
   private static final int GROUP_BUDGET = 200_000;
 
-  /** Where the plan allows it, the variants have only a sample of about this many groups. */
-  private static final int MAX_SAMPLED_GROUP_COUNT = 25_000;
+  /** Beside a {@link BlockJackknife}, replicates mainly measure the bias, in mirrored pairs. */
+  private static final int MAX_PAIRED_REPLICATE_COUNT = 16;
 
   /** A result of fewer rows is hardly narrower than its worst case, and is skewed like one row. */
   static final int MIN_INPUT_ROW_COUNT = 8;
@@ -47,8 +50,6 @@ public final class ReplicateEnvelope {
    * of its replicates. At this share that is {@link #MAX_BIAS_FACTOR}.
    */
   private static final double MAX_NOISE_SHARE = Math.sqrt(2) - 1;
-
-  
 
   private final ReplicatePlan plan;
   private final BoundingContext context;
@@ -78,6 +79,7 @@ public final class ReplicateEnvelope {
   private final double unseenDeviations;
   private final double[] designEffects;
   private final double missingShare;
+  private final @Nullable BlockJackknife jackknife;
 
   /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
   public ReplicateEnvelope(ReplicatePlan fullPlan, double givenShare, BoundingContext context) {
@@ -92,17 +94,22 @@ public final class ReplicateEnvelope {
                 .sum());
     double groupCount = fullPlan.countGroups();
     sampledShare =
-        fullPlan.isSeparable() ? givenShare * Math.min(1, MAX_SAMPLED_GROUP_COUNT / groupCount) : 1;
+        fullPlan.isSeparable()
+            ? givenShare * Math.min(1, BlockDeletions.MAX_GROUP_COUNT / groupCount)
+            : 1;
     plan = fullPlan.selectGroups(sampledShare, givenShare, random);
+    boolean hasBlocks = givenShare == 1 && BlockJackknife.isApplicable(plan);
     int replicateCount =
         Math.clamp(
             Math.round(GROUP_BUDGET / (sampledShare * groupCount)),
             MIN_REPLICATE_COUNT,
             MAX_REPLICATE_COUNT);
+    int drawCount =
+        hasBlocks ? Math.min(replicateCount, MAX_PAIRED_REPLICATE_COUNT) / 2 : replicateCount;
     normalQuantile =
         NormalDistribution.of(0, 1).inverseSurvivalProbability(context.getErrorRate() / 2);
     studentQuantile =
-        TDistribution.of(replicateCount).inverseSurvivalProbability(context.getErrorRate() / 2);
+        TDistribution.of(drawCount).inverseSurvivalProbability(context.getErrorRate() / 2);
     missingShare =
         plan.inputs().stream()
             .mapToDouble(input -> input.getErrors().missingShare())
@@ -112,9 +119,15 @@ public final class ReplicateEnvelope {
     runner = new VariantRunner(plan, estimates, context);
     fullValues = runner.readValues(estimates);
     values = runner.getValues();
-    for (int index = 0; index < replicateCount; index++) {
-      boolean isMirrored = index % 2 == 1;
-      replicates.add(runner.measureChanges(input -> input.drawReplicate(isMirrored, random)));
+    jackknife = hasBlocks ? new BlockJackknife(plan, runner, context.getErrorRate()) : null;
+    for (int index = 0; index < drawCount; index++) {
+      if (hasBlocks) {
+        long pairSeed = random.nextLong();
+        addReplicate(false, new SplittableRandom(pairSeed));
+        addReplicate(true, new SplittableRandom(pairSeed));
+      } else {
+        addReplicate(index % 2 == 1, random);
+      }
     }
     scalingChanges = runner.measureChanges(GroupReplicator::unscaleSparseGroups);
     roundingChanges = runner.measureChanges(GroupReplicator::roundEvenly);
@@ -156,6 +169,10 @@ public final class ReplicateEnvelope {
     }
     noiseShares =
         Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
+  }
+
+  private void addReplicate(boolean isMirrored, RandomGenerator random) {
+    replicates.add(runner.measureChanges(input -> input.drawReplicate(isMirrored, random)));
   }
 
   /**
@@ -355,15 +372,7 @@ public final class ReplicateEnvelope {
             findLargestChange(replicates, result, row) * Math.sqrt(sampledShare),
             studentQuantile * deviation + Math.abs(bias));
     double randomMargin = independentMargin - Math.abs(bias);
-    double clusteredMargin =
-        randomMargin * Math.sqrt(designEffects[row])
-            + Math.abs(bias)
-            + covarianceBiases[result][row];
-    // The groups that decide a result may have larger families than the others of its row.
-    double commonMargin =
-        Math.min(
-            findLargestChange(commonShifts, result, row), randomMargin * Math.sqrt(maxFamilySize));
-    double margin = Math.max(clusteredMargin, commonMargin);
+    double margin = boundCorrelatedErrors(result, row, randomMargin, Math.abs(bias));
     Range sampling = new Range(-margin, margin);
     // Rows in random groups cancel too, so the unseen amount also counts like that much error.
     double oneSidedChange =
@@ -387,6 +396,27 @@ public final class ReplicateEnvelope {
     double resolution =
         2 * ValueEncoding.getResolution(plan.results().get(result).type(), estimate);
     return changes.scaleRange(getSampleScale(result)).spanRange(new Range(-resolution, resolution));
+  }
+
+  /** Widens {@code randomMargin}, that of independent groups, for families that span groups. */
+  private double boundCorrelatedErrors(int result, int row, double randomMargin, double bias) {
+    double measuredMargin = jackknife == null ? Double.NaN : jackknife.computeMargin(result, row);
+    boolean isMeasured = Double.isFinite(measuredMargin);
+    double clusteredMargin =
+        (isMeasured
+                ? Math.max(measuredMargin, randomMargin)
+                : randomMargin * Math.sqrt(designEffects[row]))
+            + bias
+            + covarianceBiases[result][row];
+    // A deletion is scaled linearly, which understates how many groups cross a threshold together.
+    if (isMeasured && !comparesGroups()) {
+      return clusteredMargin;
+    }
+    // The groups that decide a result may have larger families than the others of its row.
+    double commonMargin =
+        Math.min(
+            findLargestChange(commonShifts, result, row), randomMargin * Math.sqrt(maxFamilySize));
+    return Math.max(clusteredMargin, commonMargin);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The estimated groups of an Aggregate on the nodes, with what is needed to imitate their errors.
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
  * @param missingShare the probability that a given root key is missing
  * @param unseenGroupCount the most groups that only root keys unlike the counted ones have
  * @param areCompared whether the result depends on comparisons of the estimates
+ * @param blocks null unless the nodes computed the totals by block
  */
 public record GroupErrors(
     PlanNode.Values certainColumns,
@@ -29,7 +31,8 @@ public record GroupErrors(
     double missingShare,
     double unseenGroupCount,
     Clustering clustering,
-    boolean areCompared) {
+    boolean areCompared,
+    @Nullable BlockDeletions blocks) {
 
   /**
    * One value of every group.
@@ -103,7 +106,8 @@ public record GroupErrors(
         missingShare,
         Math.min(unseenGroupCount, maxCount),
         clustering,
-        areCompared);
+        areCompared,
+        blocks);
   }
 
   public int getGroupCount() {
@@ -147,6 +151,7 @@ public record GroupErrors(
         missingShare,
         unseenGroupCount * share,
         clustering.selectGroups(select),
-        areCompared);
+        areCompared,
+        null);
   }
 }

@@ -1,22 +1,22 @@
 package dev.cohash.estimation.bounds.value;
 
-import java.util.stream.Stream;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.NULL_DOUBLE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.type.TypeKind;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The expressions that describe an uncertain value in each row.
@@ -37,7 +37,8 @@ public record BoundedValue(
     Expression high,
     Expression mayBeNull,
     Expression unseen,
-    Expression unvalidated, Expression support) {
+    Expression unvalidated,
+    Expression support) {
   public BoundedValue(
       Expression estimate,
       Expression low,
@@ -94,7 +95,11 @@ public record BoundedValue(
   }
 
   public static Expression findLeastSupport(Stream<Expression> supports) {
-    return supports.filter(support -> !support.equals(ONE)).distinct().reduce((first, second) -> createLeast(first, second)).orElse(ONE);
+    return supports
+        .filter(support -> !support.equals(ONE))
+        .distinct()
+        .reduce((first, second) -> createLeast(first, second))
+        .orElse(ONE);
   }
 
   /** Returns false if {@link #support} may be below 1 in some row. */
@@ -114,7 +119,13 @@ public record BoundedValue(
   /** The inverse of {@link #getParts}. */
   public static BoundedValue fromParts(List<? extends Expression> parts) {
     return new BoundedValue(
-        parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), parts.get(5), parts.get(6));
+        parts.get(0),
+        parts.get(1),
+        parts.get(2),
+        parts.get(3),
+        parts.get(4),
+        parts.get(5),
+        parts.get(6));
   }
 
   /** Returns whether the true value, unless it is NULL, is the estimate. */

@@ -280,13 +280,21 @@ public final class WindowBounder {
                     ONE),
                 bucketCount);
     Expression isCertain = isEqual(margin, ZERO);
-    BoundedValue tile = BoundedValue.createBounded(
-        estimate,
-        selectCase(isCertain, encoded, createLeast(encoded, toBucket.apply(createDifference(share, slack)))),
-        selectCase(isCertain, encoded, createGreatest(encoded, toBucket.apply(createSum(share, slack)))));
+    BoundedValue tile =
+        BoundedValue.createBounded(
+            estimate,
+            selectCase(
+                isCertain,
+                encoded,
+                createLeast(encoded, toBucket.apply(createDifference(share, slack)))),
+            selectCase(
+                isCertain,
+                encoded,
+                createGreatest(encoded, toBucket.apply(createSum(share, slack)))));
     double minTileSize = input.getSupportThresholds().getMinRowCount();
     return minTileSize > 1
-        ? tile.replaceSupport(createQuotient(rowCount, createProduct(bucketCount, createDouble(minTileSize))))
+        ? tile.replaceSupport(
+            createQuotient(rowCount, createProduct(bucketCount, createDouble(minTileSize))))
         : tile;
   }
 
@@ -411,7 +419,8 @@ public final class WindowBounder {
                         unseen.high()))),
             createOr(neighbor.mayBeNull(), negatePredicate(createOr(isTrueNeighbor, isBetween))),
             neighbor.unseen(),
-            neighbor.unvalidated(), value.hasFullSupport() ? ONE : neighbor.support());
+            neighbor.unvalidated(),
+            value.hasFullSupport() ? ONE : neighbor.support());
     return RoundingErrors.widenUnless(isTrueNeighbor, after.bindValue(result));
   }
 
@@ -470,11 +479,21 @@ public final class WindowBounder {
     // Even among certain rows, the frame may hold another one with the same encoding.
     boolean hasUncertainFrame =
         hasUncertainOrder && !WindowFrames.isWholePartition(call.frame(), window.orderBy());
-    BoundedValue result = reduction.boundCall(
-        AggregateFunction.valueOf(call.function().name()), call.output().type(), argument,
-        hasUncertainFrame ? RoundingErrors.widenBounds(value) : value);
-    return value.hasFullSupport() ? result : result.replaceSupport(
-        addCall(estimatedRowCalls, WindowCall.Function.SUM, DataType.DOUBLE, List.of(value.getAddedSupport()), call.frame()));
+    BoundedValue result =
+        reduction.boundCall(
+            AggregateFunction.valueOf(call.function().name()),
+            call.output().type(),
+            argument,
+            hasUncertainFrame ? RoundingErrors.widenBounds(value) : value);
+    return value.hasFullSupport()
+        ? result
+        : result.replaceSupport(
+            addCall(
+                estimatedRowCalls,
+                WindowCall.Function.SUM,
+                DataType.DOUBLE,
+                List.of(value.getAddedSupport()),
+                call.frame()));
   }
 
   private boolean canShrinkFrame(WindowCall.Frame frame) {

@@ -76,7 +76,8 @@ final class GroupReplicatorTest {
             0.1,
             0,
             new Clustering(1, 1, repeatValue(1), true),
-            false);
+            false,
+            null);
     return ValueEncoding.encodeColumn(
         GroupReplicator.createReplicator(errors, context, random).drawReplicate(isMirrored, random),
         0);

@@ -269,7 +269,8 @@ final class ReplicateEnvelopeTest {
         missingShare,
         0,
         new Clustering(maxFamilySize, meanFamilySize, listValues(_ -> 1), true),
-        false);
+        false,
+        null);
   }
 
   private double[] listValues(IntToDoubleFunction valuesByGroup) {

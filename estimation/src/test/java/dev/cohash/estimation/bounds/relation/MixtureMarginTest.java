@@ -1,4 +1,4 @@
-package dev.cohash.estimation.statistics;
+package dev.cohash.estimation.bounds.relation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

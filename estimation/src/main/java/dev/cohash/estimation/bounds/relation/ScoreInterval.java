@@ -1,6 +1,5 @@
-package dev.cohash.estimation.statistics;
+package dev.cohash.estimation.bounds.relation;
 
-import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.Range;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -10,7 +9,7 @@ import org.apache.commons.statistics.distribution.TDistribution;
 import org.jspecify.annotations.Nullable;
 
 /** The margins of an estimated total at one error rate; docs/accuracy.md derives each term. */
-final class ScoreInterval {
+public final class ScoreInterval {
   /**
    * The part of the error rate that unseen contributions may add on one side. At 5% that is 1.6%,
    * which keeps the least favorable data above the promised coverage of 93%.
@@ -33,7 +32,7 @@ final class ScoreInterval {
   /** By level, for weights up to that of the next level. */
   private final List<MixtureMargin> mixtures;
 
-  ScoreInterval(double errorRate) {
+  public ScoreInterval(double errorRate) {
     this(errorRate, errorRate, errorRate, 1, Long.MAX_VALUE);
   }
 
@@ -61,7 +60,7 @@ final class ScoreInterval {
   }
 
   /** Returns intervals at the error rate of {@code context}, or null if it requires hard bounds. */
-  static @Nullable ScoreInterval createInterval(BoundingContext context) {
+  public static @Nullable ScoreInterval createInterval(BoundingContext context) {
     return context.requiresHardBounds()
         ? null
         : new ScoreInterval(
@@ -73,7 +72,7 @@ final class ScoreInterval {
   }
 
   /** Returns intervals of which only one has to hold, at the whole error rate. */
-  ScoreInterval createIndividualInterval() {
+  public ScoreInterval createIndividualInterval() {
     return new ScoreInterval(errorRate, errorRate, errorRate, 1, maxSharingCount);
   }
 
@@ -81,17 +80,17 @@ final class ScoreInterval {
    * Returns among how many of {@code groupCount} groups the risk of an unseen root key is divided;
    * see {@link BoundingContext#getMaxSharingCount}.
    */
-  int countSharingGroups(int groupCount) {
+  public int countSharingGroups(int groupCount) {
     return (int) Math.min(groupCount, maxSharingCount);
   }
 
   /** Returns whether the intervals of many groups must all hold together. */
-  boolean isSimultaneous() {
+  public boolean isSimultaneous() {
     return samplingErrorRate < errorRate;
   }
 
   /** Returns whether an event is too rare for the interval to have to allow for it. */
-  boolean isRare(double probability) {
+  public boolean isRare(double probability) {
     return getRareEventWeight(probability) < 1;
   }
 
@@ -99,12 +98,12 @@ final class ScoreInterval {
    * Returns the share of the effect of a rare event that each term of a sum must allow for. By
    * Markov's inequality, it is then rare that all the events together exceed the allowance.
    */
-  double getRareEventWeight(double probability) {
+  public double getRareEventWeight(double probability) {
     return Math.min(
         1, rareEventCount * probability / (BoundingContext.RARE_EVENT_SHARE * samplingErrorRate));
   }
 
-  double getQuantile(double degrees) {
+  public double getQuantile(double degrees) {
     int index = (int) Math.clamp(degrees, 1, MAX_DEGREES);
     if (quantiles[index] == 0) {
       quantiles[index] = TDistribution.of(index).inverseSurvivalProbability(samplingErrorRate / 2);
@@ -112,12 +111,12 @@ final class ScoreInterval {
     return quantiles[index];
   }
 
-  int getLevelCount() {
+  public int getLevelCount() {
     return mixtures.size();
   }
 
-  /** Returns a weight for {@link UnseenAllowance}. One below that of level 0 is ignored. */
-  double getLevelWeight(int level) {
+  /** Returns a weight for an unseen amount. One below that of level 0 is ignored. */
+  public double getLevelWeight(int level) {
     return UNSEEN_SHARE * unseenErrorRate * Math.pow(2, level / 2.0);
   }
 
@@ -133,7 +132,7 @@ final class ScoreInterval {
    * @param skewSize w, the size of the contributions that skew the error to this side
    * @param stepSize the size of the largest contribution on this side
    */
-  double computeMargin(
+  public double computeMargin(
       double ratio, double squares, double degrees, double skewSize, double stepSize) {
     double variance = ratio * (1 + ratio) * squares;
     double shift = normalQuantile * normalQuantile * ratio * skewSize / 2;
@@ -147,7 +146,7 @@ final class ScoreInterval {
   }
 
   /** Widens sampling {@code margins} for the unseen amount of each level. */
-  Range allowForUnseen(Range margins, IntFunction<Range> amounts) {
+  public Range allowForUnseen(Range margins, IntFunction<Range> amounts) {
     Range widened = margins;
     for (int level = 0; level < mixtures.size(); level++) {
       Range amount = amounts.apply(level);
@@ -164,7 +163,7 @@ final class ScoreInterval {
    * Returns an upper limit of the count in the missing partitions, given {@code seenCount}. A seen
    * count of 0 does not show that the variance is 0.
    */
-  double computeCountLimit(double seenCount, double ratio, double clusterSize) {
+  public double computeCountLimit(double seenCount, double ratio, double clusterSize) {
     return isRare((seenCount + 1) * ratio)
         ? 0
         : Math.max(

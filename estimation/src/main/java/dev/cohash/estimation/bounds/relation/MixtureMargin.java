@@ -1,4 +1,4 @@
-package dev.cohash.estimation.statistics;
+package dev.cohash.estimation.bounds.relation;
 
 import dev.cohash.estimation.bounds.value.Range;
 import org.apache.commons.statistics.distribution.NormalDistribution;
