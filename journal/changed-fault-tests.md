@@ -109,3 +109,13 @@ stream, so the range was complete, with the right rows. Their assertions are unc
 |---|---|---|
 | `ExchangeSimulationTest.lostNodeCostsARerunOfTheRangesThatItRelays` | The fault came after 10 ms, which is now after the exchange has ended. | It comes with the first message of the node on the second hop. A first attempt, after two blocks of the first hop, was too early: a restart then loses nothing. |
 | Three cases of `IncompleteRangeTest` | A unit had 512 rows, which no longer fill the blocks of a stream. | It has 5,120, which fill about as many blocks as before. |
+
+## Restores after most nodes were down
+
+No second model has reviewed these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `restored_log_omits_schema_change.py` | After an `08007`, one node runs while the statement is repeated | It required an acknowledgement that no rule can make safe. The change must still be acknowledged, and the final check is the same. |
+| `given_up_nodes_confirm_restored_log.py` | It requires the notice, and erases one of the three disks that the notice names | With all three unchanged, the restore is [indistinguishable](witnesses.md#what-no-system-can-notice) from a restart. The final check is the same. |
+| `copied_log_omits_added_nodes.py` | The sleep of 30 s is removed | `cluster wait` now waits for the witnesses. |

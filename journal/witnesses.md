@@ -16,9 +16,9 @@ Two more gaps turned up in the code. Nodes reported a version before they had st
 
 The log has a set W of witnesses, and at most one proposed set P. A *write quorum* is at least half of W. A *read quorum* is more than half of W, and of P if there is one.
 
-1. A batch is acknowledged once a write quorum has its version on disk.
+1. A change is acknowledged once a write quorum has its version on disk. That covers batches, schema and role changes, `DISCARD`, `RESTORE`, and a write that changes nothing because an earlier one did. "Batch" below stands for all of them.
 2. Proposing P is a new version. P replaces W once a write quorum of W has that version on disk.
-3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes, and that log's last batch is visible. It may also adopt the trust of a majority of running coordinators.
+3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes, and that log's last batch is visible. It first polls every other node of the log once, for up to a second. It may also adopt the trust of a majority of running coordinators.
 4. An empty node gets its first version only from the latest state of a majority that trusts its log. A node never moves to a version that does not include its own.
 
 The leader proposes the serving nodes that have stored a version, without those that are decommissioned or lost.
@@ -59,7 +59,9 @@ once a majority has stored a version. A log of formats 1 to 3 has no witnesses e
 | One node of two confirms, and both must store a change | A cluster of two could then not replace a failed node without the operator, which is more common than a restart with one node. |
 | A tie-breaking node in a set of even size | The loss of that half would stop loads, although every partition has a replica. |
 | The witnesses are the nodes of the cells | Repair would have to wait for the quorum before it could use a new node. |
-| Schema changes fail without a write quorum | `DROP ROLE` and `DROP TABLE` are needed in outages. They wait for one poll instead. |
+| Schema changes are refused without a write quorum | `DROP ROLE` and `DROP TABLE` are needed in outages. They take effect, and end with `08007`. |
+| Schema changes wait for one poll, and are acknowledged anyway | The first version. Three of five nodes then confirmed a copy without an acknowledged view. |
+| Every witness must confirm | `ACCEPT METADATA` would be safe with one previous witness running. But a cluster of 2,000 always has a node down, so each restart of the coordinators would need the operator. |
 
 ## Wrong first versions
 
@@ -86,10 +88,25 @@ The complete rule passed 1,500 seeds.
 A schema change now waits for half of the nodes to store its version. With two nodes on three busy cores, the median of 100 `CREATE OR REPLACE VIEW` statements rose from
 17, 10, 6 and 5 ms to 37, 23, 12 and 13 ms in four alternating rounds. That of a one-row `INSERT` went from 94, 64, 40 and 48 ms to 73, 55, 41 and 48 ms. The two builds also differ in other changes.
 
+## What no system can notice
+
+Let a cluster recover by itself from a restart in which a set R of nodes runs and the others are down. Take a moment t, and two histories:
+
+- **A.** Everything loses power at t. The coordinators and R start.
+- **B.** The coordinators' disks are copied at t. A change is then acknowledged. The coordinators start from the copies, with only R, whose disks are as they were at t.
+
+Every running process reads the same disk and gets the same messages in both, so it answers the same. The answer in A is exact and lacks the change, and so is the one in B.
+A system can therefore only refuse to recover in A, or prevent B. Rule 1 prevents it, because each R contains a node that stored the change. Three things defeat that, and each is an operator's act:
+
+| How R's disks are as they were at t | What can be known, and is checked | The operator's duty |
+|---|---|---|
+| R was down during `ACCEPT METADATA`, whose purpose is to acknowledge changes without R | The statement returns only once every running, writable node has stored it. Half of them would not do: one that had not could complete a majority of the previous witnesses. | Erase R's disks, or start them once. The notice names them. |
+| Nodes of R were restored with the coordinators | Any other node that responds contradicts them. The first version trusted the log at the reply that completed a read quorum, which could come before that node's. | Start every node before the restored coordinators. |
+| An earlier release replaced R while it was down, and the copy is from before that | An added node contradicts the log when it next asks for its assignment. The copy has no address for it, so no coordinator can wait for it. | Keep clients away until the added nodes have reported. |
+
+Refusing `ACCEPT METADATA` until R is decommissioned was considered. It leaves the same disks, so it adds a statement per node and no safety.
+
 ## What remains
 
-Quorums count nodes, not zones. If a zone with half of the nodes loses its disks while a majority of the coordinators restarts, the operator must accept the log.
-A node that is rolled back together with the coordinators is a false witness. If all disks return to one moment, no rule can notice.
-So is a node that an operator gave up: a model, testing independently, had three of five confirm a copy from before `ACCEPT METADATA`. No running disk has evidence then, so the notice and the runbook say to delete such copies.
-A change of the membership that an earlier release made was not witnessed, so a copy from before it is protected only as far as the old nodes heard of it.
-No view shows the witnesses, and `cluster wait` returns before a change of them is active. So `copied_log_omits_added_nodes.py` once failed its original nodes too early and got `08007`; it now waits 30 s.
+Quorums count nodes, not zones. `cohash.cluster` says whether the loss of a zone leaves a write quorum of the current and of the next witnesses. If a zone has exactly half of them, its loss leaves no read quorum.
+`ACCEPT PARTITIONS` has no version of its own. A log without it labels answers `incomplete`, which is never wrong.

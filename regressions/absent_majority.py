@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import time
+from collections.abc import Callable
 
 import psycopg
 from harness import IS_CONTROL, Cluster, fetch_records, pause_processes, report_inconclusive, start_cluster
@@ -21,11 +22,11 @@ def wait_for_nodes(cluster: Cluster, node_count: int) -> None:
     report_inconclusive(f"{node_count} nodes were not reachable within {STARTUP_TIMEOUT_SECONDS} s")
 
 
-def query_restored_copy(statements: list[str]) -> tuple[str | None, int | None]:
+def query_restored_copy(apply_change: Callable[[Cluster, psycopg.Connection], None]) -> tuple[str | None, int | None]:
     """Returns the label or SQLSTATE, and the value, of a query of the view `total` after the restore.
 
-    The view is 1 when the coordinator is copied. Three of five nodes then fail, except under --control, and `statements`
-    run. Finally the coordinator starts from its copy, with only those three nodes.
+    The view is 1 when the coordinator is copied. Three of five nodes then fail, except under --control, and `apply_change`
+    runs. Finally the coordinator starts from its copy, with only those three nodes.
     """
     with start_cluster(5, 5, 1) as cluster:
         coordinator, nodes = cluster.list_processes("coordinator")[0], cluster.list_processes("node")
@@ -40,8 +41,7 @@ def query_restored_copy(statements: list[str]) -> tuple[str | None, int | None]:
                 shutil.copytree(coordinator["data_directory"], backup_directory)
             for node in nodes[:failed_count]:
                 cluster.kill_process(node)
-            for statement in statements:
-                connection.execute(statement)
+            apply_change(cluster, connection)
         cluster.kill_process(coordinator, wipe=True)
         for node in nodes[failed_count:]:
             cluster.kill_process(node)

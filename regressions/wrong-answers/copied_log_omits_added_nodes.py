@@ -18,8 +18,6 @@ from harness import IS_CONTROL, Cluster, fetch_records, pause_processes, report_
 
 STARTUP_TIMEOUT_SECONDS = 120
 OBSERVATION_SECONDS = 8
-# The leader proposes and activates the change in two polls, up to 5 s apart. No view shows it.
-MEMBERSHIP_CHANGE_SECONDS = 30
 INSERT = "INSERT INTO sales SELECT id FROM generate_series(1, 200) id"
 
 
@@ -45,7 +43,6 @@ def fetch_answer(cluster):
 def insert_after_membership_change(cluster: Cluster, connection: psycopg.Connection) -> None:
     cluster.start_process(*cluster.list_processes("node")[:2])
     cluster.run_command("wait")
-    time.sleep(MEMBERSHIP_CHANGE_SECONDS)
     connection.execute("TRUNCATE sales")
     for node in cluster.list_processes("node")[:2]:
         cluster.kill_process(node)

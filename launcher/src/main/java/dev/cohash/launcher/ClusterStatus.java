@@ -20,6 +20,7 @@ public record ClusterStatus(
     int healthyPartitionCount,
     int unavailablePartitionCount,
     int misplacedPartitionCount,
+    boolean witnessChangePending,
     Map<Integer, Node> nodes,
     List<Integer> decommissionedNodeIds) {
   /** A registered node. */
@@ -80,6 +81,7 @@ public record ClusterStatus(
             row.getInt("healthy_partition_count"),
             row.getInt("unavailable_partition_count"),
             row.getInt("misplaced_partition_count"),
+            row.getBoolean("witness_change_pending"),
             nodes,
             readNodeIds(row, "decommissioned_node_ids"));
       }
@@ -109,7 +111,8 @@ public record ClusterStatus(
   public boolean isFullyReplicated() {
     return quorumAvailable
         && healthyPartitionCount == partitionCount
-        && misplacedPartitionCount == 0;
+        && misplacedPartitionCount == 0
+        && !witnessChangePending;
   }
 
   boolean areReachableReplicasCurrent() {
@@ -127,7 +130,7 @@ public record ClusterStatus(
   }
 
   public String formatSummary() {
-    return "load version %d; %d of %d partitions fully replicated, %d unavailable; %d of %d nodes reachable%s%s"
+    return "load version %d; %d of %d partitions fully replicated, %d unavailable; %d of %d nodes reachable%s%s%s"
         .formatted(
             loadVersion,
             healthyPartitionCount,
@@ -138,6 +141,7 @@ public record ClusterStatus(
             misplacedPartitionCount == 0
                 ? ""
                 : "; %d partitions in one zone".formatted(misplacedPartitionCount),
+            witnessChangePending ? "; a change of the witnesses is pending" : "",
             quorumAvailable ? "" : "; no quorum of coordinators");
   }
 }

@@ -249,7 +249,10 @@ public final class LocalCluster {
             .toList());
   }
 
-  /** Returns when every partition has its full count of current replicas, in separate zones. */
+  /**
+   * Returns when every partition has its full count of current replicas, in separate zones, and no
+   * change of the witnesses is pending.
+   */
   public ClusterStatus awaitReplication(Duration timeout) throws IOException {
     return awaitStatus(this::readStatus, ClusterStatus::isFullyReplicated, List.of(), timeout);
   }

@@ -238,7 +238,7 @@ public final class MetadataService implements AutoCloseable {
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */
   public List<String> changeCatalog(CatalogChange change) {
     CommandResult result = submitCommand(new Command.ChangeCatalog(random.nextLong(), change));
-    announceChange();
+    confirmChange();
     return ((CommandResult.Applied) result).notices();
   }
 
@@ -258,7 +258,7 @@ public final class MetadataService implements AutoCloseable {
   /** Commits a transaction that has neither rows nor a batch id. */
   public void commitSchemaChanges(TransactionChanges changes) {
     submitCommand(new Command.CommitSchemaChanges(random.nextLong(), changes));
-    announceChange();
+    confirmChange();
   }
 
   /** Fails with 55000 or 57P03 unless {@code read} may be the basis of a write. */
@@ -467,7 +467,7 @@ public final class MetadataService implements AutoCloseable {
             new TreeMap<>(
                 Maps.transformValues(survivors, DescribeReplica.Description::loadVersion)));
     CommitResult result = ((CommandResult.CommitDecided) submitCommand(command)).result();
-    announceChange();
+    confirmChange();
     return result;
   }
 
@@ -505,6 +505,7 @@ public final class MetadataService implements AutoCloseable {
         consensus,
         store,
         openBatches,
+        publisher.getWitnessConfirmer(),
         transport,
         coordinatorAddresses,
         inventorySupplier,
@@ -536,11 +537,9 @@ public final class MetadataService implements AutoCloseable {
             });
   }
 
-  /**
-   * Lets the witnesses store a change that is no batch, but does not fail if too few of them run.
-   */
-  private void announceChange() {
-    Futures.awaitResult(publisher.announceLatestVersion().exceptionally(_ -> null));
+  /** Returns once a change that is no batch may be acknowledged; else fails with 08007. */
+  private void confirmChange() {
+    Futures.awaitResult(publisher.getWitnessConfirmer().confirmLatestVersion());
   }
 
   private ClusterState createClusterState(MetadataState state, Catalog catalog, Manifest manifest) {

@@ -74,7 +74,9 @@ final class ClusterViews {
             createCount("zone_count"),
             createCount("misplaced_partition_count"),
             new Column("zone_loss_survivable", DataType.BOOLEAN, false),
-            createColumn("zone_loss_risk", DataType.TEXT)),
+            createColumn("zone_loss_risk", DataType.TEXT),
+            new Column("witness_node_ids", DataType.createArray(DataType.BIGINT), false),
+            new Column("witness_change_pending", DataType.BOOLEAN, false)),
         createView(
             "coordinators",
             views::listCoordinators,
@@ -132,7 +134,9 @@ final class ClusterViews {
             report.countNodeZones(),
             (long) health.misplacedPartitionCount(),
             zoneLossRisk.isEmpty(),
-            zoneLossRisk.orElse(null)));
+            zoneLossRisk.orElse(null),
+            health.witnesses().nodeIds().stream().map(Long::valueOf).toList(),
+            health.witnesses().isChangePending()));
   }
 
   private List<List<?>> listCoordinators() {

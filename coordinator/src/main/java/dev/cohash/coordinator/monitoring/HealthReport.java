@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.monitoring;
 
+import com.google.common.collect.Sets;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller.CoordinatorStatus;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.ClusterHealth;
@@ -8,7 +9,9 @@ import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.cluster.Location;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The state of the nodes and the coordinators, from one poll of each. */
@@ -71,19 +74,25 @@ record HealthReport(ClusterHealth health, List<CoordinatorStatus> coordinators) 
           "%d of %d coordinators would remain, which is no majority"
               .formatted(coordinatorCount, coordinators.size()));
     }
-    List<Location> nodeLocations =
-        streamActiveNodes()
-            .filter(NodeStatus::reachable)
-            .map(NodeStatus::location)
-            .filter(location -> !location.zone().equals(lostZone))
-            .toList();
-    long activeCount = streamActiveNodes().count();
-    if (2L * nodeLocations.size() < activeCount) {
-      return Optional.of(
-          "%d of %d nodes would remain, but a load needs half of them"
-              .formatted(nodeLocations.size(), activeCount));
+    Set<Integer> remainingIds =
+        health.nodes().stream()
+            .filter(node -> node.reachable() && !node.location().zone().equals(lostZone))
+            .map(NodeStatus::nodeId)
+            .collect(Collectors.toSet());
+    for (Set<Integer> witnessIds :
+        List.of(health.witnesses().nodeIds(), health.witnesses().nextNodeIds())) {
+      int remainingCount = Sets.intersection(witnessIds, remainingIds).size();
+      if (2 * remainingCount < witnessIds.size()) {
+        return Optional.of(
+            "%d of %d nodes would remain, but a load needs half of them"
+                .formatted(remainingCount, witnessIds.size()));
+      }
     }
-    return listZones(nodeLocations.stream()).size() < 2
+    Stream<Location> nodeLocations =
+        streamActiveNodes()
+            .filter(node -> remainingIds.contains(node.nodeId()))
+            .map(NodeStatus::location);
+    return listZones(nodeLocations).size() < 2
         ? Optional.of("one zone of nodes would remain, but a load needs two")
         : Optional.empty();
   }

@@ -2,15 +2,19 @@ package dev.cohash.coordinator.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller.CoordinatorStatus;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.ClusterHealth.NodeStatus;
+import dev.cohash.metadata.cluster.ClusterHealth.WitnessStatus;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.Location;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +37,27 @@ class HealthReportTest {
           """)
   void namesTheRiskOfLosingAZone(
       String nodeZones, String coordinatorZones, int singleZoneCount, String expected) {
+    Set<Integer> nodeIds = ContiguousSet.closedOpen(0, nodeZones.length());
+    WitnessStatus witnesses = new WitnessStatus(nodeIds, nodeIds);
+
+    assertThat(findRisk(nodeZones, coordinatorZones, singleZoneCount, witnesses).orElse(null))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void countsTheCurrentAndTheNextWitnesses() {
+    Set<Integer> allIds = Set.of(0, 1, 2, 3, 4, 5);
+    Set<Integer> skewedIds = Set.of(0, 1, 3);
+    String expected = "without zone a, 1 of 3 nodes would remain, but a load needs half of them";
+
+    assertThat(findRisk("abcabc", "abc", 0, new WitnessStatus(skewedIds, allIds)))
+        .contains(expected);
+    assertThat(findRisk("abcabc", "abc", 0, new WitnessStatus(allIds, skewedIds)))
+        .contains(expected);
+  }
+
+  private static Optional<String> findRisk(
+      String nodeZones, String coordinatorZones, int singleZoneCount, WitnessStatus witnesses) {
     List<NodeStatus> nodes = new ArrayList<>();
     nodeZones
         .chars()
@@ -51,10 +76,9 @@ class HealthReportTest {
             .toList();
     ClusterHealth health =
         new ClusterHealth(
-            true, 1, nodes, 8, 8, 0, Map.of("b", singleZoneCount), List.of(), Set.of());
+            true, 1, nodes, 8, 8, 0, Map.of("b", singleZoneCount), List.of(), Set.of(), witnesses);
 
-    assertThat(new HealthReport(health, coordinators).findZoneLossRisk().orElse(null))
-        .isEqualTo(expected);
+    return new HealthReport(health, coordinators).findZoneLossRisk();
   }
 
   private static Location parseZone(int zone) {

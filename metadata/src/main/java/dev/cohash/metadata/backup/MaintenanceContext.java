@@ -4,6 +4,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.ReplicaInventory;
+import dev.cohash.metadata.repair.WitnessConfirmer;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataStore;
@@ -30,6 +31,7 @@ public record MaintenanceContext(
     Consensus consensus,
     MetadataStore store,
     OpenBatches openBatches,
+    WitnessConfirmer witnessConfirmer,
     Transport transport,
     List<Address> coordinatorAddresses,
     Supplier<ReplicaInventory> inventorySupplier,

@@ -55,6 +55,7 @@ public record RestoreRunner(MaintenanceContext context) {
         commitMetadata(metadata.snapshot(), indexFile);
       }
       awaitReplicas(indexFile);
+      Futures.awaitResult(context.witnessConfirmer().confirmLatestVersion());
       return "restored load version %d from %s".formatted(index.loadVersion(), indexFile);
     } catch (IOException exception) {
       throw BackupDirectory.translateException(path, exception);

@@ -24,7 +24,18 @@ public record ClusterHealth(
     int misplacedPartitionCount,
     Map<String, Integer> singleZonePartitionCounts,
     List<Integer> unavailablePartitionIndexes,
-    Set<Integer> decommissionedNodeIds) {
+    Set<Integer> decommissionedNodeIds,
+    WitnessStatus witnesses) {
+  /**
+   * The nodes of which half must store a change before it is acknowledged.
+   *
+   * @param nextNodeIds they replace {@code nodeIds} next; equal if no change is pending
+   */
+  public record WitnessStatus(Set<Integer> nodeIds, Set<Integer> nextNodeIds) {
+    public boolean isChangePending() {
+      return !nodeIds.equals(nextNodeIds);
+    }
+  }
 
   /**
    * One registered node. A replica is current if it and the node's replicated tables are at the

@@ -40,7 +40,6 @@ import java.util.function.Predicate;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The next attempt repeats whatever failed.
 final class CopyConfirmer {
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
@@ -56,9 +55,10 @@ final class CopyConfirmer {
   record Scope(Kind kind, long loadVersion, Predicate<Delta> isRequired) {}
 
   enum Kind {
-    /** Only the catalog was read, so the witnesses need not have the version. */
-    CATALOG,
-    /** Tables were read. A delta that this process has confirmed before is not checked again. */
+    /**
+     * The catalog, and any tables, were read. A delta that this process has confirmed before is not
+     * checked again.
+     */
     TABLES,
     /** Specific rows were written or found. A partition's last delta is checked again. */
     ROWS
@@ -90,10 +90,13 @@ final class CopyConfirmer {
     private final Set<Delta> confirmedDeltas = new HashSet<>();
     private final Set<Delta> ignoredDeltas = new HashSet<>();
 
+    private final long catalogVersion;
     private boolean isRetry;
 
     Confirmation(Scope scope) {
       this.scope = scope;
+      // A load version includes the catalog against which its rows were written.
+      catalogVersion = scope.kind() == Kind.ROWS ? 0 : consensus.getLocalState().catalogVersion();
       if (scope.kind() == Kind.ROWS) {
         consensus
             .getLocalState()
@@ -121,12 +124,12 @@ final class CopyConfirmer {
                 if (deficientDeltas.isEmpty() && !deltas.isEmpty()) {
                   return runAttempt();
                 }
-                if (deficientDeltas.isEmpty()
-                    && (scope.kind() == Kind.CATALOG
-                        || synchronizer.isWitnessed(scope.loadVersion()))) {
-                  return CompletableFuture.completedFuture(null);
+                if (deficientDeltas.isEmpty()) {
+                  return new WitnessConfirmer(consensus, synchronizer, eventLoop)
+                      .confirmVersion(scope.loadVersion(), catalogVersion, startNanos);
                 }
-                if (eventLoop.getTimeNanos() - startNanos > CONFIRMATION_TIMEOUT.toNanos()) {
+                if (eventLoop.getTimeNanos() - startNanos
+                    > WitnessConfirmer.CONFIRMATION_TIMEOUT.toNanos()) {
                   throw createTimeoutError(deficientDeltas);
                 }
                 isRetry = true;
@@ -236,13 +239,7 @@ final class CopyConfirmer {
     }
 
     private SqlException createTimeoutError(Set<Delta> deficientDeltas) {
-      if (deficientDeltas.isEmpty()) {
-        return new SqlException(
-            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-            "load version %d has committed, but fewer than half of the nodes have confirmed that version"
-                .formatted(scope.loadVersion()),
-            "Start the nodes that are down, or run ACCEPT METADATA if they will not return. Then send the batch again with the same cohash.batch_id.");
-      }
+
       return new SqlException(
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           "load version %d has committed, but %d of its partitions are not confirmed to be on two nodes in separate failure domains"

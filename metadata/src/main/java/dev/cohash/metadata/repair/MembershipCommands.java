@@ -11,9 +11,11 @@ import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -50,7 +52,7 @@ public record MembershipCommands(
         state.resolveWitnesses().listAllNodeIds().contains(nodeId)
             ? "no node but node %d can confirm the metadata; to continue without it, run ACCEPT METADATA"
                 .formatted(nodeId)
-            : "the metadata is not confirmed, and no longer waits for node %d; a batch after load version %d that only decommissioned nodes know of is lost"
+            : "the metadata is not confirmed, and no longer waits for node %d; a batch after load version %d that only decommissioned nodes know of is lost; erase that node's disk"
                 .formatted(nodeId, state.getLoadVersion()));
   }
 
@@ -87,7 +89,8 @@ public record MembershipCommands(
                 List.copyOf(nodeIds),
                 emptyProcessIds));
     if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
-        || !confirmation.test(CONSENSUS_TIMEOUT)) {
+        || !confirmation.test(CONSENSUS_TIMEOUT)
+        || !awaitStoredVersion(nodeIds, state.getVersion())) {
       consensus.getLocalState().checkNoRollback();
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
@@ -101,11 +104,31 @@ public record MembershipCommands(
     Set<Integer> absentIds = Sets.difference(witnesses.listAllNodeIds(), nodeIds);
     if (!absentIds.isEmpty()) {
       notices.add(
-          "nodes %s do not know of this, and could confirm an earlier copy of a coordinator's directory; delete such copies"
+          "nodes %s have not stored this, and could confirm an earlier copy of a coordinator's directory, which would give exact answers without the later changes; start them or erase their disks before any coordinator starts from such a copy"
               .formatted(absentIds));
     }
     notices.forEach(MembershipCommands::logNotice);
     return List.copyOf(notices);
+  }
+
+  /**
+   * Returns whether all of {@code nodeIds} store {@code version} within the timeout. A write quorum
+   * of them need not intersect a read quorum of the previous witnesses.
+   */
+  private boolean awaitStoredVersion(Set<Integer> nodeIds, MetadataVersion version) {
+    Set<Integer> remainingIds = new HashSet<>(nodeIds);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      remainingIds.removeAll(
+          Maps.filterValues(
+                  inventorySupplier.get().reports(),
+                  report -> report.storedVersion().includesVersion(version))
+              .keySet());
+      if (remainingIds.isEmpty() || stopwatch.elapsed().compareTo(CONSENSUS_TIMEOUT) > 0) {
+        return remainingIds.isEmpty();
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
   }
 
   /** Polls again while a witness is absent, so that a short pause does not count as its loss. */

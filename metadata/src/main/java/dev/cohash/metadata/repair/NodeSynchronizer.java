@@ -17,6 +17,7 @@ import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.SyncRequest;
@@ -57,7 +58,7 @@ public final class NodeSynchronizer {
   private final RollbackDetector rollbackDetector;
   private final CoalescedTask<MetadataState> latestState;
   private final CoalescedTask<ReplicaInventory> inventory;
-  private final Map<Integer, Long> storedLoadVersions = new HashMap<>();
+  private final Map<Integer, MetadataVersion> storedVersions = new HashMap<>();
   private final PendingRegistrations pendingRegistrations = new PendingRegistrations();
   private @Nullable AssignmentIndex assignmentIndex;
 
@@ -99,15 +100,19 @@ public final class NodeSynchronizer {
     return transport.sendRequest(node.getAddress(), request, timeout);
   }
 
-  /**
-   * Returns whether a write quorum of the witnesses is known to have stored {@code loadVersion}.
-   */
-  boolean isWitnessed(long loadVersion) {
+  /** Returns whether a write quorum of the witnesses is known to have stored both versions. */
+  boolean isWitnessed(long loadVersion, long catalogVersion) {
     MetadataState state = consensus.getLocalState();
     return state.rollback() == null
         && state
             .resolveWitnesses()
-            .hasWriteQuorum(nodeId -> storedLoadVersions.getOrDefault(nodeId, 0L) >= loadVersion);
+            .hasWriteQuorum(
+                nodeId -> {
+                  MetadataVersion stored =
+                      storedVersions.getOrDefault(nodeId, MetadataVersion.NONE);
+                  return stored.loadVersion() >= loadVersion
+                      && stored.catalogVersion() >= catalogVersion;
+                });
   }
 
   /** Brings every node to {@code state}, and returns the reports that arrive. */
@@ -206,8 +211,11 @@ public final class NodeSynchronizer {
                     .thenApply(
                         latest -> {
                           if (latest.includesVersion(report.storedVersion())) {
-                            storedLoadVersions.merge(
-                                node.id(), report.storedVersion().loadVersion(), Math::max);
+                            storedVersions.merge(
+                                node.id(),
+                                report.storedVersion(),
+                                (known, reported) ->
+                                    reported.includesVersion(known) ? reported : known);
                           }
                           return report;
                         }));
@@ -231,7 +239,6 @@ public final class NodeSynchronizer {
 
   private void pollUntilTrusted() {
     MetadataState state = consensus.getLocalState();
-    rollbackDetector.countConfirmations();
     if (isLogTrusted()) {
       return;
     }
@@ -246,7 +253,13 @@ public final class NodeSynchronizer {
     Duration interval =
         Comparators.max(STARTUP_POLL_INTERVAL, computeMinPollInterval(nodes.size()));
     collectReports(nodes, state, STARTUP_POLL_TIMEOUT)
-        .thenRun(() -> transport.getEventLoop().scheduleTask(interval, this::pollUntilTrusted));
+        .thenRun(
+            () -> {
+              if (canConfirm) {
+                rollbackDetector.finishPoll(state.membership().nodes().keySet());
+              }
+              transport.getEventLoop().scheduleTask(interval, this::pollUntilTrusted);
+            });
   }
 
   /** Returns the pause between background polls that limits them to 1,000 requests a second. */

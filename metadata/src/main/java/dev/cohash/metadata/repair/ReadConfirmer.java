@@ -19,7 +19,7 @@ public record ReadConfirmer(MetadataStore store, VersionPublisher publisher) {
    */
   public CompletableFuture<Void> confirmTables(Set<Integer> tableIds, long loadVersion) {
     return tableIds.isEmpty()
-        ? confirmCopies(Kind.CATALOG, store.getState().getLoadVersion(), _ -> false)
+        ? confirmCopies(Kind.TABLES, store.getState().getLoadVersion(), _ -> false)
         : confirmCopies(
             Kind.TABLES,
             loadVersion,

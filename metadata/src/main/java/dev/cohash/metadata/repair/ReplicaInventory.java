@@ -3,9 +3,11 @@ package dev.cohash.metadata.repair;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
@@ -82,7 +84,20 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         misplacedCount,
         singleZoneCounts,
         unavailableIndexes,
-        state.membership().decommissionedNodeIds());
+        state.membership().decommissionedNodeIds(),
+        computeWitnessStatus());
+  }
+
+  private ClusterHealth.WitnessStatus computeWitnessStatus() {
+    Witnesses witnesses = state.resolveWitnesses();
+    Set<Integer> expectedIds =
+        Sets.difference(
+                Sets.union(witnesses.nodeIds(), findWritableNodeIds()),
+                state.membership().decommissionedNodeIds())
+            .immutableCopy();
+    return new ClusterHealth.WitnessStatus(
+        witnesses.nodeIds(),
+        witnesses.proposedNodeIds().isEmpty() ? expectedIds : witnesses.proposedNodeIds());
   }
 
   boolean isCurrent(int nodeId, int partitionIndex) {

@@ -34,6 +34,9 @@ final class RollbackDetector {
   /** By node id, the processes that have reported a version without a placement. */
   private final Map<Integer, Long> emptyProcessIds = new HashMap<>();
 
+  /** The nodes whose reported version awaits a comparison with the latest state. */
+  private final Set<Integer> uncomparedNodeIds = new HashSet<>();
+
   /** Whether a quorum has shown this process the log of an incomplete first start. */
   private boolean isFirstStart;
 
@@ -95,6 +98,7 @@ final class RollbackDetector {
   CompletableFuture<MetadataState> checkVersion(
       int nodeId, long processId, MetadataVersion version) {
     MetadataState localState = consensus.getLocalState();
+    uncomparedNodeIds.add(nodeId);
     CompletableFuture<MetadataState> state =
         localState.includesVersion(version)
             ? CompletableFuture.completedFuture(localState)
@@ -104,6 +108,7 @@ final class RollbackDetector {
 
   private CompletableFuture<MetadataState> compareVersion(
       int nodeId, long processId, MetadataVersion version, MetadataState state) {
+    uncomparedNodeIds.remove(nodeId);
     if (state.getClusterId() == 0) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster is being created");
     }
@@ -125,7 +130,9 @@ final class RollbackDetector {
       } else {
         emptyProcessIds.put(nodeId, processId);
       }
-      countConfirmations();
+      if (isFirstStart) {
+        countConfirmations();
+      }
       return CompletableFuture.completedFuture(state);
     }
     contradictingVersion = version;
@@ -138,8 +145,21 @@ final class RollbackDetector {
         .thenCompose(_ -> latestState.requestRun());
   }
 
+  /**
+   * Records that each of {@code polledNodeIds} has reported or timed out. A read quorum counts only
+   * then, so that a running node can contradict nodes that were restored with the coordinators.
+   */
+  void finishPoll(Set<Integer> polledNodeIds) {
+    if (uncomparedNodeIds.isEmpty()
+        && polledNodeIds.containsAll(consensus.getLocalState().membership().nodes().keySet())) {
+      countConfirmations();
+    }
+    confirmingNodeIds.removeAll(uncomparedNodeIds);
+    uncomparedNodeIds.clear();
+  }
+
   /** Confirms the log if enough nodes have reported versions that the local state includes. */
-  void countConfirmations() {
+  private void countConfirmations() {
     MetadataState state = consensus.getLocalState();
     if (isConfirmed || !state.placement().isAssigned()) {
       return;

@@ -89,12 +89,8 @@ public final class VersionPublisher {
             CopyConfirmer.Kind.ROWS, loadVersion, delta -> delta.loadVersion() == loadVersion));
   }
 
-  /** Completes when the witnesses have stored the latest version, or one poll of them has ended. */
-  public CompletableFuture<Void> announceLatestVersion() {
-    return consensus
-        .readLatestState(POLL_TIMEOUT)
-        .thenCompose(state -> synchronizer.announceCommit(state, List.of(), POLL_TIMEOUT))
-        .thenAccept(_ -> {});
+  public WitnessConfirmer getWitnessConfirmer() {
+    return new WitnessConfirmer(consensus, synchronizer, eventLoop);
   }
 
   private CompletableFuture<Void> publishWhenApplied(MetadataState state, long startNanos) {

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * The nodes whose disks prove that a log lacks no acknowledged batch. A write quorum stores each
+ * The nodes whose disks prove that a log lacks no acknowledged change. A write quorum stores each
  * version before it is acknowledged, and a starting coordinator compares its log with a read
  * quorum, which intersects every write quorum. See journal/witnesses.md.
  *

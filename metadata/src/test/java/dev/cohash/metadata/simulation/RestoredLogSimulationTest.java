@@ -2,12 +2,14 @@ package dev.cohash.metadata.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.simulation.SimulatedCluster.Coordinator;
 import dev.cohash.metadata.simulation.SimulatedConsensus.Log;
+import dev.cohash.metadata.state.Command;
 import dev.cohash.simulation.NetworkFaults;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +39,9 @@ class RestoredLogSimulationTest {
   private RandomGenerator random;
   private int batchCount;
 
+  /** Whether each batch is replaced by the creation of a schema, whose name is its id. */
+  private boolean sendsSchemaChanges;
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 100));
@@ -45,6 +50,17 @@ class RestoredLogSimulationTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void trustedLogHasEveryAcknowledgedBatch(long seed) {
+    runRestores(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void trustedLogHasEveryAcknowledgedSchemaChange(long seed) {
+    sendsSchemaChanges = true;
+    runRestores(seed);
+  }
+
+  private void runRestores(long seed) {
     startCluster(seed);
     cluster.simulation.addInvariant(this::checkTrustedLog);
     cluster.simulation.setNetworkFaults(new NetworkFaults(0.02, 0.02, 0.02, MAX_MESSAGE_DELAY));
@@ -175,6 +191,16 @@ class RestoredLogSimulationTest {
     }
     CommitSubmitter submitter = coordinator.submitter();
     BatchIdentity identity = new BatchIdentity("batch" + batchCount++, "");
+    if (sendsSchemaChanges) {
+      CatalogChange change = new CatalogChange.CreateSchema(identity.batchId(), false, 0);
+      var _ =
+          submitter
+              .consensus()
+              .submitCommand(new Command.ChangeCatalog(random.nextLong(), change), COMMIT_TIMEOUT)
+              .thenCompose(_ -> submitter.publisher().getWitnessConfirmer().confirmLatestVersion())
+              .thenRun(() -> acknowledgedIds.add(identity.batchId()));
+      return;
+    }
     var _ =
         submitter
             .openBatches()
@@ -194,6 +220,7 @@ class RestoredLogSimulationTest {
 
   private List<String> listMissingBatchIds() {
     return acknowledgedIds.stream()
+        .filter(id -> cluster.getState().catalog().findSchema(id).isEmpty())
         .filter(
             id ->
                 cluster

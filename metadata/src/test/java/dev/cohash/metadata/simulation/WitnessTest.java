@@ -3,12 +3,14 @@ package dev.cohash.metadata.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.metadata.state.Command;
+import dev.cohash.rpc.cluster.NodeInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which nodes confirm the log of restarted coordinators, and which acknowledge a batch. */
 class WitnessTest {
@@ -121,6 +123,35 @@ class WitnessTest {
     cluster.leaderMask = 1;
     assertLogTrusted(true);
     assertThat(cluster.getState().getVisibleVersion()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void oneRunningNodeContradictsNodesThatWereRestoredWithTheLog(int currentNodeId) {
+    startCluster(5);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    cluster.log.stateListener = _ -> {};
+    var earlierEntries = cluster.log.copyEntries();
+    // A disk that missed the change equals one that was restored from before it.
+    int[] restoredIds = IntStream.range(0, 5).filter(id -> id != currentNodeId).toArray();
+    IntStream.of(restoredIds).forEach(cluster::stopNode);
+    cluster.log.appendCommand(new Command.ReserveTableId());
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    cluster.coordinators.values().forEach(coordinator -> coordinator.transport().close());
+    IntStream.of(restoredIds).forEach(cluster::startNode);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    cluster.log.restoreEntries(earlierEntries);
+    for (int nodeId : restoredIds) {
+      var address = cluster.nodes.get(nodeId).getLocalAddress();
+      cluster.log.appendCommand(
+          new Command.RegisterNode(new NodeInfo(nodeId, address.host(), address.port()), null));
+    }
+
+    restartCoordinators();
+
+    var synchronizer = cluster.coordinators.get(0).submitter().publisher().getSynchronizer();
+    cluster.simulation.addInvariant(() -> assertThat(synchronizer.isLogTrusted()).isFalse());
+    cluster.runUntil(() -> cluster.getState().rollback() != null, OBSERVATION_DURATION);
   }
 
   private void startCluster(int nodeCount) {
