@@ -1,5 +1,6 @@
 package dev.cohash.common.catalog;
 
+import com.google.common.hash.Hashing;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.cohash.common.format.InputSettings;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A named query, bound again at each use.
  *
+ * @param id random, and kept by a rename or a redefinition; 0 until the view enters a catalog
  * @param dependencies the tables and views that the query names
  * @param searchPath that of its creation, by which its regclass constants are read
  * @param inputSettings those of the session that created the view, by which its literals are read;
  *     null in a view that release 0.1.0 stored
  */
 public record View(
+    long id,
     RelationName name,
     List<Column> columns,
     String querySql,
@@ -55,9 +58,10 @@ public record View(
     }
   }
 
-  /** Formats 1 to 3 store {@code columnCounts}, by name, instead of {@code dependencies}. */
+  /** Formats 1 to 3 store {@code columnCounts}, by name, instead of {@code dependencies}. They have no ids and never rename a view, so its name determines its id. */
   @JsonCreator
   static View decodeView(
+ @JsonProperty("id") @Nullable Long storedId,
       @JsonProperty("name") RelationName name,
       @JsonProperty("columns") List<Column> columns,
       @JsonProperty("querySql") String querySql,
@@ -65,8 +69,9 @@ public record View(
       @JsonProperty("searchPath") List<String> searchPath,
       @JsonProperty("inputSettings") @Nullable InputSettings inputSettings,
       @JsonProperty("dependencyColumnCounts") @Nullable Map<String, Integer> columnCounts) {
+    long id = storedId != null ? storedId : Hashing.farmHashFingerprint64().hashUnencodedChars(name.schemaName() + "." + name.localName()).asLong();
     if (columnCounts == null) {
-      return new View(name, columns, querySql, dependencies, searchPath, inputSettings);
+      return new View(id, name, columns, querySql, dependencies, searchPath, inputSettings);
     }
     List<Dependency> migrated = new ArrayList<>();
     new TreeMap<>(columnCounts)
@@ -79,13 +84,17 @@ public record View(
                       || (text.equals("pg_stat_activity") && inputSettings != null);
               migrated.add(new Dependency(relation, !wasShadowed, relation, columnCount));
             });
-    return new View(
+    return new View(id,
         name,
         columns,
         querySql,
         List.copyOf(migrated),
         List.of(Schema.SYSTEM, Schema.PUBLIC),
         inputSettings);
+  }
+
+  public View withId(long otherId) {
+    return new View(otherId, name, columns, querySql, dependencies, searchPath, inputSettings);
   }
 
   public List<String> columnNames() {
@@ -107,7 +116,7 @@ public record View(
                             item.originalName(), item.isUnqualified(), newName, item.columnCount())
                         : item)
             .toList();
-    return new View(
+    return new View(id,
         name.equals(oldName) ? newName : name,
         columns,
         querySql,

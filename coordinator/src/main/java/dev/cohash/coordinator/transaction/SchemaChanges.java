@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.transaction;
 
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -367,7 +368,7 @@ final class SchemaChanges {
       case CatalogChange.CreateView create -> {
         List<RelationName> names = new ArrayList<>(create.view().listDependencyNames());
         names.add(create.view().name());
-        yield List.of(findRelations(names, catalog), change);
+        yield List.of(findRelations(names, catalog), new CatalogChange.CreateView(create.view().withId(ThreadLocalRandom.current().nextLong()), create.orReplace(), create.creator()));
       }
       default ->
           findAlteredTableId(change).stream()

@@ -360,7 +360,7 @@ public final class CatalogEditor {
           SqlState.INVALID_TABLE_DEFINITION,
           "cannot drop or rename the columns %s of view \"%s\"".formatted(oldNames, view.name()));
     }
-    views.set(views.indexOf(replacedView.get()), view);
+    views.set(views.indexOf(replacedView.get()), view.withId(replacedView.get().id()));
   }
 
   private Set<RelationName> resolveNames(String kind, List<RelationName> names, boolean ifExists) {

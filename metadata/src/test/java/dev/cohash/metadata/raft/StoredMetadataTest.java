@@ -94,7 +94,7 @@ class StoredMetadataTest {
       RelationName table = RelationName.createPublic(name);
       changeCatalog(
           new CatalogChange.CreateView(
-              new View(
+              new View(0,
                   RelationName.createPublic("view of " + name),
                   List.of(column),
                   name,

@@ -470,7 +470,7 @@ class MetadataStoreTest {
   private static CatalogChange createView(String name, String dependency) {
     RelationName source = RelationName.createPublic(dependency);
     return new CatalogChange.CreateView(
-        new View(
+        new View(0,
             RelationName.createPublic(name),
             List.of(new Column("id", DataType.BIGINT, true)),
             "TABLE " + dependency,

@@ -271,7 +271,7 @@ public final class CommandBinder {
           "a permanent view of a temporary table", "Use CREATE TEMP VIEW.");
     }
     View view =
-        new View(
+        new View(0,
             name,
             columns,
             create.querySql(),

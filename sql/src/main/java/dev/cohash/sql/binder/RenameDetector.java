@@ -9,8 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Detects the names that a rename has given another meaning between two catalogs. A table is
- * identified by its id, and a view by its text and the relations that it reads.
+ * Detects the names that a rename has given another meaning between two catalogs. Tables and views are identified by their ids.
  */
 record RenameDetector(Catalog source, Catalog target) {
   /**
@@ -18,7 +17,7 @@ record RenameDetector(Catalog source, Catalog target) {
    * new relation or column that replaces a dropped one does not count.
    */
   boolean isReassigned(RelationName name) {
-    if (isSameRelation(name, name)) {
+    if (isSameRelation(name)) {
       return source.findTable(name).filter(this::hasReassignedColumn).isPresent();
     }
     return target.containsRelation(name)
@@ -45,35 +44,26 @@ record RenameDetector(Catalog source, Catalog target) {
             .map(Table::name);
     Stream<RelationName> viewNames =
         source.findView(name).stream()
-            .flatMap(view -> target.views().stream().filter(other -> isSameView(view, other)))
+            .flatMap(view -> target.views().stream().filter(other -> other.id() == view.id()))
             .map(View::name);
-    return Stream.concat(tableNames, viewNames).anyMatch(other -> !isSameRelation(other, other));
+    return Stream.concat(tableNames, viewNames).anyMatch(other -> !isSameRelation(other));
   }
 
-  private boolean isSameRelation(RelationName sourceName, RelationName targetName) {
+  private boolean isSameRelation(RelationName name) {
     return source
-        .findTable(sourceName)
+        .findTable(name)
         .map(
             table ->
-                target.findTable(targetName).stream().anyMatch(other -> other.id() == table.id()))
+                target.findTable(name).stream().anyMatch(other -> other.id() == table.id()))
         .or(
             () ->
                 source
-                    .findView(sourceName)
+                    .findView(name)
                     .map(
                         view ->
-                            target.findView(targetName).stream()
-                                .anyMatch(other -> isSameView(view, other))))
+                            target.findView(name).stream()
+                                .anyMatch(other -> other.id() == view.id())))
         // No catalog has a system or temporary relation.
-        .orElseGet(() -> sourceName.equals(targetName) && !target.containsRelation(targetName));
-  }
-
-  private boolean isSameView(View sourceView, View targetView) {
-    List<RelationName> sourceNames = sourceView.listDependencyNames();
-    List<RelationName> targetNames = targetView.listDependencyNames();
-    return sourceView.querySql().equals(targetView.querySql())
-        && sourceNames.size() == targetNames.size()
-        && IntStream.range(0, sourceNames.size())
-            .allMatch(index -> isSameRelation(sourceNames.get(index), targetNames.get(index)));
+        .orElseGet(() -> !target.containsRelation(name));
   }
 }
