@@ -413,6 +413,12 @@ public final class MetadataService implements AutoCloseable {
     return membershipCommands.decommissionNode(nodeId);
   }
 
+  /** Sets the replica count toward which every partition then moves. */
+  public void setReplicationFactor(int replicationFactor) {
+    submitCommand(new Command.SetReplicationFactor(random.nextLong(), replicationFactor));
+    confirmChange();
+  }
+
   /** See {@link MembershipCommands#acceptMetadata}. */
   public List<String> acceptMetadata() {
     Futures.awaitResult(consensus.readLatestState(WRITE_TIMEOUT)).checkPlaced();

@@ -113,7 +113,8 @@ final class BinderTest {
   void keepsColumnTypesOfViewFromEarlierRelease() {
     DataType charType = new DataType(TypeKind.CHAR, DataType.UNSPECIFIED, 0, null);
     schema.addView(
-        new View(0,
+        new View(
+            0,
             RelationName.createPublic("stored"),
             List.of(
                 new Column("day", DataType.TIMESTAMP, true), new Column("code", charType, true)),
@@ -183,10 +184,17 @@ final class BinderTest {
             new View.Dependency(
                 products, true, products, schema.getTable("products").columns().size()));
     schema.addView(
-        new View(0,
-            RelationName.createPublic("computed"), columns, query, dependencies, List.of(), null));
+        new View(
+            0,
+            RelationName.createPublic("computed"),
+            columns,
+            query,
+            dependencies,
+            List.of(),
+            null));
     schema.addView(
-        new View(0,
+        new View(
+            0,
             RelationName.createPublic("declared"),
             columns,
             "SELECT price FROM products",

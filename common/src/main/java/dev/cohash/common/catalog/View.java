@@ -1,8 +1,8 @@
 package dev.cohash.common.catalog;
 
-import com.google.common.hash.Hashing;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.hash.Hashing;
 import dev.cohash.common.format.InputSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,10 +58,13 @@ public record View(
     }
   }
 
-  /** Formats 1 to 3 store {@code columnCounts}, by name, instead of {@code dependencies}. They have no ids and never rename a view, so its name determines its id. */
+  /**
+   * Formats 1 to 3 store {@code columnCounts}, by name, instead of {@code dependencies}. They have
+   * no ids and never rename a view, so its name determines its id.
+   */
   @JsonCreator
   static View decodeView(
- @JsonProperty("id") @Nullable Long storedId,
+      @JsonProperty("id") @Nullable Long storedId,
       @JsonProperty("name") RelationName name,
       @JsonProperty("columns") List<Column> columns,
       @JsonProperty("querySql") String querySql,
@@ -69,7 +72,12 @@ public record View(
       @JsonProperty("searchPath") List<String> searchPath,
       @JsonProperty("inputSettings") @Nullable InputSettings inputSettings,
       @JsonProperty("dependencyColumnCounts") @Nullable Map<String, Integer> columnCounts) {
-    long id = storedId != null ? storedId : Hashing.farmHashFingerprint64().hashUnencodedChars(name.schemaName() + "." + name.localName()).asLong();
+    long id =
+        storedId != null
+            ? storedId
+            : Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(name.schemaName() + "." + name.localName())
+                .asLong();
     if (columnCounts == null) {
       return new View(id, name, columns, querySql, dependencies, searchPath, inputSettings);
     }
@@ -84,7 +92,8 @@ public record View(
                       || (text.equals("pg_stat_activity") && inputSettings != null);
               migrated.add(new Dependency(relation, !wasShadowed, relation, columnCount));
             });
-    return new View(id,
+    return new View(
+        id,
         name,
         columns,
         querySql,
@@ -116,7 +125,8 @@ public record View(
                             item.originalName(), item.isUnqualified(), newName, item.columnCount())
                         : item)
             .toList();
-    return new View(id,
+    return new View(
+        id,
         name.equals(oldName) ? newName : name,
         columns,
         querySql,

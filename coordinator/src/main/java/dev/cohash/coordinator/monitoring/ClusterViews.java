@@ -76,7 +76,8 @@ final class ClusterViews {
             new Column("zone_loss_survivable", DataType.BOOLEAN, false),
             createColumn("zone_loss_risk", DataType.TEXT),
             new Column("witness_node_ids", DataType.createArray(DataType.BIGINT), false),
-            new Column("witness_change_pending", DataType.BOOLEAN, false)),
+            new Column("witness_change_pending", DataType.BOOLEAN, false),
+            createCount("replication_factor")),
         createView(
             "coordinators",
             views::listCoordinators,
@@ -136,7 +137,8 @@ final class ClusterViews {
             zoneLossRisk.isEmpty(),
             zoneLossRisk.orElse(null),
             health.witnesses().nodeIds().stream().map(Long::valueOf).toList(),
-            health.witnesses().isChangePending()));
+            health.witnesses().isChangePending(),
+            (long) metadata.getLastKnownState().placement().replicationFactor()));
   }
 
   private List<List<?>> listCoordinators() {

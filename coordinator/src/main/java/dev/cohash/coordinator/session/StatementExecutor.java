@@ -225,6 +225,12 @@ final class StatementExecutor {
         sendNotices(metadata.decommissionNode(nodeId), List.of());
         yield new Command("DECOMMISSION NODE");
       }
+      case Statement.SetReplicationFactor(int replicationFactor) -> {
+        checkAdministration("ALTER SYSTEM", execution);
+        transaction.checkNoBlock("ALTER SYSTEM");
+        metadata.setReplicationFactor(replicationFactor);
+        yield new Command("ALTER SYSTEM");
+      }
       case Statement.AcceptMetadata _ -> {
         checkAdministration("ACCEPT METADATA", execution);
         transaction.checkNoBlock("ACCEPT METADATA");

@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.transaction;
 
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -368,7 +368,12 @@ final class SchemaChanges {
       case CatalogChange.CreateView create -> {
         List<RelationName> names = new ArrayList<>(create.view().listDependencyNames());
         names.add(create.view().name());
-        yield List.of(findRelations(names, catalog), new CatalogChange.CreateView(create.view().withId(ThreadLocalRandom.current().nextLong()), create.orReplace(), create.creator()));
+        yield List.of(
+            findRelations(names, catalog),
+            new CatalogChange.CreateView(
+                create.view().withId(ThreadLocalRandom.current().nextLong()),
+                create.orReplace(),
+                create.creator()));
       }
       default ->
           findAlteredTableId(change).stream()

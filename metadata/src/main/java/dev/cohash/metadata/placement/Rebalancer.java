@@ -35,6 +35,7 @@ public final class Rebalancer {
   private final ClusterCondition condition;
   private final FailureDomains domains;
   private final long maxRepairLoad;
+  private final int replicationFactor;
   private final int replicaCount;
   private final List<PartitionPlacement> partitions;
   private final ReplicaLayout layout;
@@ -52,7 +53,8 @@ public final class Rebalancer {
             Sets.difference(condition.nodes().keySet(), condition.decommissionedNodeIds()));
     long liveCount =
         condition.nodes().keySet().stream().filter(id -> !condition.mustEvacuate(id)).count();
-    replicaCount = (int) Math.min(placement.replicationFactor(), liveCount);
+    replicationFactor = placement.replicationFactor();
+    replicaCount = (int) Math.min(replicationFactor, liveCount);
     partitions = new ArrayList<>(placement.partitions());
     for (int index = 0; index < partitions.size(); index++) {
       partitions.set(index, advanceMove(index));
@@ -83,6 +85,7 @@ public final class Rebalancer {
     Rebalancer rebalancer = new Rebalancer(placement, condition);
     if (mayStartMoves) {
       for (int index = 0; index < placement.partitions().size(); index++) {
+        rebalancer.removeSurplusReplica(index);
         rebalancer.repairPartition(index);
       }
       new ScanBalancer(rebalancer.partitions, rebalancer.layout, condition).reorderReplicas();
@@ -118,6 +121,32 @@ public final class Rebalancer {
   }
 
   /**
+   * After the replication factor was lowered, removes a replica whose partners are current, and as
+   * separated as all of them were.
+   */
+  private void removeSurplusReplica(int partitionIndex) {
+    List<Integer> nodeIds = partitions.get(partitionIndex).nodeIds();
+    if (nodeIds.size() <= replicationFactor || partitions.get(partitionIndex).isMoving()) {
+      return;
+    }
+    nodeIds.stream()
+        .map(id -> subtractIds(nodeIds, List.of(id)))
+        .filter(ids -> ids.stream().allMatch(id -> condition.isCurrent().test(id, partitionIndex)))
+        .filter(ids -> domains.isSeparated(ids) || !domains.isSeparated(nodeIds))
+        .min(
+            Comparator.comparing(
+                    (List<Integer> ids) -> ids.stream().anyMatch(condition::mustEvacuate))
+                .thenComparingInt(ids -> -domains.computeSpread(ids))
+                .thenComparingInt(ids -> ids.stream().mapToInt(layout::getLoad).sum()))
+        .ifPresent(
+            keptIds -> {
+              partitions.set(partitionIndex, new PartitionPlacement(keptIds, List.of()));
+              layout.removePartition(partitionIndex, nodeIds);
+              layout.addPartition(partitionIndex, keptIds);
+            });
+  }
+
+  /**
    * Replaces the replicas that are lost, decommissioned, in another cell than the first, or
    * needlessly in one failure domain.
    */
@@ -127,7 +156,10 @@ public final class Rebalancer {
     int cellIndex = getCellIndex(liveIds.isEmpty() ? nodeIds.getFirst() : liveIds.getFirst());
     List<Integer> targetIds = new ArrayList<>(liveIds);
     targetIds.removeIf(id -> getCellIndex(id) != cellIndex);
-    int targetCount = Math.max(replicaCount, nodeIds.size());
+    int targetCount = Math.max(replicaCount, Math.min(replicationFactor, nodeIds.size()));
+    if (targetIds.size() > targetCount) {
+      return;
+    }
     List<Integer> candidateIds = cells.get(cellIndex);
     if (targetIds.size() == targetCount && !domains.isFullySpread(targetIds)) {
       removeColocatedReplica(targetIds, candidateIds);

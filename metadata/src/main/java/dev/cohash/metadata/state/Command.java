@@ -29,6 +29,8 @@ public sealed interface Command {
   /** Starts moving a node's replicas away, and forgets the node once it has nothing. */
   record DecommissionNode(int nodeId) implements Command {}
 
+  record SetReplicationFactor(long requestId, int replicationFactor) implements Command {}
+
   record RemoveNode(int nodeId) implements Command {}
 
   /** A change of the {@link Witnesses}. Each first has the effect of {@link RecordWitnesses}. */

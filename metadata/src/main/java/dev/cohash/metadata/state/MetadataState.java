@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The immutable part of the replicated state.
  *
  * @param revision increases with every change
- * @param settings its cluster id is 0 until the cluster is created
+ * @param settings with the current replication factor; its cluster id is 0 until the creation
  * @param lastTableId the highest table id ever assigned
  * @param witnesses null until {@link Command.RecordWitnesses}, which formats 1 to 3 lack
  * @param transactions null in a snapshot of format 1 or 2

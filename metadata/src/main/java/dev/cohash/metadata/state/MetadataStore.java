@@ -294,6 +294,16 @@ public final class MetadataStore {
               return List.of();
             });
       }
+      case Command.SetReplicationFactor(long requestId, int factor) -> {
+        return changeCatalog(
+            requestId,
+            editor,
+            limits,
+            () -> {
+              editor.setReplicationFactor(factor);
+              return List.of();
+            });
+      }
       case Command.ReserveTableId() -> {
         state.checkNoRollback();
         return new CommandResult.TableIdReserved(editor.reserveTableId());

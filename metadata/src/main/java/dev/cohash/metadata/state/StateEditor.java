@@ -177,6 +177,28 @@ final class StateEditor {
     membership = new Membership(membership.nodes(), decommissionedIds, membership.incarnations());
   }
 
+  void setReplicationFactor(int factor) {
+    if (factor != 2 && factor != 3) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cohash.replication_factor must be 2 or 3, not %d".formatted(factor));
+    }
+    int nodeCount = membership.getActiveNodeIds().size();
+    if (factor > Math.max(nodeCount, settings.replicationFactor())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the cluster has %d nodes, too few for a replication factor of %d"
+              .formatted(nodeCount, factor),
+          "Add a node first.");
+    }
+    settings =
+        new Command.CreateCluster(
+            settings.clusterId(), settings.partitionCount(), settings.initialNodeCount(), factor);
+    placement =
+        new Placement(placement.version() + 1, factor, placement.cells(), placement.partitions());
+    catalogVersion++; // The acknowledgement waits for the witnesses of this version.
+  }
+
   void removeNode(int nodeId) {
     if (original.canRemoveNode(nodeId)) {
       Map<Integer, NodeInfo> nodes = Maps.filterKeys(membership.nodes(), id -> id != nodeId);

@@ -94,7 +94,8 @@ class StoredMetadataTest {
       RelationName table = RelationName.createPublic(name);
       changeCatalog(
           new CatalogChange.CreateView(
-              new View(0,
+              new View(
+                  0,
                   RelationName.createPublic("view of " + name),
                   List.of(column),
                   name,

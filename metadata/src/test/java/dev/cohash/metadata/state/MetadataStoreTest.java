@@ -470,7 +470,8 @@ class MetadataStoreTest {
   private static CatalogChange createView(String name, String dependency) {
     RelationName source = RelationName.createPublic(dependency);
     return new CatalogChange.CreateView(
-        new View(0,
+        new View(
+            0,
             RelationName.createPublic(name),
             List.of(new Column("id", DataType.BIGINT, true)),
             "TABLE " + dependency,

@@ -65,6 +65,7 @@ statement
     | CLOSE (ALL | name)                                                           # close
     | UNLISTEN ('*' | name)                                                        # unlisten
     | DECOMMISSION NODE NUMBER                                                     # decommission
+    | ALTER SYSTEM SET name ('.' name)* (TO | '=') NUMBER                          # alterSystem
     | DISCARD ALL                                                                  # discard
     | DISCARD LOST PARTITIONS NUMBER (',' NUMBER)*                                 # discardPartitions
     | ACCEPT METADATA                                                              # acceptMetadata
@@ -289,6 +290,7 @@ unreservedKeyword
     | SECOND | SERIALIZABLE | SESSION | SET | SETS | SHOW | START | STDIN | STDOUT | SUBSTRING
     | TEMP | TEMPORARY | TIME | TIMESTAMP | TRANSACTION | TRIM | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UPDATE | VALUES | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR
+    | SYSTEM | COORDINATOR
     | ZONE | ACCEPT | METADATA | LOST | PARTITIONS | BACKUP | RESTORE | PURGE | DELETED
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN

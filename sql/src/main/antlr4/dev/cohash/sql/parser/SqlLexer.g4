@@ -66,6 +66,7 @@ TIMESTAMP: 'timestamp'; TRANSACTION: 'transaction'; TRIM: 'trim'; UNBOUNDED: 'un
 UNCOMMITTED: 'uncommitted'; UNKNOWN: 'unknown'; UPDATE: 'update'; VALUES: 'values';
 VARYING: 'varying'; VIEW: 'view'; WITHIN: 'within'; WITHOUT: 'without'; WORK: 'work';
 WRITE: 'write'; YEAR: 'year'; ZONE: 'zone';
+SYSTEM: 'system'; COORDINATOR: 'coordinator';
 ACCEPT: 'accept'; METADATA: 'metadata'; LOST: 'lost'; PARTITIONS: 'partitions';
 BACKUP: 'backup'; RESTORE: 'restore'; PURGE: 'purge'; DELETED: 'deleted';
 ACTION: 'action'; NO: 'no'; RENAME: 'rename'; TRUNCATE: 'truncate';

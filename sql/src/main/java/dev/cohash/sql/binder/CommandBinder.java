@@ -271,7 +271,8 @@ public final class CommandBinder {
           "a permanent view of a temporary table", "Use CREATE TEMP VIEW.");
     }
     View view =
-        new View(0,
+        new View(
+            0,
             name,
             columns,
             create.querySql(),

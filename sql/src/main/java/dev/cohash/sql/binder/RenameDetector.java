@@ -4,12 +4,11 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
-import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Detects the names that a rename has given another meaning between two catalogs. Tables and views are identified by their ids.
+ * Detects the names that a rename has given another meaning between two catalogs. Tables and views
+ * are identified by their ids.
  */
 record RenameDetector(Catalog source, Catalog target) {
   /**
@@ -52,9 +51,7 @@ record RenameDetector(Catalog source, Catalog target) {
   private boolean isSameRelation(RelationName name) {
     return source
         .findTable(name)
-        .map(
-            table ->
-                target.findTable(name).stream().anyMatch(other -> other.id() == table.id()))
+        .map(table -> target.findTable(name).stream().anyMatch(other -> other.id() == table.id()))
         .or(
             () ->
                 source

@@ -8,6 +8,7 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.query.CursorMotion;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -192,6 +194,7 @@ final class CommandBuilder {
           new Statement.Backup(Tokens.readString(backup.string()));
       case SqlGrammar.RestoreContext restore ->
           new Statement.Restore(Tokens.readString(restore.string()));
+      case SqlGrammar.AlterSystemContext alter -> buildAlterSystem(alter);
       case SqlGrammar.PurgeContext _ -> new Statement.Purge();
       case SqlGrammar.AcceptMetadataContext _ -> new Statement.AcceptMetadata();
       case SqlGrammar.AcceptPartitionsContext accept ->
@@ -220,6 +223,18 @@ final class CommandBuilder {
   }
 
   /** Every view that hides rows is a security barrier, so that option changes nothing. */
+  private static Statement buildAlterSystem(SqlGrammar.AlterSystemContext alter) {
+    String name =
+        alter.name().stream().map(part -> readName(part)).collect(Collectors.joining("."));
+    if (!name.equals("cohash.replication_factor")) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "ALTER SYSTEM can set only cohash.replication_factor, not \"%s\"".formatted(name),
+          "Use ALTER ROLE ... SET.");
+    }
+    return new Statement.SetReplicationFactor(readInteger(alter.NUMBER()));
+  }
+
   private Command buildCreateView(SqlGrammar.CreateViewContext create) {
     if (create.name() != null && !readName(create.name()).equals("security_barrier")) {
       throw createUnsupportedError("the view option " + readName(create.name()));

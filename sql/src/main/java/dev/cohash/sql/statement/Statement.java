@@ -151,6 +151,8 @@ public sealed interface Statement {
 
   record AcceptMetadata() implements Statement {}
 
+  record SetReplicationFactor(int replicationFactor) implements Statement {}
+
   record AcceptPartitions(List<Integer> partitionIndexes) implements Statement {}
 
   record Backup(String directory) implements Statement {}
