@@ -31,6 +31,7 @@ public final class JvmOptions {
   static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
+  private static final String LAMBDA_ALLOCATOR = "java.lang.invoke.DirectMethodHandle::allocateInstance";
 
   /**
    * For nodes that outnumber the cores, where compiling the same code with C2 in every node costs
@@ -56,6 +57,10 @@ public final class JvmOptions {
           "-XX:-C1ProfileInlinedCalls",
           "-XX:-C1ProfileVirtualCalls",
           "-XX:TypeProfileLevel=0",
+          // C1 allocates each capturing lambda through a native call; C2 has an intrinsic.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=dontinline,%s".formatted(LAMBDA_ALLOCATOR),
+          "-XX:CompileCommand=CompileThresholdScaling,%s,0.00005".formatted(LAMBDA_ALLOCATOR),
           "-XX:ReservedCodeCacheSize=64m");
 
   /**

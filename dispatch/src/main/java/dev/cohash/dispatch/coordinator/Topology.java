@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -37,6 +39,7 @@ final class Topology {
   private final Map<Integer, NodeInfo> nodes;
   private final List<Cell> cells = new ArrayList<>();
   private final int[][] replicaIndexes;
+  private final Supplier<NodeCovers> covers;
 
   Topology(ClusterState state) {
     placement = state.placement();
@@ -57,6 +60,7 @@ final class Topology {
       replicaIds.stream().filter(nodeId -> !cellIds.contains(nodeId)).forEach(cellIds::add);
       replicaIndexes[partitionIndex] = replicaIds.stream().mapToInt(cellIds::indexOf).toArray();
     }
+    covers = Suppliers.memoize(() -> new NodeCovers(cells, replicaIndexes));
     Multiset<String> aggregatorHosts = HashMultiset.create();
     for (int cellIndex = 0; cellIndex < partitions.size(); cellIndex++) {
       List<NodeInfo> members = memberIds.get(cellIndex).stream().map(state::getNode).toList();
@@ -94,6 +98,10 @@ final class Topology {
   boolean isBuiltFrom(ClusterState state) {
     return placement == state.placement() && nodes == state.nodes();
   }
+
+  NodeCovers getCovers() {
+ return covers.get();
+ }
 
   List<Cell> getCells() {
     return cells;

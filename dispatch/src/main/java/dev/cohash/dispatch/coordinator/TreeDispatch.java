@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.function.IntFunction;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Attempt;
@@ -41,6 +42,7 @@ final class TreeDispatch implements Dispatch {
   private final QueryContext query;
   private final PlannedSample sample;
   private final PrunedRequest pruning;
+  private final IntFunction<int[]> replicaIndexes;
   private final FailureDetector detector;
   private final AttemptGroup group;
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
@@ -76,6 +78,9 @@ final class TreeDispatch implements Dispatch {
       Runnable listener) {
     this.query = query;
     this.sample = sample;
+    // A smaller sample is drawn from the first replicas of few nodes.
+    replicaIndexes = 2 * sample.getSize() > query.getPartitionCount() && NodeCovers.isWorthwhile(query.state())
+       ? index -> query.topology().getCovers().getReplicaIndexes(task.policy().queryId(), index) : query.topology()::getReplicaIndexes;
     pruning = new PrunedRequest(pruned, query.getPartitionCount(), demand.requiresExact());
     fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
@@ -449,7 +454,7 @@ final class TreeDispatch implements Dispatch {
     return new CellLayout(
         cell.members(),
         Arrays.stream(partitions.toIndexes())
-            .mapToObj(query.topology()::getReplicaIndexes)
+            .mapToObj(replicaIndexes)
             .toArray(int[][]::new),
         IntStream.range(0, cell.members().size())
             .filter(

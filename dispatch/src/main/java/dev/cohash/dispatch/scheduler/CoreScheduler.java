@@ -50,7 +50,7 @@ public final class CoreScheduler {
   private int mergeCount;
 
   private long accountedNanos;
-  private boolean isTickScheduled;
+  private EventLoop.@Nullable Timer tickTimer;
 
   public CoreScheduler(int coreCount, MemoryPool pool, EventLoop eventLoop) {
     this.pool = pool;
@@ -95,9 +95,11 @@ public final class CoreScheduler {
   /** Starts workers on the free cores. Call it on the event loop. */
   public synchronized void assignCores() {
     assignFreeCores(null, accountTime());
-    if (!isTickScheduled && !jobs.isEmpty()) {
-      isTickScheduled = true;
-      eventLoop.scheduleTask(TICK_INTERVAL, this::handleTick);
+    if (tickTimer == null && !jobs.isEmpty()) {
+      tickTimer = eventLoop.scheduleTask(TICK_INTERVAL, this::handleTick);
+    } else if (tickTimer != null && jobs.isEmpty()) {
+      tickTimer.cancelTimer();
+      tickTimer = null;
     }
   }
 
@@ -160,7 +162,7 @@ public final class CoreScheduler {
   }
 
   private synchronized void handleTick() {
-    isTickScheduled = false;
+    tickTimer = null;
     long nowNanos = accountTime();
     for (Job job : List.copyOf(jobs)) {
       job.relieveMemory();

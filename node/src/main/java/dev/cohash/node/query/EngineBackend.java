@@ -58,6 +58,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   private static final int MAX_SMALL_MERGE_BYTES = 1 << 20;
 
+  /** Decoding a smaller fragment again costs less than the weak references of the cache. */
+  private static final int MIN_SHARED_FRAGMENT_BYTES = 64 << 10;
+
   /** The executions of a prepared fragment share one cancellation callback. */
   private static final ScopedValue<Worker> CURRENT_WORKER = ScopedValue.newInstance();
 
@@ -140,7 +143,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return submitMerge(
         memory -> {
           new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
-          OptimizedFragment fragment = fragments.getUnchecked(task);
+          OptimizedFragment fragment = decodeFragment(task);
           Batch merged =
               Engine.combineResults(
                   fragment.decodeMergeFragment(),
@@ -157,7 +160,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return submitMerge(
         memory -> {
           return new GroupSampler(
-                  fragments.getUnchecked(task).decodeMergeFragment(),
+                  decodeFragment(task).decodeMergeFragment(),
                   GroupSampler.DEFAULT_BYTE_COUNT,
                   ExecutionContext.createSerial(() -> false, memory))
               .mergeSamples(results, samples);
@@ -204,7 +207,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     Supplier<byte[]> computation =
         () -> {
           OutOfMemoryHandler.runSharedUpdate(worker::startUnit);
-          OptimizedFragment fragment = fragments.getUnchecked(task);
+          OptimizedFragment fragment = decodeFragment(task);
           if (replicated == null && !fragment.tablesById().isEmpty()) {
             throw new SqlException(
                 SqlState.CONNECTION_FAILURE,
@@ -263,6 +266,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     List.of(workers, mergeWorkers, smallMergeWorker).forEach(ExecutorService::shutdown);
   }
 
+  private OptimizedFragment decodeFragment(Task task) {
+    return task.fragment().length < MIN_SHARED_FRAGMENT_BYTES ? OptimizedFragment.fromBytes(task.fragment()) : fragments.getUnchecked(task);
+  }
+
   /** Waits while another worker has the core; returns whether the execution is canceled. */
   private static boolean passCheckpoint(Worker worker) {
     OutOfMemoryHandler.runSharedUpdate(worker::passCheckpoint).join();
@@ -297,7 +304,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     EngineTask(Task task, PartitionSnapshot replicated, ExecutionContext context) {
       this.context = context;
       memory = context.memory();
-      fragment = Suppliers.memoize(() -> fragments.getUnchecked(task));
+      fragment = Suppliers.memoize(() -> decodeFragment(task));
       prepared =
           Suppliers.memoize(() -> Engine.prepareFragment(fragment.get(), replicated, context));
       deferred =
