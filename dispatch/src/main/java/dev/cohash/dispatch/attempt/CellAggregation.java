@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.attempt;
 
+import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.dispatch.protocol.Assignment;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 public final class CellAggregation implements ResultSource {
   private static final long MIN_STRAGGLER_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
+  private static final int COLD_RANK = 1;
   private static final int LATE_RANK = 2;
+
+  /** Spreads the partitions of a member evenly over the load percentages. */
+  private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
 
   private final Requester requester;
   private final FailureDetector detector;
@@ -44,6 +49,7 @@ public final class CellAggregation implements ResultSource {
   private final UnavailablePartitions unavailable = new UnavailablePartitions();
   private final long startNanos;
   private final boolean isReplicatedOnly;
+  private final long replicatedHedgeDelayNanos;
 
   /** The time until three quarters of the attempts had finished; 0 before that. */
   private long typicalDurationNanos;
@@ -71,6 +77,7 @@ public final class CellAggregation implements ResultSource {
     members = layout.members().stream().map(NodeInfo::getAddress).toList();
     partitionIndexes = partitions.toIndexes();
     isReplicatedOnly = assignment.task().isReplicatedOnly();
+    replicatedHedgeDelayNanos = Math.max(MIN_STRAGGLER_DELAY_NANOS, assignment.timeoutNanos() / 8);
     startNanos = eventLoop.getTimeNanos();
     group =
         new AttemptGroup(
@@ -199,6 +206,14 @@ public final class CellAggregation implements ResultSource {
     hedgePartitions(stalled.minus(unassigned), false);
     hedgePartitions(late, true);
     assignPartitions(unassigned);
+    hedgeReplicatedRound();
+  }
+
+  /** No other attempt shows how long such a round should take, so a second node races the first. */
+  private void hedgeReplicatedRound() {
+    if (isReplicatedOnly && group.getActiveAttempts().size() == 1 && eventLoop.getTimeNanos() - startNanos > replicatedHedgeDelayNanos) {
+      hedgePartitions(group.getPending(), false);
+    }
   }
 
   /**
@@ -228,7 +243,7 @@ public final class CellAggregation implements ResultSource {
 
   /**
    * Returns whether so many nodes are silent that saturation is likelier than failure. A failover
-   * would then add load, so it waits until a node is down, and only budgeted hedges precede that.
+   * would then add load, so it waits until a node is down or the responsive ones have finished. Only budgeted hedges precede that.
    */
   private boolean isSilenceWidespread() {
     long silentCount =
@@ -237,7 +252,11 @@ public final class CellAggregation implements ResultSource {
             .filter(peer -> group.getPeerStatus(peer) != PeerStatus.RESPONSIVE)
             .distinct()
             .count();
-    return !isReplicatedOnly && silentCount > Math.max(2, members.size() / 10);
+    return !isReplicatedOnly && silentCount > Math.max(2, members.size() / 10) && !haveResponsiveMembersFinished();
+  }
+
+  private boolean haveResponsiveMembersFinished() {
+    return group.getActiveAttempts().size() < group.getAllAttempts().size() && group.getActiveAttempts().stream().allMatch(attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE || attempt.getProgress().stalled().containsAll(attempt.getPartitions()));
   }
 
   private void probeMembersOnce() {
@@ -286,12 +305,13 @@ public final class CellAggregation implements ResultSource {
   /** Duplicates one partition on each restarted member, so that real queries compile its code. */
   private void warmColdMembers() {
     BitSet skippedMembers = new BitSet();
+ int[] loadPercents = getLoadPercents();
     for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
       Address member = members.get(memberIndex);
       skippedMembers.set(
           memberIndex,
-          detector.isWarm(member)
-              || layout.avoidedMemberIndexes().contains(memberIndex)
+          loadPercents[memberIndex] == 100
+ || layout.avoidedMemberIndexes().contains(memberIndex)
               || group.getPeerStatus(member) != PeerStatus.RESPONSIVE
               || group.getAllAttempts().stream()
                   .anyMatch(attempt -> attempt.getPeer().equals(member)));
@@ -308,6 +328,13 @@ public final class CellAggregation implements ResultSource {
     }
   }
 
+  /** Returns the share of its replicas for which each member is preferred. Half of them are a full load, and in a new cluster no member is warm enough to take load from the others. */
+  private int[] getLoadPercents() {
+    int[] percents = members.stream().mapToInt(detector::getLoadPercent).toArray();
+    int fullLoadPercent = Ints.max(percents) == 100 ? 50 : 1;
+ return Arrays.stream(percents).map(percent -> percent < fullLoadPercent ? percent : 100).toArray();
+  }
+
   private void startAttempt(Address node, PartitionSet partitions) {
     group.startDirectAttempt(node, partitions);
   }
@@ -319,9 +346,13 @@ public final class CellAggregation implements ResultSource {
       return candidates;
     }
     int[] ranks = members.stream().mapToInt(this::rankMember).toArray();
-    layout
-        .avoidedMemberIndexes()
-        .forEach(index -> ranks[index] = Math.max(ranks[index], LATE_RANK));
+    layout.avoidedMemberIndexes().forEach(index -> ranks[index] = Math.max(ranks[index], LATE_RANK));
+    for (int index : layout.silentMemberIndexes()) {
+      if (detector.isSilent(members.get(index))) {
+        ranks[index] = Math.max(ranks[index], LATE_RANK);
+      }
+    }
+    int[] loadPercents = getLoadPercents();
     Map<Address, PartitionSet> asked = new LinkedHashMap<>();
     for (Attempt attempt : group.getAllAttempts()) {
       PartitionSet covered = attempt.getPartitions().plus(attempt.getProgress().unavailable());
@@ -330,12 +361,14 @@ public final class CellAggregation implements ResultSource {
     for (int partitionIndex : partitions.toIndexes()) {
       List<Address> best = new ArrayList<>();
       int bestRank = Integer.MAX_VALUE - 1;
+      
+      long minLoadPercent = Math.unsignedMultiplyHigh(partitionIndex * GOLDEN_GAMMA, 100) + 1;
       for (int memberIndex : layout.replicaIndexes()[findPosition(partitionIndex)]) {
         Address member = members.get(memberIndex);
-        if (ranks[memberIndex] <= bestRank
+        int rank = Math.max(ranks[memberIndex], loadPercents[memberIndex] < minLoadPercent ? COLD_RANK : 0);
+ if (rank <= bestRank
             && !asked.getOrDefault(member, PartitionSet.EMPTY).contains(partitionIndex)) {
-          if (ranks[memberIndex] < bestRank) {
-            bestRank = ranks[memberIndex];
+          if (rank < bestRank) { bestRank = rank;
             best.clear();
           }
           best.add(member);
@@ -351,7 +384,7 @@ public final class CellAggregation implements ResultSource {
   /** Returns a lower number for a better member, and the maximum for one that must not be asked. */
   private int rankMember(Address member) {
     return switch (group.getPeerStatus(member)) {
-      case RESPONSIVE -> detector.isWarm(member) ? 0 : 1;
+      case RESPONSIVE -> 0;
       case LATE -> LATE_RANK;
       case SUSPECTED -> {
         detector.probePeer(member);

@@ -49,7 +49,7 @@ public final class HealthMonitor {
   /** Creates a monitor that reports every node as up until {@link #startHeartbeats}. */
   public HealthMonitor(Transport transport) {
     this.transport = transport;
-    detector = new FailureDetector(transport, () -> true);
+    detector = new FailureDetector(transport, () -> 100);
     heartbeatTimeNanos = transport.getEventLoop().getTimeNanos();
   }
 

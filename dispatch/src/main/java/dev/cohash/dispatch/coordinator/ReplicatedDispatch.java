@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
+import com.google.common.primitives.Ints;
+import java.util.Collections;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.dispatch.attempt.CellAggregation;
 import dev.cohash.dispatch.protocol.Assignment;
@@ -26,20 +28,15 @@ final class ReplicatedDispatch implements Dispatch {
     allPartitions = PartitionSet.createRange(query.getPartitionCount());
     List<NodeInfo> nodes =
         query.state().placement().getNodeIds().stream().map(query.state()::getNode).toList();
-    // Queries rotate over the first node of each cell, to which a connection is open.
-    List<List<Integer>> cells = query.state().placement().cells();
-    int cellIndex = query.requester().getRandom().nextInt(cells.size());
-    int firstIndex = cells.stream().limit(cellIndex).mapToInt(List::size).sum();
-    int[] replicaIndexes =
-        IntStream.range(0, nodes.size())
-            .map(index -> (firstIndex + index) % nodes.size())
-            .toArray();
+    int[] replicaIndexes = IntStream.range(0, nodes.size()).toArray();
+    Collections.shuffle(Ints.asList(replicaIndexes), query.requester().getRandom());
+    List<Integer> avoidedIndexes = IntStream.range(0, nodes.size()).filter(index -> query.health().wasRecentlyDown(nodes.get(index))).boxed().toList();
     Assignment assignment =
         new Assignment(
             task,
             deadlineNanos - query.getTimeNanos(),
             new long[] {task.replicatedContentId()},
-            new CellLayout(nodes, new int[][] {replicaIndexes}, new int[0], List.of()));
+            new CellLayout(nodes, new int[][] {replicaIndexes}, new int[0], avoidedIndexes));
     aggregation = new CellAggregation(query.requester(), ONLY_PARTITION, assignment, listener);
   }
 

@@ -42,6 +42,9 @@ public final class QueryService {
   /** The tasks that a restarted node executes as duplicates before it is preferred. */
   private static final int WARMUP_TASK_COUNT = 10;
 
+  /** It then offers more of its replicas with each task, and all from this count on. */
+ private static final int FULL_LOAD_TASK_COUNT = 100;
+
   private final Transport transport;
   private final QueryBackend backend;
   private final CoreScheduler scheduler;
@@ -69,7 +72,7 @@ public final class QueryService {
         new TaskRegistry(backend, scheduler, transport.getEventLoop(), this::combineResults);
     tasks = registry;
     FailureDetector detector =
-        new FailureDetector(transport, () -> registry.getOpenedTaskCount() >= WARMUP_TASK_COUNT);
+        new FailureDetector(transport, () -> getLoadPercent(registry.getOpenedTaskCount()));
     requester = new Requester(transport, detector, random);
     merges = new MergeService(requester, backend, scheduler, tasks);
     transport.registerMessageHandler(Poll.class, this::handlePoll);
@@ -102,6 +105,10 @@ public final class QueryService {
   private CompletableFuture<PartialResult> combineResults(
       Task task, List<PartialResult> results, BooleanSupplier cancellation) {
     return merges.combineResults(task, results, cancellation);
+  }
+
+  private static int getLoadPercent(long taskCount) {
+    return taskCount < WARMUP_TASK_COUNT ? 0 : (int) Math.min(100, 100 * taskCount / FULL_LOAD_TASK_COUNT);
   }
 
   private void handlePoll(Address sender, Poll poll) {

@@ -26,9 +26,9 @@ class AttemptGroupTest {
     SimulatedTransport peer = simulation.startProcess(new Address("peer", 1));
     List<Poll> polls = new ArrayList<>();
     peer.registerMessageHandler(Poll.class, (_, poll) -> polls.add(poll));
-    var _ = new FailureDetector(peer, () -> true);
+    var _ = new FailureDetector(peer, () -> 100);
     Requester requester =
-        new Requester(sender, new FailureDetector(sender, () -> true), simulation.getRandom());
+        new Requester(sender, new FailureDetector(sender, () -> 100), simulation.getRandom());
     SchedulingPolicy policy = new SchedulingPolicy(1, "analyst", Goal.ESTIMATE, 1, 1);
     Task task = new Task(1, new byte[100_000], 1, 1, false, policy);
     AttemptGroup group =

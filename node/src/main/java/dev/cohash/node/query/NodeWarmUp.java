@@ -136,7 +136,7 @@ public final class NodeWarmUp implements AutoCloseable {
         Transport client = new NettyTransport(Address.createLoopback(0), security)) {
       new QueryService(server, backend, new SplittableRandom(), false);
       Requester requester =
-          new Requester(client, new FailureDetector(client, () -> true), new SplittableRandom());
+          new Requester(client, new FailureDetector(client, () -> 100), new SplittableRandom());
       NodeInfo member = new NodeInfo(0, Address.LOOPBACK_HOST, server.getLocalAddress().port());
       CellLayout layout =
           new CellLayout(List.of(member), new int[][] {{0}, {0}}, new int[] {0}, List.of());

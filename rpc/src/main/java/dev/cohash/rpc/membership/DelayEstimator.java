@@ -10,11 +10,11 @@ import java.util.Deque;
  */
 final class DelayEstimator {
   private static final int MAX_SAMPLE_COUNT = 128;
-  private static final long WINDOW_NANOS = Duration.ofSeconds(3).toNanos();
+  static final long WINDOW_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long REFRESH_NANOS = Duration.ofMillis(5).toNanos();
 
   /** A longer delay is a pause, which says nothing about load. */
-  private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A window with fewer samples is padded with zeros, so that one outlier has no effect. */
   private static final int MIN_SAMPLE_COUNT = 20;

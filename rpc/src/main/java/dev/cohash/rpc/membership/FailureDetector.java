@@ -1,5 +1,6 @@
 package dev.cohash.rpc.membership;
 
+import dev.cohash.common.codec.Ignorable;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Message;
@@ -10,7 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * Classifies peers by how long a ping has been unanswered. A peer answers on its event loop, so one
@@ -29,7 +30,8 @@ public final class FailureDetector {
 
   record Ping(long sentNanos) implements Message {}
 
-  record Pong(long sentNanos, boolean isWarm) implements Message {}
+  /** {@code shedPercent} is the share of its replicas that a warm process still leaves to its peers. */
+  record Pong(long sentNanos, boolean isWarm, @Ignorable int shedPercent) implements Message {}
 
   /** The silence after which heartbeats report a peer as down. */
   public static final Duration DOWN_TIMEOUT = Duration.ofMillis(900);
@@ -42,6 +44,9 @@ public final class FailureDetector {
   private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
   private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A shorter silence occurs on a busy machine, whatever the deadline of the caller is. */
+  private static final long MIN_DOWN_NANOS = Duration.ofMillis(600).toNanos();
+
   private static final class Peer {
     boolean isSilent;
     boolean isDisconnected;
@@ -51,7 +56,12 @@ public final class FailureDetector {
 
     boolean hasRecovered;
     long recoveryTimeNanos;
-    boolean isWarm = true;
+    int loadPercent = 100;
+
+    /** The delay of its slowest recent pong, and when that arrived. */
+    long peakDelayNanos;
+
+    long peakTimeNanos;
     long silenceStartNanos;
     long pingTimeNanos;
   }
@@ -65,9 +75,9 @@ public final class FailureDetector {
   /**
    * Registers the handlers of pings and heartbeats.
    *
-   * @param isWarm whether this process has compiled its query path, and so may be preferred
+   * @param loadPercent the share of its replicas for which this process has compiled enough code
    */
-  public FailureDetector(Transport transport, BooleanSupplier isWarm) {
+  public FailureDetector(Transport transport, IntSupplier loadPercent) {
     this.transport = transport;
     eventLoop = transport.getEventLoop();
     localDelayEndNanos = eventLoop.getTimeNanos();
@@ -75,7 +85,8 @@ public final class FailureDetector {
     transport.registerMessageHandler(
         Ping.class,
         (sender, ping) ->
-            transport.sendMessage(sender, new Pong(ping.sentNanos(), isWarm.getAsBoolean())));
+            { int percent = loadPercent.getAsInt();
+ transport.sendMessage(sender, new Pong(ping.sentNanos(), percent > 0, 100 - percent)); });
     transport.registerMessageHandler(Pong.class, this::handlePong);
     transport.registerRequestHandler(
         CellStatusRequest.class, request -> CompletableFuture.completedFuture(probeCell(request)));
@@ -167,13 +178,15 @@ public final class FailureDetector {
   }
 
   /**
-   * Returns whether the peer refuses connections, or is suspected and silent for {@code timeout}.
+   * Returns whether the peer refuses connections, or is suspected and silent for {@code timeout}. A peer whose recent pongs were slow is busy, and may be silent for longer.
    */
   public boolean isDown(Address address, Duration timeout) {
     Peer peer = getPeer(address);
-    return peer.isRefusing
-        || (getStatus(address, NO_TIMEOUT) == PeerStatus.SUSPECTED
-            && eventLoop.getTimeNanos() - peer.silenceStartNanos >= timeout.toNanos());
+    return peer.isRefusing || (getStatus(address, NO_TIMEOUT) == PeerStatus.SUSPECTED && eventLoop.getTimeNanos() - peer.silenceStartNanos >= Math.max(timeout.toNanos(), MIN_DOWN_NANOS + 2 * getPeakDelayNanos(peer)));
+  }
+
+  private long getPeakDelayNanos(Peer peer) {
+    return eventLoop.getTimeNanos() - peer.peakTimeNanos < DelayEstimator.WINDOW_NANOS ? peer.peakDelayNanos : 0;
   }
 
   /** Returns whether the last ping to the peer is unanswered. */
@@ -188,9 +201,9 @@ public final class FailureDetector {
         && eventLoop.getTimeNanos() - peer.recoveryTimeNanos < period.toNanos();
   }
 
-  /** Returns false if the peer's last pong said that it has not compiled its query path. */
-  public boolean isWarm(Address address) {
-    return getPeer(address).isWarm;
+  /** Returns the share of its replicas that the peer offered in its last pong. */
+  public int getLoadPercent(Address address) {
+ return getPeer(address).loadPercent;
   }
 
   private Peer getPeer(Address address) {
@@ -202,9 +215,14 @@ public final class FailureDetector {
     // A resumed peer answers many pings at once, which must count as one sample.
     if (peer.isSilent) {
       long nowNanos = eventLoop.getTimeNanos();
-      delays.addSample(nowNanos, nowNanos - pong.sentNanos());
+      long delayNanos = nowNanos - pong.sentNanos();
+      delays.addSample(nowNanos, delayNanos);
+      if (delayNanos >= getPeakDelayNanos(peer) && delayNanos <= DelayEstimator.MAX_DELAY_NANOS) {
+        peer.peakDelayNanos = delayNanos;
+        peer.peakTimeNanos = nowNanos;
+      }
     }
-    peer.isWarm = pong.isWarm();
+    peer.loadPercent = pong.isWarm() ? 100 - pong.shedPercent() : 0;
     recordMessage(sender);
   }
 
