@@ -300,9 +300,12 @@ final class OperatorCompiler {
     OperatorCompiler body = loop == null ? this : enterBucketScope();
     PlanNode rows = loop == null ? source : loop.input();
     Map<AggregateCall, LongSupplier> epochCounters = new HashMap<>();
-    MorselPlan plan = aggregate.calls().stream().noneMatch(AggregateCall::distinct) ? null : body.findMorselPlan(
-                rows, candidate -> !listConfinedCalls(aggregate, candidate.keys()).isEmpty())
-            .orElse(null);
+    MorselPlan plan =
+        aggregate.calls().stream().noneMatch(AggregateCall::distinct)
+            ? null
+            : body.findMorselPlan(
+                    rows, candidate -> !listConfinedCalls(aggregate, candidate.keys()).isEmpty())
+                .orElse(null);
     Operator input;
     if (plan == null) {
       input = body.compilePlan(rows);

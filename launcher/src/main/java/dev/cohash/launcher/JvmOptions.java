@@ -31,7 +31,8 @@ public final class JvmOptions {
   static final long MIN_NODE_HEAP_MIB = 256;
   private static final long MIN_COORDINATOR_HEAP_MIB = 1024;
   private static final long MAX_HEAP_MIB = 8192;
-  private static final String LAMBDA_ALLOCATOR = "java.lang.invoke.DirectMethodHandle::allocateInstance";
+  private static final String LAMBDA_ALLOCATOR =
+      "java.lang.invoke.DirectMethodHandle::allocateInstance";
 
   /**
    * For nodes that outnumber the cores, where compiling the same code with C2 in every node costs

@@ -53,25 +53,36 @@ public record FragmentResult(
 
   /** Returns the partitions with at least one counted bucket. */
   public BitSet includedPartitions() {
-    BitSet included = new BitSet();
-    units.forEach(unit -> included.set(unit.partitionIndex()));
-    return included;
+    return findPartitions(1, Integer.MAX_VALUE);
   }
 
   /** Returns the partitions of which every bucket is counted. */
   public BitSet getCompletePartitions() {
-    BitSet complete = includedPartitions();
-    int[] bucketCounts = getBucketCounts(complete.length());
-    for (int partitionIndex = 0; partitionIndex < bucketCounts.length; partitionIndex++) {
-      complete.set(partitionIndex, bucketCounts[partitionIndex] == Buckets.COUNT);
+    return findPartitions(Buckets.COUNT, Buckets.COUNT);
+  }
+
+  /** Uses plain loops, since a query calls it several times for thousands of units. */
+  private BitSet findPartitions(int minBucketCount, int maxBucketCount) {
+    int partitionCount = 0;
+    for (SamplingUnit unit : units) {
+      partitionCount = Math.max(partitionCount, unit.partitionIndex() + 1);
     }
-    return complete;
+    int[] bucketCounts = getBucketCounts(partitionCount);
+    long[] words = new long[Math.ceilDiv(partitionCount, Long.SIZE)];
+    for (int index = 0; index < partitionCount; index++) {
+      if (bucketCounts[index] >= minBucketCount && bucketCounts[index] <= maxBucketCount) {
+        words[index / Long.SIZE] |= 1L << index;
+      }
+    }
+    return BitSet.valueOf(words);
   }
 
   /** Returns the number of counted buckets of each partition. */
   public int[] getBucketCounts(int partitionCount) {
     int[] bucketCounts = new int[partitionCount];
-    units.forEach(unit -> bucketCounts[unit.partitionIndex()] += unit.bucketCount());
+    for (SamplingUnit unit : units) {
+      bucketCounts[unit.partitionIndex()] += unit.bucketCount();
+    }
     return bucketCounts;
   }
 }

@@ -1,8 +1,8 @@
 package dev.cohash.dispatch.attempt;
 
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -211,7 +211,9 @@ public final class CellAggregation implements ResultSource {
 
   /** No other attempt shows how long such a round should take, so a second node races the first. */
   private void hedgeReplicatedRound() {
-    if (isReplicatedOnly && group.getActiveAttempts().size() == 1 && eventLoop.getTimeNanos() - startNanos > replicatedHedgeDelayNanos) {
+    if (isReplicatedOnly
+        && group.getActiveAttempts().size() == 1
+        && eventLoop.getTimeNanos() - startNanos > replicatedHedgeDelayNanos) {
       hedgePartitions(group.getPending(), false);
     }
   }
@@ -243,7 +245,8 @@ public final class CellAggregation implements ResultSource {
 
   /**
    * Returns whether so many nodes are silent that saturation is likelier than failure. A failover
-   * would then add load, so it waits until a node is down or the responsive ones have finished. Only budgeted hedges precede that.
+   * would then add load, so it waits until a node is down or the responsive ones have finished.
+   * Only budgeted hedges precede that.
    */
   private boolean isSilenceWidespread() {
     long silentCount =
@@ -252,11 +255,18 @@ public final class CellAggregation implements ResultSource {
             .filter(peer -> group.getPeerStatus(peer) != PeerStatus.RESPONSIVE)
             .distinct()
             .count();
-    return !isReplicatedOnly && silentCount > Math.max(2, members.size() / 10) && !haveResponsiveMembersFinished();
+    return !isReplicatedOnly
+        && silentCount > Math.max(2, members.size() / 10)
+        && !haveResponsiveMembersFinished();
   }
 
   private boolean haveResponsiveMembersFinished() {
-    return group.getActiveAttempts().size() < group.getAllAttempts().size() && group.getActiveAttempts().stream().allMatch(attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE || attempt.getProgress().stalled().containsAll(attempt.getPartitions()));
+    return group.getActiveAttempts().size() < group.getAllAttempts().size()
+        && group.getActiveAttempts().stream()
+            .allMatch(
+                attempt ->
+                    group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE
+                        || attempt.getProgress().stalled().containsAll(attempt.getPartitions()));
   }
 
   private void probeMembersOnce() {
@@ -305,13 +315,13 @@ public final class CellAggregation implements ResultSource {
   /** Duplicates one partition on each restarted member, so that real queries compile its code. */
   private void warmColdMembers() {
     BitSet skippedMembers = new BitSet();
- int[] loadPercents = getLoadPercents();
+    int[] loadPercents = getLoadPercents();
     for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
       Address member = members.get(memberIndex);
       skippedMembers.set(
           memberIndex,
           loadPercents[memberIndex] == 100
- || layout.avoidedMemberIndexes().contains(memberIndex)
+              || layout.avoidedMemberIndexes().contains(memberIndex)
               || group.getPeerStatus(member) != PeerStatus.RESPONSIVE
               || group.getAllAttempts().stream()
                   .anyMatch(attempt -> attempt.getPeer().equals(member)));
@@ -328,11 +338,16 @@ public final class CellAggregation implements ResultSource {
     }
   }
 
-  /** Returns the share of its replicas for which each member is preferred. Half of them are a full load, and in a new cluster no member is warm enough to take load from the others. */
+  /**
+   * Returns the share of its replicas for which each member is preferred. Half of them are a full
+   * load, and in a new cluster no member is warm enough to take load from the others.
+   */
   private int[] getLoadPercents() {
     int[] percents = members.stream().mapToInt(detector::getLoadPercent).toArray();
     int fullLoadPercent = Ints.max(percents) == 100 ? 50 : 1;
- return Arrays.stream(percents).map(percent -> percent < fullLoadPercent ? percent : 100).toArray();
+    return Arrays.stream(percents)
+        .map(percent -> percent < fullLoadPercent ? percent : 100)
+        .toArray();
   }
 
   private void startAttempt(Address node, PartitionSet partitions) {
@@ -346,7 +361,9 @@ public final class CellAggregation implements ResultSource {
       return candidates;
     }
     int[] ranks = members.stream().mapToInt(this::rankMember).toArray();
-    layout.avoidedMemberIndexes().forEach(index -> ranks[index] = Math.max(ranks[index], LATE_RANK));
+    layout
+        .avoidedMemberIndexes()
+        .forEach(index -> ranks[index] = Math.max(ranks[index], LATE_RANK));
     for (int index : layout.silentMemberIndexes()) {
       if (detector.isSilent(members.get(index))) {
         ranks[index] = Math.max(ranks[index], LATE_RANK);
@@ -361,14 +378,17 @@ public final class CellAggregation implements ResultSource {
     for (int partitionIndex : partitions.toIndexes()) {
       List<Address> best = new ArrayList<>();
       int bestRank = Integer.MAX_VALUE - 1;
-      
+
       long minLoadPercent = Math.unsignedMultiplyHigh(partitionIndex * GOLDEN_GAMMA, 100) + 1;
       for (int memberIndex : layout.replicaIndexes()[findPosition(partitionIndex)]) {
         Address member = members.get(memberIndex);
-        int rank = Math.max(ranks[memberIndex], loadPercents[memberIndex] < minLoadPercent ? COLD_RANK : 0);
- if (rank <= bestRank
+        int rank =
+            Math.max(
+                ranks[memberIndex], loadPercents[memberIndex] < minLoadPercent ? COLD_RANK : 0);
+        if (rank <= bestRank
             && !asked.getOrDefault(member, PartitionSet.EMPTY).contains(partitionIndex)) {
-          if (rank < bestRank) { bestRank = rank;
+          if (rank < bestRank) {
+            bestRank = rank;
             best.clear();
           }
           best.add(member);

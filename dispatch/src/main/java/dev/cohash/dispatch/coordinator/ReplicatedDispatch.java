@@ -1,7 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
 import com.google.common.primitives.Ints;
-import java.util.Collections;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.dispatch.attempt.CellAggregation;
 import dev.cohash.dispatch.protocol.Assignment;
@@ -12,6 +11,7 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -30,7 +30,11 @@ final class ReplicatedDispatch implements Dispatch {
         query.state().placement().getNodeIds().stream().map(query.state()::getNode).toList();
     int[] replicaIndexes = IntStream.range(0, nodes.size()).toArray();
     Collections.shuffle(Ints.asList(replicaIndexes), query.requester().getRandom());
-    List<Integer> avoidedIndexes = IntStream.range(0, nodes.size()).filter(index -> query.health().wasRecentlyDown(nodes.get(index))).boxed().toList();
+    List<Integer> avoidedIndexes =
+        IntStream.range(0, nodes.size())
+            .filter(index -> query.health().wasRecentlyDown(nodes.get(index)))
+            .boxed()
+            .toList();
     Assignment assignment =
         new Assignment(
             task,

@@ -1,9 +1,8 @@
 package dev.cohash.dispatch.coordinator;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.cohash.rpc.Address;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A placement and its node addresses, indexed by cell. Immutable. */
@@ -100,8 +100,8 @@ final class Topology {
   }
 
   NodeCovers getCovers() {
- return covers.get();
- }
+    return covers.get();
+  }
 
   List<Cell> getCells() {
     return cells;

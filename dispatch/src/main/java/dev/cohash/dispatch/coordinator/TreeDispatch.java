@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.function.IntFunction;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Attempt;
@@ -13,6 +12,7 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
+import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionSet;
 import dev.cohash.rpc.membership.FailureDetector;
 import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
@@ -21,7 +21,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -79,8 +81,11 @@ final class TreeDispatch implements Dispatch {
     this.query = query;
     this.sample = sample;
     // A smaller sample is drawn from the first replicas of few nodes.
-    replicaIndexes = 2 * sample.getSize() > query.getPartitionCount() && NodeCovers.isWorthwhile(query.state())
-       ? index -> query.topology().getCovers().getReplicaIndexes(task.policy().queryId(), index) : query.topology()::getReplicaIndexes;
+    replicaIndexes =
+        2 * sample.getSize() > query.getPartitionCount() && NodeCovers.isWorthwhile(query.state())
+            ? index ->
+                query.topology().getCovers().getReplicaIndexes(task.policy().queryId(), index)
+            : query.topology()::getReplicaIndexes;
     pruning = new PrunedRequest(pruned, query.getPartitionCount(), demand.requiresExact());
     fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
@@ -432,7 +437,8 @@ final class TreeDispatch implements Dispatch {
         silentAttempts.stream()
             .filter(attempt -> group.getPeerStatus(attempt.getPeer()) == PeerStatus.LATE)
             .count();
-    List<Address> aggregators = findAggregators(cell);
+    List<Address> aggregators =
+        findOwnAggregator(partitions).map(List::of).orElseGet(() -> findAggregators(cell));
     if (aggregators.isEmpty()) {
       cell.addresses().forEach(detector::probePeer);
       return !cell.addresses().stream()
@@ -446,6 +452,19 @@ final class TreeDispatch implements Dispatch {
     return true;
   }
 
+  /** The first attempt on the only relevant partition goes to its replica, which saves a hop. */
+  private Optional<Address> findOwnAggregator(PartitionSet partitions) {
+    if (!pruning.hasOneRelevantPartition()
+        || !group.getAllAttempts().isEmpty()
+        || partitions.getCount() > 1) {
+      return Optional.empty();
+    }
+    return Optional.of(query.state().getNode(getFirstReplicaId(partitions.toIndexes()[0])))
+        .filter(node -> !query.health().wasRecentlyDown(node))
+        .map(NodeInfo::getAddress)
+        .filter(node -> !detector.isSilent(node) && !query.lostHolders().contains(node));
+  }
+
   private List<Address> findAggregators(Cell cell) {
     return query.health().findAggregators(cell, group.getDownTimeout(), query.lostHolders());
   }
@@ -453,9 +472,7 @@ final class TreeDispatch implements Dispatch {
   private CellLayout createLayout(Cell cell, PartitionSet partitions) {
     return new CellLayout(
         cell.members(),
-        Arrays.stream(partitions.toIndexes())
-            .mapToObj(replicaIndexes)
-            .toArray(int[][]::new),
+        Arrays.stream(partitions.toIndexes()).mapToObj(replicaIndexes).toArray(int[][]::new),
         IntStream.range(0, cell.members().size())
             .filter(
                 index -> group.getPeerStatus(cell.addresses().get(index)) != PeerStatus.RESPONSIVE)

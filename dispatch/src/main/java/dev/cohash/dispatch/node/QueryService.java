@@ -43,7 +43,7 @@ public final class QueryService {
   private static final int WARMUP_TASK_COUNT = 10;
 
   /** It then offers more of its replicas with each task, and all from this count on. */
- private static final int FULL_LOAD_TASK_COUNT = 100;
+  private static final int FULL_LOAD_TASK_COUNT = 100;
 
   private final Transport transport;
   private final QueryBackend backend;
@@ -108,7 +108,9 @@ public final class QueryService {
   }
 
   private static int getLoadPercent(long taskCount) {
-    return taskCount < WARMUP_TASK_COUNT ? 0 : (int) Math.min(100, 100 * taskCount / FULL_LOAD_TASK_COUNT);
+    return taskCount < WARMUP_TASK_COUNT
+        ? 0
+        : (int) Math.min(100, 100 * taskCount / FULL_LOAD_TASK_COUNT);
   }
 
   private void handlePoll(Address sender, Poll poll) {

@@ -18,13 +18,15 @@ class TailLatencyTest {
   void partnersAnswerSoonAfterAThirdOfTheNodesFallSilent() {
     SimulatedCluster cluster = new SimulatedCluster(1, 39, 78).warmUp();
     List<SimulatedQuery> queries =
-        cluster.scheduleQueries(20, ofSeconds(3), _ -> "analyst", SimulatedCluster.PARTITIONED_FRAGMENT);
+        cluster.scheduleQueries(
+            20, ofSeconds(3), _ -> "analyst", SimulatedCluster.PARTITIONED_FRAGMENT);
     cluster.simulation.runFor(ofMillis(1_100));
     IntStream.range(0, 13).forEach(index -> cluster.nodes[3 * index].pauseProcess());
     cluster.simulation.runFor(ofSeconds(5));
 
     assertThat(queries).allMatch(query -> query.getIncludedCount() == 78);
-    assertThat(queries.stream().mapToLong(query -> query.getLatency().toMillis()).max().orElseThrow())
+    assertThat(
+            queries.stream().mapToLong(query -> query.getLatency().toMillis()).max().orElseThrow())
         .isLessThan(450);
   }
 

@@ -267,7 +267,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   private OptimizedFragment decodeFragment(Task task) {
-    return task.fragment().length < MIN_SHARED_FRAGMENT_BYTES ? OptimizedFragment.fromBytes(task.fragment()) : fragments.getUnchecked(task);
+    return task.fragment().length < MIN_SHARED_FRAGMENT_BYTES
+        ? OptimizedFragment.fromBytes(task.fragment())
+        : fragments.getUnchecked(task);
   }
 
   /** Waits while another worker has the core; returns whether the execution is canceled. */

@@ -30,7 +30,9 @@ public final class FailureDetector {
 
   record Ping(long sentNanos) implements Message {}
 
-  /** {@code shedPercent} is the share of its replicas that a warm process still leaves to its peers. */
+  /**
+   * {@code shedPercent} is the share of its replicas that a warm process still leaves to its peers.
+   */
   record Pong(long sentNanos, boolean isWarm, @Ignorable int shedPercent) implements Message {}
 
   /** The silence after which heartbeats report a peer as down. */
@@ -84,9 +86,10 @@ public final class FailureDetector {
     delays = new DelayEstimator(localDelayEndNanos);
     transport.registerMessageHandler(
         Ping.class,
-        (sender, ping) ->
-            { int percent = loadPercent.getAsInt();
- transport.sendMessage(sender, new Pong(ping.sentNanos(), percent > 0, 100 - percent)); });
+        (sender, ping) -> {
+          int percent = loadPercent.getAsInt();
+          transport.sendMessage(sender, new Pong(ping.sentNanos(), percent > 0, 100 - percent));
+        });
     transport.registerMessageHandler(Pong.class, this::handlePong);
     transport.registerRequestHandler(
         CellStatusRequest.class, request -> CompletableFuture.completedFuture(probeCell(request)));
@@ -178,15 +181,21 @@ public final class FailureDetector {
   }
 
   /**
-   * Returns whether the peer refuses connections, or is suspected and silent for {@code timeout}. A peer whose recent pongs were slow is busy, and may be silent for longer.
+   * Returns whether the peer refuses connections, or is suspected and silent for {@code timeout}. A
+   * peer whose recent pongs were slow is busy, and may be silent for longer.
    */
   public boolean isDown(Address address, Duration timeout) {
     Peer peer = getPeer(address);
-    return peer.isRefusing || (getStatus(address, NO_TIMEOUT) == PeerStatus.SUSPECTED && eventLoop.getTimeNanos() - peer.silenceStartNanos >= Math.max(timeout.toNanos(), MIN_DOWN_NANOS + 2 * getPeakDelayNanos(peer)));
+    return peer.isRefusing
+        || (getStatus(address, NO_TIMEOUT) == PeerStatus.SUSPECTED
+            && eventLoop.getTimeNanos() - peer.silenceStartNanos
+                >= Math.max(timeout.toNanos(), MIN_DOWN_NANOS + 2 * getPeakDelayNanos(peer)));
   }
 
   private long getPeakDelayNanos(Peer peer) {
-    return eventLoop.getTimeNanos() - peer.peakTimeNanos < DelayEstimator.WINDOW_NANOS ? peer.peakDelayNanos : 0;
+    return eventLoop.getTimeNanos() - peer.peakTimeNanos < DelayEstimator.WINDOW_NANOS
+        ? peer.peakDelayNanos
+        : 0;
   }
 
   /** Returns whether the last ping to the peer is unanswered. */
@@ -203,7 +212,7 @@ public final class FailureDetector {
 
   /** Returns the share of its replicas that the peer offered in its last pong. */
   public int getLoadPercent(Address address) {
- return getPeer(address).loadPercent;
+    return getPeer(address).loadPercent;
   }
 
   private Peer getPeer(Address address) {

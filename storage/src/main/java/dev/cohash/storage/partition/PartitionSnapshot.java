@@ -128,7 +128,8 @@ public final class PartitionSnapshot {
   }
 
   public boolean hasStatisticsOfDroppedTable() {
-    return readStoredStatistics().tables().keySet().stream().anyMatch(this::isTableDropped);
+    return !context.droppedTableIds().isEmpty()
+        && readStoredStatistics().tables().keySet().stream().anyMatch(this::isTableDropped);
   }
 
   public PartitionStatistics getStatistics() {
