@@ -20,5 +20,10 @@
       <artifactId>cohash-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.cohash</groupId>
+      <artifactId>cohash-dispatch</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -119,3 +119,14 @@ No second model has reviewed these yet.
 | `restored_log_omits_schema_change.py` | After an `08007`, one node runs while the statement is repeated | It required an acknowledgement that no rule can make safe. The change must still be acknowledged, and the final check is the same. |
 | `given_up_nodes_confirm_restored_log.py` | It requires the notice, and erases one of the three disks that the notice names | With all three unchanged, the restore is [indistinguishable](witnesses.md#what-no-system-can-notice) from a restart. The final check is the same. |
 | `copied_log_omits_added_nodes.py` | The sleep of 30 s is removed | `cluster wait` now waits for the witnesses. |
+## Overload through the queue of waves
+
+[Waves](waves.md) deleted `AdmissionController`, `PlanThreads`, `OverloadDetector` and `PilotRun`. No workload or seed changed. The review by another model is pending.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `PlanThreadsTest`, `OverloadDetectorTest`, `PilotRunTest` | Deleted with their classes. Their scenarios are in `ScheduledQueryTest`, `WaveSchedulerTest` and `QueryWavesTest`. | The case in which a slow smallest sample stops a plan has no counterpart. |
+| `OverloadTest`, `AdmissionFaultTest` | Concurrent queries pass the queue, with both waves. Before, each was one round. | Stricter: a round now ends at 3/4 of the timeout, as in production, and had all of it. |
+| `AdmissionFaultTest.slowNodeInASmallSampleCausesNoRefusal` | A returned answer must name a missing partition of the slow node itself, and some wave must have been cut off. Without `cohash.sample_percent`, the answer names it `late` instead of `late while running`, because first waves occupy that node and last waves replace their answers. | The limits on the answers are the same. The evidence of the fault is more specific. |
+| `AdmissionFaultTest`, the two tests of the wait listener | One checks the activity listener. The other, `exactQueriesPastTheWindowWaitUntilOthersEnd`, counts started waves. | The same counts and times; it also requires all 30 answers to be exact. |
+| `OversizedQueryTest` | The grouping of 10^10 groups must get `54000` in `exact` mode, and a labeled sample by default. | It is the fix of `oversized_result_is_refused.py`, which requires that answer. The error and the health of every process are still checked. |

@@ -7,7 +7,6 @@ import dev.cohash.console.ConsoleServer;
 import dev.cohash.console.ConsoleWarmUp;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller;
 import dev.cohash.coordinator.monitoring.Monitoring;
-import dev.cohash.coordinator.query.OverloadDetector;
 import dev.cohash.coordinator.role.RoleLookup;
 import dev.cohash.coordinator.session.Session;
 import dev.cohash.coordinator.session.SessionRegistry;
@@ -120,7 +119,6 @@ public final class Coordinator implements AutoCloseable {
     return new SessionServices(
         metadata,
         new QueryDispatcher(transport, health),
-        new OverloadDetector(Runtime.getRuntime().availableProcessors()),
         loader,
         monitoring,
         new SessionRegistry(

@@ -43,6 +43,11 @@ public record AnswerLabel(
     return resultSample.isComplete() ? percent : Math.min(percent, 99);
   }
 
+  /** Returns the share of all data that the answer uses. */
+  public double getIncludedShare() {
+    return countedBucketCount * resultSample.share() / ((long) totalPartitionCount * Buckets.COUNT);
+  }
+
   AnswerLabel flagMissingGroups() {
     return new AnswerLabel(
         includedPartitionCount,

@@ -14,6 +14,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.query.ResultLostException;
+import dev.cohash.dispatch.wave.ExecutionPhase;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerBuilder;
 import dev.cohash.estimation.AnswerLabel;
@@ -44,21 +45,13 @@ public final class QueryExecutor {
   private final QueryEnvironment environment;
   private final AnswerShape shape;
   private final Supplier<StageScheduler> scheduler = Suppliers.memoize(this::createScheduler);
-  private volatile ExecutionPhase phase;
+  private volatile ExecutionPhase phase = ExecutionPhase.OTHER;
 
   /** Prepares one execution of a planned query. */
   public QueryExecutor(QueryPlan plan, QueryEnvironment environment) {
     this.plan = plan;
     this.environment = environment;
     this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
-    if (!shape.allowsApproximation() || !readsPartitions(plan.root())) {
-      phase = ExecutionPhase.IRREDUCIBLE;
-    } else if (Plans.containsMatch(
-        plan.root(), node -> node instanceof PlanNode.Broadcast && readsPartitions(node))) {
-      phase = ExecutionPhase.BROADCASTING;
-    } else {
-      phase = ExecutionPhase.GATHERING;
-    }
   }
 
   /** Returns the phase of {@link #computeAnswer}. Any thread may call it. */
@@ -86,6 +79,12 @@ public final class QueryExecutor {
     if (plan.readsUserTable() && !shape.allowsApproximation()) {
       checkVersionComplete();
     }
+    if (Plans.containsMatch(
+        plan.root(),
+        node ->
+            node instanceof PlanNode.Broadcast && readsPartitions(node, environment.catalog()))) {
+      phase = ExecutionPhase.BROADCASTING;
+    }
     while (true) {
       try {
         StageEstimator stage = scheduler.get().runRounds();
@@ -93,7 +92,7 @@ public final class QueryExecutor {
         phase =
             shape.allowsApproximation() && rounds.stream().anyMatch(QueryExecutor::isLarge)
                 ? ExecutionPhase.LARGE_FINAL_PLAN
-                : ExecutionPhase.IRREDUCIBLE;
+                : ExecutionPhase.OTHER;
         return createAnswer(stage, rounds, false);
       } catch (ResultLostException _) {
         // The next pass reads the replacement. Closing the query ends this loop with an error.
@@ -181,12 +180,12 @@ public final class QueryExecutor {
         scope, environment.runner(), environment.executionContext(), environment.deadlineNanos());
   }
 
-  private boolean readsPartitions(PlanNode root) {
+  /** Returns whether {@code root} scans a table that is not replicated. */
+  public static boolean readsPartitions(PlanNode root, Catalog catalog) {
     return Plans.containsMatch(
         root,
         node ->
-            node instanceof PlanNode.Scan scan
-                && !environment.catalog().getTable(scan.tableId()).isReplicated());
+            node instanceof PlanNode.Scan scan && !catalog.getTable(scan.tableId()).isReplicated());
   }
 
   private static boolean isLarge(RoundResult round) {

@@ -11,8 +11,6 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
   /** Past this timeout, the shares that are kept for the end no longer grow. */
   private static final long MAX_SCALED_NANOS = Duration.ofSeconds(40).toNanos();
 
-  private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(750).toNanos();
-
   private static final long MAX_SHORT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Returns the time from now until {@code deadlineNanos}. */
@@ -29,12 +27,6 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return startNanos + getScaledNanos() / 3;
   }
 
-  /** Returns the deadline of a pilot run. */
-  public long getPilotEndNanos() {
-    return startNanos + getScaledNanos() / 6;
-  }
-
-  /** Returns when a query that still waits for admission is overdue. */
   public long getHalfTimeNanos() {
     return startNanos + getTimeoutNanos() / 2;
   }
@@ -44,7 +36,7 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
    * remains after a quarter of the timeout is kept for the final plan.
    */
   public long getRoundEndNanos(long nowNanos, int laterRoundCount) {
-    long lastEndNanos = deadlineNanos - getScaledNanos() / 4;
+    long lastEndNanos = getFinalStageStartNanos();
     // A round that starts after a grace period still gets half of what remains.
     long availableNanos = Math.max(lastEndNanos - nowNanos, (getExtendedEndNanos() - nowNanos) / 2);
     return capTime(nowNanos + availableNanos / (laterRoundCount + 1));
@@ -63,41 +55,33 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return endNanos + Math.clamp(getExtendedEndNanos() - endNanos, 0, getScaledNanos() / 16);
   }
 
-  /** Returns when a smallest sample that starts at {@code nowNanos} ends without congestion. */
-  public long getSampleDueNanos(long nowNanos) {
-    return capTime(nowNanos + getScaledNanos() / 8);
-  }
-
-  /** Returns when a query that has no answer at {@code nowNanos} next considers its fallbacks. */
-  public long getNextCheckNanos(long nowNanos) {
-    long intervalNanos = Math.max(1, getScaledNanos() / 32);
-    long checkNanos = nowNanos + 1 + Math.floorMod(deadlineNanos - nowNanos - 1, intervalNanos);
-    return checkNanos + Math.min(0, getFallbackEndNanos() - checkNanos);
-  }
-
   /**
-   * Returns when a query without an answer starts to compute its fallback answer, at the latest.
+   * Returns when a query without an answer needs its first wave. That has a fixed cost, so it is
+   * due earlier in a short timeout.
    */
-  public long getFallbackStartNanos() {
+  public long getFirstWaveDueNanos() {
+    return startNanos + getScaledNanos() / (isShort() ? 8 : 4);
+  }
+
+  /** Returns for how long a last wave waits for the result of a running first wave. */
+  public long getFirstWaveTimeoutNanos() {
+    return getScaledNanos() / 8;
+  }
+
+  /** Returns when the rounds end. A query with an answer starts no wave from then on. */
+  public long getFinalStageStartNanos() {
     return deadlineNanos - getScaledNanos() / 4;
   }
 
-  /**
-   * Returns when a query without an answer starts its smallest sample, at the latest. That has a
-   * fixed cost, so its share of a short timeout is larger.
-   */
-  public long getSampleStartNanos() {
-    long scaledNanos = getGraceEndNanos(getFallbackStartNanos());
-    return scaledNanos + Math.min(0, deadlineNanos - MIN_SAMPLE_NANOS - scaledNanos);
-  }
-
-  /** Returns whether the smallest sample may need most of the timeout. */
+  /** Returns whether the first wave may need most of the timeout. */
   public boolean isShort() {
     return getTimeoutNanos() <= MAX_SHORT_NANOS;
   }
 
-  /** Returns when a fallback answer replaces a large one, which could no longer be sent in time. */
-  public long getFallbackEndNanos() {
+  /**
+   * Returns when the kept answer is returned, since a larger one could no longer be sent in time.
+   */
+  public long getKeptAnswerDueNanos() {
     return deadlineNanos - getScaledNanos() / 32;
   }
 

@@ -13,11 +13,11 @@ class QueryBudgetTest {
   private static final long START_NANOS = -5_000_000_000L;
 
   @ParameterizedTest
-  @CsvSource({"200, 750", "1000, 750", "16000, 3000"})
-  void smallestSampleGetsAMinimumTimeOrItsShare(long timeoutMillis, long expectedMillis) {
+  @CsvSource({"200, 25", "1000, 125", "3000, 750", "3600000, 10000"})
+  void firstWaveIsDueEarlierInAShortTimeout(long timeoutMillis, long expectedMillis) {
     long deadlineNanos = START_NANOS + Duration.ofMillis(timeoutMillis).toNanos();
     QueryBudget budget = new QueryBudget(START_NANOS, deadlineNanos);
-    assertThat(Duration.ofNanos(deadlineNanos - budget.getSampleStartNanos()))
+    assertThat(Duration.ofNanos(budget.getFirstWaveDueNanos() - START_NANOS))
         .hasMillis(expectedMillis);
   }
 

@@ -7,17 +7,15 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Disclosure;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.monitoring.QueryLog;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
-import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
-import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
+import dev.cohash.dispatch.wave.DeadlineExceededException;
+import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.RoundStatistics;
@@ -25,6 +23,7 @@ import dev.cohash.estimation.VersionStatus;
 import dev.cohash.execution.ErrorTarget;
 import dev.cohash.execution.QueryEnvironment;
 import dev.cohash.execution.QueryExecutor;
+import dev.cohash.execution.QueryWaves;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.pgwire.ClientMemory;
@@ -37,7 +36,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,7 +59,6 @@ public final class QueryRunner {
 
   private final MetadataService metadata;
   private final QueryDispatcher dispatcher;
-  private final OverloadDetector overload;
   private final Monitoring monitoring;
   private final SessionSettings settings;
   private final String user;
@@ -80,12 +77,11 @@ public final class QueryRunner {
   private long statementReceiptNanos;
   private boolean isInRequest;
   private volatile boolean cancelled;
-  private volatile @Nullable QueryAlternatives runningQuery;
+  private volatile @Nullable QueryWaves runningQuery;
 
   public QueryRunner(
       MetadataService metadata,
       QueryDispatcher dispatcher,
-      OverloadDetector overload,
       Monitoring monitoring,
       SessionSettings settings,
       String user,
@@ -98,7 +94,7 @@ public final class QueryRunner {
     this.writeOverlay = writeOverlay;
     this.metadata = metadata;
     this.dispatcher = dispatcher;
-    this.overload = overload;
+
     this.monitoring = monitoring;
     this.settings = settings;
     this.user = user;
@@ -150,18 +146,14 @@ public final class QueryRunner {
       Catalog catalog = pinned.state().catalog();
       if (isQuery
           && settings.getAnswerMode() == AnswerMode.BEST_EFFORT
-          && Plans.containsMatch(
-              plan.root(),
-              node ->
-                  node instanceof PlanNode.Scan scan
-                      && !catalog.getTable(scan.tableId()).isReplicated())) {
+          && QueryExecutor.readsPartitions(plan.root(), catalog)) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "a recursive query of a partitioned table cannot be estimated",
             "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
       }
       return new DisclosureGuard(plan)
-          .runQuery(() -> dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, null, deadlineNanos))
+          .runQuery(() -> dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos))
           .rows();
     };
   }
@@ -236,7 +228,7 @@ public final class QueryRunner {
 
   public void cancelQuery() {
     cancelled = true;
-    QueryAlternatives query = runningQuery;
+    QueryWaves query = runningQuery;
     if (query != null) {
       query.cancelQuery();
     }
@@ -362,21 +354,7 @@ public final class QueryRunner {
 
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
-    int partitionCount = read.state().catalog().partitionCount();
-    int competitorCount = dispatcher.getQueryCount();
-    Supplier<Answer> execution =
-        samplePercent == 100
-                && QueryExecutor.allowsApproximation(plan, mode)
-                && PilotRun.isWorthwhile(
-                    competitorCount, read.state().manifest().getEntry(0).statistics().countRows())
-            ? () ->
-                PilotRun.runQuery(
-                    competitorCount,
-                    partitionCount,
-                    deadlineNanos,
-                    (percent, goal, endNanos) ->
-                        dispatchPlan(plan, read, mode, percent, goal, endNanos))
-            : () -> dispatchPlan(plan, read, mode, samplePercent, null, deadlineNanos);
+    Supplier<Answer> execution = () -> dispatchPlan(plan, read, mode, samplePercent, deadlineNanos);
     return plan.readsUserTable()
         ? monitoring
             .getQueryLog()
@@ -402,51 +380,48 @@ public final class QueryRunner {
   }
 
   private Answer dispatchPlan(
-      QueryPlan plan,
-      StateRead read,
-      AnswerMode mode,
-      double samplePercent,
-      @Nullable Goal goal,
-      long deadlineNanos) {
+      QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
     ClusterState state = read.state();
-    QueryBudget budget = QueryBudget.fromDeadline(deadlineNanos);
-    QueryAlternatives.ExecutorFactory executorFactory =
-        (query, maxMissingGroups) ->
-            new QueryExecutor(
-                plan,
-                new QueryEnvironment(
-                    selectReliableCatalog(state, plan),
-                    state.manifest(),
-                    query,
-                    deadlineNanos,
-                    mode,
-                    Math.min(maxMissingGroups, settings.getMaxMissingGroups()),
-                    new VersionStatus(read.linearizable(), read.incompletePartitionCount()),
-                    query.getExecutionContext()));
-    double smallestPercent = Math.min(samplePercent, QueryAlternatives.SMALLEST_SAMPLE_PERCENT);
-    try (DispatchedQuery query =
-            !QueryExecutor.allowsApproximation(plan, mode) && samplePercent == 100
-                ? dispatcher.openExactQuery(state, user, deadlineNanos)
-                : dispatcher.openQuery(state, user, samplePercent, deadlineNanos);
-        QueryAlternatives alternatives =
-            new QueryAlternatives(
-                query,
-                () -> dispatcher.openQuery(state, user, smallestPercent, deadlineNanos),
-                executorFactory,
-                overload,
-                user,
-                budget)) {
-      runningQuery = alternatives;
-      query.setGoal(goal);
-      if (cancelled) {
-        alternatives.cancelQuery();
-      }
-      if (samplePercent < settings.getSamplePercent()) {
-        query.allowExtraPartitions(); // cohash.max_error chose this size, not the user.
-      }
-      // On a timeout, closing a query stops its plan at the next checkpoint.
-      return PlanThreads.runUntil(budget, alternatives);
-    } catch (TimeoutException e) {
+    Catalog catalog = selectReliableCatalog(state, plan);
+    VersionStatus versionStatus =
+        new VersionStatus(read.linearizable(), read.incompletePartitionCount());
+    int sessionMaxMissingGroups = settings.getMaxMissingGroups();
+    // If so, cohash.max_error chose this size, not the user.
+    boolean allowsExtraPartitions = samplePercent < settings.getSamplePercent();
+    QueryWaves.ExecutorFactory executorFactory =
+        (rounds, maxMissingGroups) -> {
+          if (allowsExtraPartitions) {
+            rounds.allowExtraPartitions();
+          }
+          return new QueryExecutor(
+              plan,
+              new QueryEnvironment(
+                  catalog,
+                  state.manifest(),
+                  rounds,
+                  deadlineNanos,
+                  mode,
+                  Math.min(maxMissingGroups, sessionMaxMissingGroups),
+                  versionStatus,
+                  rounds.getExecutionContext()));
+        };
+    Demand demand =
+        new Demand(
+            user,
+            samplePercent / 100,
+            !QueryExecutor.allowsApproximation(plan, mode),
+            QueryBudget.fromDeadline(deadlineNanos));
+    try (QueryWaves waves =
+        new QueryWaves(
+            dispatcher,
+            state,
+            demand,
+            QueryExecutor.readsPartitions(plan.root(), catalog),
+            executorFactory)) {
+      runningQuery = waves;
+      checkCancellation();
+      return waves.awaitAnswer();
+    } catch (DeadlineExceededException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the result could not be completed within the deadline of "

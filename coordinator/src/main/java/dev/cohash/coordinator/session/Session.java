@@ -133,7 +133,6 @@ public final class Session implements ClientSession {
         new QueryRunner(
             services.metadata(),
             services.dispatcher(),
-            services.overload(),
             services.monitoring(),
             settings,
             user,

@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.coordinator.monitoring.Monitoring;
-import dev.cohash.coordinator.query.OverloadDetector;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;
 import dev.cohash.metadata.MetadataService;
@@ -10,7 +9,6 @@ import dev.cohash.metadata.MetadataService;
 public record SessionServices(
     MetadataService metadata,
     QueryDispatcher dispatcher,
-    OverloadDetector overload,
     LoadService loader,
     Monitoring monitoring,
     SessionRegistry sessions) {}

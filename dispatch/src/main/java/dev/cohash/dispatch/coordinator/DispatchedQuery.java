@@ -13,6 +13,7 @@ import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.query.FragmentResult;
@@ -31,6 +32,7 @@ import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.GroupSampler;
@@ -54,12 +56,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link FragmentRunner} of one query. Thread-safe. */
+/** The {@link FragmentRunner} of one wave of a query. Thread-safe. */
 public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static final int MAX_FRAGMENT_BYTES = Transport.MAX_MESSAGE_BYTES / 4 * 3;
 
@@ -72,9 +73,6 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
 
   private record Round(Fragment fragment, byte[] encodedFragment, long deadlineNanos) {}
 
-  /** A few buckets with more bytes have too many groups to estimate, so they are not merged. */
-  private static final long MAX_PILOT_BYTES = 24 << 20;
-
   private final EventLoop eventLoop;
   private final Executor decoder;
   private final Catalog catalog;
@@ -83,18 +81,22 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private final QueryRounds rounds;
   private volatile boolean isCanceled;
   private volatile boolean hasGatheredPartitions;
-  private volatile @Nullable Goal queryGoal;
   private final ExecutionContext context;
+
+  /** The goal of every fragment; if null, it follows from the plan of each. */
+  private final @Nullable Goal queryGoal;
 
   DispatchedQuery(
       ClusterState state,
       Demand demand,
+      @Nullable Goal queryGoal,
       EventLoop eventLoop,
       Executor decoder,
       QueryRounds rounds) {
     catalog = state.catalog();
     manifest = state.manifest();
     this.demand = demand;
+    this.queryGoal = queryGoal;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
     this.rounds = rounds;
@@ -128,7 +130,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, message, Fragment.BROADCAST_LIMIT_HINT));
     }
-    // Decoding it in vain would take the nodes' cores from the smallest sample and later queries.
+    // Decoding it in vain would take the nodes' cores from the first wave and later queries.
     if (!demand.requiresExact()
         && Task.estimateDeliveryTime(encoded.length).toNanos() > getMaxDeliveryNanos()) {
       return CompletableFuture.failedFuture(
@@ -146,13 +148,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   }
 
   /**
-   * A broadcast of partitioned rows has the smallest sample as its fallback, so it is of use only
-   * if it arrives before the last round ends. Any other fragment may take until the deadline.
+   * A broadcast of partitioned rows has the first wave as its fallback, so it is of use only if it
+   * arrives before the last round ends. Any other fragment may take until the deadline.
    */
   private long getMaxDeliveryNanos() {
     long nowNanos = eventLoop.getTimeNanos();
-    Goal goal = queryGoal;
-    boolean hasFallback = hasGatheredPartitions && (goal == null || goal.maxShare() == 1);
+    boolean hasFallback = hasGatheredPartitions && (queryGoal == null || !queryGoal.isSmallest());
     QueryBudget budget = demand.budget();
     return Math.max(
         0,
@@ -166,10 +167,25 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         createTaskFactory(round.fragment(), round.encodedFragment(), isReplicatedOnly);
     PartitionSet prunable = findPrunable(round.fragment());
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    FragmentSignature signature = new FragmentSignature(round.fragment());
+    boolean usesPrefix = !isReplicatedOnly && replaced == null && prunable.isEmpty();
+    if (usesPrefix) {
+      // The event loop completes the outcome.
+      var _ =
+          outcome.thenAccept(
+              finished ->
+                  rounds.shareResults(
+                      signature, round.encodedFragment().length, finished.results()));
+    }
     eventLoop.execute(
         () ->
             rounds.addRound(
-                tasks, isReplicatedOnly, prunable, round.deadlineNanos(), earlierResults, outcome));
+                tasks,
+                isReplicatedOnly,
+                prunable,
+                round.deadlineNanos(),
+                usesPrefix ? rounds.findSharedResults(signature) : earlierResults,
+                outcome));
     return outcome.thenApplyAsync(
         finished ->
             decodeOutcome(
@@ -237,10 +253,6 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     }
     hasGatheredPartitions = true;
     MergeLayout layout = outcome.layout();
-    if (layout != null && layout.getByteCount() > MAX_PILOT_BYTES && Goal.PILOT.equals(queryGoal)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES, "the result is too large for a pilot run");
-    }
     return new FragmentResult(
         layout == null ? rows : List.of(),
         outcome.listUnits(),
@@ -264,19 +276,6 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   @Override
   public void preferPartitions(BitSet partitions) {
     eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
-  }
-
-  /** Sets the goal of all later fragments. If null, it follows from the plan of each. */
-  public void setGoal(@Nullable Goal goal) {
-    queryGoal = goal;
-  }
-
-  /**
-   * Calls {@code listener}, on the event loop, with true when the query begins to wait only for
-   * silent nodes or for its admission as an exact query, and with false when that ends.
-   */
-  public void setWaitListener(Consumer<Boolean> listener) {
-    eventLoop.execute(() -> rounds.setWaitListener(listener));
   }
 
   /** Lets the preferred partitions exceed the requested sample, which by default they do not. */

@@ -54,12 +54,16 @@ final class PlannedSample {
   /**
    * Draws random blocks of partitions from random nodes in turn, so that a small sample pays the
    * fixed cost of a fragment on few nodes. Placement is independent of the data, so the sample is
-   * too.
+   * too. The partitions of {@code prefix}, an earlier sample, come first.
    */
-  static PlannedSample drawByNode(Placement placement, int targetCount, RandomGenerator random) {
+  static PlannedSample drawByNode(
+      Placement placement, int targetCount, PartitionSet prefix, RandomGenerator random) {
     int[] permutation = IntStream.range(0, placement.partitions().size()).toArray();
     int blockSize = Math.ceilDiv(targetCount, MIN_BLOCK_COUNT);
     orderByNode(Ints.asList(permutation), placement, blockSize, random);
+    if (!prefix.isEmpty()) {
+      Ints.asList(permutation).sort(Comparator.comparing(index -> !prefix.contains(index)));
+    }
     return new PlannedSample(permutation, targetCount);
   }
 

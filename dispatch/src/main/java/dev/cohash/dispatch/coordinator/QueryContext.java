@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
 import dev.cohash.dispatch.attempt.Requester;
+import dev.cohash.dispatch.wave.WaveScheduler;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.Set;
@@ -13,7 +14,7 @@ import java.util.Set;
 record QueryContext(
     Requester requester,
     HealthMonitor health,
-    AdmissionController admission,
+    WaveScheduler scheduler,
     ClusterState state,
     Topology topology,
     Set<Address> lostHolders) {

@@ -1,24 +1,27 @@
 package dev.cohash.dispatch.coordinator;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.query.QueryBudget;
 import dev.cohash.dispatch.attempt.Requester;
+import dev.cohash.dispatch.wave.Activity;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.ScanSize;
+import dev.cohash.dispatch.wave.Wave;
+import dev.cohash.dispatch.wave.WaveScheduler;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Runs the fragments of a coordinator's queries on the data nodes. Thread-safe. */
 public final class QueryDispatcher {
   private final Requester requester;
   private final HealthMonitor health;
-  private final AdmissionController admission;
+  private final WaveScheduler scheduler;
   private final Executor decoder;
 
   /** Creates the only dispatcher on {@code transport}. */
@@ -26,57 +29,63 @@ public final class QueryDispatcher {
     this(
         transport,
         health,
+        Runtime.getRuntime().availableProcessors(),
         new SplittableRandom(new SecureRandom().nextLong()),
         Executors.newCachedThreadPool(Thread.ofPlatform().name("decoder-", 0).daemon().factory()));
   }
 
   /** Creates a dispatcher that decodes results and completes futures on {@code decoder}. */
   QueryDispatcher(
-      Transport transport, HealthMonitor health, RandomGenerator random, Executor decoder) {
+      Transport transport,
+      HealthMonitor health,
+      int coreCount,
+      RandomGenerator random,
+      Executor decoder) {
     this.health = health;
     this.decoder = decoder;
     requester = new Requester(transport, health.getDetector(), random);
-    admission = new AdmissionController(transport.getEventLoop());
+    scheduler = new WaveScheduler(transport.getEventLoop(), coreCount);
+  }
+
+  /** Returns the queue that decides when a query may open a wave. */
+  public WaveScheduler getScheduler() {
+    return scheduler;
   }
 
   /**
-   * Opens a query at the load version of {@code state}. The caller closes it.
+   * Opens one wave of a query, at the load version of {@code state}. The caller closes it.
    *
-   * @param user shares capacity equally with other users under overload
-   * @param samplePercent from 1 to 100; overload may shrink the sample further
-   * @param deadlineNanos the {@link System#nanoTime} by which the whole query ends
+   * @param prefix is shared by the waves of the query
+   * @param activityListener is called on the event loop
    */
-  public DispatchedQuery openQuery(
-      ClusterState state, String user, double samplePercent, long deadlineNanos) {
-    checkArgument(samplePercent > 0 && samplePercent <= 100, "samplePercent is %s", samplePercent);
-    return openQuery(
-        state, new Demand(user, samplePercent / 100, false, createBudget(deadlineNanos)));
-  }
-
-  /** Returns the number of open queries that have asked for partitions. */
-  public int getQueryCount() {
-    return admission.getQueryCount();
-  }
-
-  private QueryBudget createBudget(long deadlineNanos) {
-    return new QueryBudget(requester.getTransport().getEventLoop().getTimeNanos(), deadlineNanos);
-  }
-
-  private DispatchedQuery openQuery(ClusterState state, Demand demand) {
+  public DispatchedQuery openWave(
+      ClusterState state,
+      Demand demand,
+      ScanSize scanSize,
+      Wave wave,
+      SamplePrefix prefix,
+      Consumer<Activity> activityListener) {
     if (!state.placement().isAssigned()) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW, "the cluster is waiting for its initial data nodes");
     }
+    WaveSample sample = WaveSample.chooseSample(demand, scanSize, wave);
     return new DispatchedQuery(
         state,
         demand,
+        sample.goal(),
         requester.getTransport().getEventLoop(),
         decoder,
-        new QueryRounds(requester, health, admission, state, demand));
-  }
-
-  /** Opens a query that overload may delay, even past its deadline, but never samples. */
-  public DispatchedQuery openExactQuery(ClusterState state, String user, long deadlineNanos) {
-    return openQuery(state, new Demand(user, 1, true, createBudget(deadlineNanos)));
+        new QueryRounds(
+            requester,
+            health,
+            scheduler,
+            state,
+            demand,
+            sample,
+            wave instanceof Wave.Last last && !last.extendsFirstWave()
+                ? new SamplePrefix()
+                : prefix,
+            activityListener));
   }
 }

@@ -1,7 +1,9 @@
 package dev.cohash.dispatch.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Requester;
 import dev.cohash.dispatch.coordinator.Dispatch.Outcome;
@@ -9,7 +11,9 @@ import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.RangeRequest;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.Task;
-import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.dispatch.wave.Activity;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.WaveScheduler;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
@@ -20,23 +24,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The rounds of one query. The first that reads partitions applies for admission, which sizes the
- * sample for all of them. Confined to the event loop.
- */
-final class QueryRounds implements AdmissionController.Query {
-  /** Above the 1% that an answer needs, so that one late partition does not cause a refusal. */
-  private static final double MIN_OVERLOAD_FRACTION = 0.0125;
-
-  /** So few partitions have little fixed cost to save, and nodes sample them by bucket. */
-  private static final int MIN_OVERLOAD_PARTITION_COUNT = 8;
+/** The rounds of one wave, which share one sample. Confined to the event loop. */
+final class QueryRounds {
 
   /** Preferred partitions enlarge a sample by at most its size divided by this. */
   private static final int PREFERRED_DIVISOR = 4;
@@ -49,9 +44,12 @@ final class QueryRounds implements AdmissionController.Query {
   private final Requester requester;
   private final EventLoop eventLoop;
   private final HealthMonitor health;
-  private final AdmissionController admission;
+  private final WaveScheduler scheduler;
   private final ClusterState state;
   private final Demand demand;
+  private final WaveSample waveSample;
+  private final SamplePrefix prefix;
+  private final Consumer<Activity> activityListener;
   private final int partitionCount;
 
   private final long queryId;
@@ -63,19 +61,24 @@ final class QueryRounds implements AdmissionController.Query {
   private @Nullable SqlException failure;
   private BitSet preferredPartitions = new BitSet();
   private boolean allowsExtraPartitions;
-  private boolean hasApplied;
-  private Consumer<Boolean> waitListener = _ -> {};
-  private boolean isWaiting;
+
+  private Activity activity = Activity.COORDINATOR;
 
   QueryRounds(
       Requester requester,
       HealthMonitor health,
-      AdmissionController admission,
+      WaveScheduler scheduler,
       ClusterState state,
-      Demand demand) {
+      Demand demand,
+      WaveSample waveSample,
+      SamplePrefix prefix,
+      Consumer<Activity> activityListener) {
     this.requester = requester;
     this.health = health;
-    this.admission = admission;
+    this.scheduler = scheduler;
+    this.waveSample = waveSample;
+    this.prefix = prefix;
+    this.activityListener = activityListener;
     this.state = state;
     this.demand = demand;
     eventLoop = requester.getTransport().getEventLoop();
@@ -91,8 +94,29 @@ final class QueryRounds implements AdmissionController.Query {
     allowsExtraPartitions = true;
   }
 
-  void setWaitListener(Consumer<Boolean> listener) {
-    waitListener = listener;
+  /** Lets the last wave reuse {@code results}, if this is the first wave. */
+  void shareResults(FragmentSignature signature, int fragmentBytes, List<PartialResult> results) {
+    if (isFirstWave()) {
+      prefix.addResults(signature, fragmentBytes, results);
+    }
+  }
+
+  /** Returns the first wave's results that belong to the sample of this wave. */
+  List<PartialResult> findSharedResults(FragmentSignature signature) {
+    return isFirstWave() || prefix.getPartitions().isEmpty()
+        ? List.of()
+        : prefix.findResults(signature, getSample().getPartitions());
+  }
+
+  private boolean isFirstWave() {
+    return SchedulingPolicy.Goal.FIRST_WAVE.equals(waveSample.goal());
+  }
+
+  private PlannedSample getSample() {
+    if (sample == null) {
+      sample = drawSample(createContext());
+    }
+    return sample;
   }
 
   /**
@@ -116,18 +140,18 @@ final class QueryRounds implements AdmissionController.Query {
         new Round(taskFactory, isReplicatedOnly, prunable, endNanos, earlierResults, future);
     rounds.add(round);
     round.scheduleCheck(endNanos);
-    round.startIfAdmitted();
-    if (!isReplicatedOnly && !hasApplied) {
-      hasApplied = true;
-      admission.addQuery(this, demand);
-    }
-    updateWaiting();
+    round.startDispatch();
+    updateActivity();
   }
 
-  private void updateWaiting() {
-    if (isWaiting != (!rounds.isEmpty() && rounds.stream().allMatch(Round::isWaiting))) {
-      isWaiting = !isWaiting;
-      waitListener.accept(isWaiting);
+  private void updateActivity() {
+    Activity current = rounds.isEmpty() ? Activity.COORDINATOR : Activity.NONE;
+    if (rounds.stream().anyMatch(Round::isInFlight)) {
+      current = Activity.NODES;
+    }
+    if (current != activity) {
+      activity = current;
+      activityListener.accept(current);
     }
   }
 
@@ -162,45 +186,31 @@ final class QueryRounds implements AdmissionController.Query {
       if (leases != null) {
         leases.releaseResults();
       }
-      admission.removeQuery(this);
     }
   }
 
-  @Override
-  public void admitQuery(double fraction) {
-    QueryContext context = createContext();
+  private PlannedSample drawSample(QueryContext context) {
     int maxSampleSize = context.countPartitions(demand.maxFraction());
-    int minSampleSize =
-        Math.max(MIN_OVERLOAD_PARTITION_COUNT, context.countPartitions(MIN_OVERLOAD_FRACTION));
-    int sampleSize =
-        Math.min(maxSampleSize, Math.max(minSampleSize, context.countPartitions(fraction)));
-    sample =
+    int sampleSize = context.countPartitions(waveSample.partitionFraction());
+    PlannedSample drawn =
         sampleSize < maxSampleSize
-            ? PlannedSample.drawByNode(state.placement(), sampleSize, requester.getRandom())
+            ? PlannedSample.drawByNode(
+                state.placement(), sampleSize, prefix.getPartitions(), requester.getRandom())
             : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());
+    if (isFirstWave()) {
+      prefix.setPartitions(drawn.getPartitions());
+    }
     if (!preferredPartitions.isEmpty()) {
       int spareCount = (allowsExtraPartitions ? partitionCount : maxSampleSize) - sampleSize;
-      sample.addPartitions(
+      drawn.addPartitions(
           Math.min(spareCount, sampleSize / PREFERRED_DIVISOR), preferredPartitions::get);
     }
-    List.copyOf(rounds).forEach(Round::startIfAdmitted);
-  }
-
-  @Override
-  public boolean isInFlight() {
-    return rounds.stream()
-        .anyMatch(round -> round.dispatch instanceof TreeDispatch tree && tree.isInFlight());
-  }
-
-  @Override
-  public boolean isAnswerable() {
-    return rounds.stream()
-        .allMatch(round -> !(round.dispatch instanceof TreeDispatch tree) || tree.isAnswerable());
+    return drawn;
   }
 
   private QueryContext createContext() {
     return new QueryContext(
-        requester, health, admission, state, health.getTopology(state), lostHolders);
+        requester, health, scheduler, state, health.getTopology(state), lostHolders);
   }
 
   /** Ends a dispatch when it finishes or fails, or at its deadline. */
@@ -229,18 +239,16 @@ final class QueryRounds implements AdmissionController.Query {
       this.future = future;
     }
 
-    void startIfAdmitted() {
-      if (dispatch != null) {
-        return;
-      }
+    void startDispatch() {
       QueryContext context = createContext();
       if (isReplicatedOnly) {
         dispatch = new ReplicatedDispatch(context, createTask(1), endNanos, this::checkRound);
-      } else if (sample != null) {
+      } else {
+        PlannedSample sample = getSample();
         Task task =
             createTask(SchedulingPolicy.SAMPLE_FRACTION * partitionCount / sample.getSize());
-        // The nodes judge by its deadline whether an exact task can still finish.
-        long deadlineNanos = demand.requiresExact() ? getLatestEndNanos() : endNanos;
+        // The nodes stop by this deadline.
+        long deadlineNanos = needsWholeSample() ? getLatestEndNanos() : endNanos;
         TreeDispatch tree =
             new TreeDispatch(
                 context,
@@ -256,17 +264,18 @@ final class QueryRounds implements AdmissionController.Query {
         }
         leases.addRound(tree::getResults);
         dispatch = tree;
-      } else {
-        return;
       }
       dispatch.startDispatch();
     }
 
-    /** A query that may be approximate waits for admission only under overload. */
-    boolean isWaiting() {
-      return dispatch == null
-          ? demand.requiresExact()
-          : dispatch instanceof TreeDispatch tree && tree.isWaiting();
+    /** A first wave has hardly more than the minimum, but must leave time to its later rounds. */
+    private boolean needsWholeSample() {
+      return demand.requiresExact()
+          || (isFirstWave() && endNanos - demand.budget().getFinalStageStartNanos() >= 0);
+    }
+
+    boolean isInFlight() {
+      return !(dispatch instanceof TreeDispatch tree) || tree.isInFlight();
     }
 
     /** Prunes unless the user asked for a random sample, or more remain than were admitted. */
@@ -300,14 +309,13 @@ final class QueryRounds implements AdmissionController.Query {
           || (nowNanos - endNanos >= 0 && nowNanos - getCurrentEndNanos() >= 0)) {
         finishRound();
       } else {
-        updateWaiting();
+        updateActivity();
       }
     }
 
     /** Returns the round's end, or later while ending would fail the query or lose due results. */
     private long getCurrentEndNanos() {
-      if (dispatch == null
-          || (dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions())) {
+      if (dispatch instanceof TreeDispatch tree && tree.hasTooFewPartitions()) {
         return getLatestEndNanos();
       }
       return dispatch instanceof TreeDispatch tree && tree.awaitsDueResults()
@@ -324,17 +332,9 @@ final class QueryRounds implements AdmissionController.Query {
         return;
       }
       timer.cancelTimer();
-      updateWaiting();
-      Outcome outcome =
-          dispatch != null
-              ? dispatch.closeDispatch()
-              : new Outcome(
-                  List.of(),
-                  PartitionSet.EMPTY,
-                  Map.of(MissingReason.LATE, PartitionSet.createRange(partitionCount)),
-                  Usage.NONE,
-                  null);
-      RemoteError error = dispatch == null ? null : dispatch.getError();
+      updateActivity();
+      Outcome outcome = requireNonNull(dispatch).closeDispatch();
+      RemoteError error = dispatch.getError();
       if (failure != null) {
         future.completeExceptionally(failure);
       } else if (error != null) {

@@ -10,6 +10,7 @@ import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
+import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -67,7 +68,6 @@ final class TreeDispatch implements Dispatch {
   private @Nullable BackupSample backup;
   private boolean hasCheckedShortfall;
   private boolean hasCheckedResults;
-  private boolean isAnswerable;
 
   TreeDispatch(
       QueryContext query,
@@ -225,16 +225,6 @@ final class TreeDispatch implements Dispatch {
     return 4 * inFlight.getCount() > sample.getSize();
   }
 
-  /** Returns whether all partitions that the round lacks are on silent or blocked nodes. */
-  boolean isWaiting() {
-    return inFlight.isEmpty();
-  }
-
-  /** Returns whether enough partitions for an answer have a result, or will have one. */
-  boolean isAnswerable() {
-    return isAnswerable;
-  }
-
   /** Returns whether responsive nodes have finished buckets whose results have yet to arrive. */
   boolean awaitsDueResults() {
     return inFlight.intersects(group.getContributing().minus(group.getIncluded()));
@@ -262,8 +252,6 @@ final class TreeDispatch implements Dispatch {
     }
     unavailable.recordUnreachable(unreachable, query.getTimeNanos());
     inFlight = PartitionSet.collectUnion(group.getActiveAttempts(), this::findInFlight);
-    isAnswerable =
-        (requiresExact ? group.getFinished().getCount() : countContributing()) >= minIncludedCount;
     if (requestSample()) {
       startAttempts();
     }
@@ -288,7 +276,7 @@ final class TreeDispatch implements Dispatch {
     if (!hasCheckedShortfall
         && query.getTimeNanos() - budget.getHalfTimeNanos() > 0
         && !requiresExact
-        && !query.admission().isCongested()) {
+        && !query.scheduler().isCongested()) {
       hasCheckedShortfall = true;
       replaceAggregators();
       coverShortfall();
@@ -296,7 +284,7 @@ final class TreeDispatch implements Dispatch {
     if (hasCheckedShortfall
         && !hasCheckedResults
         && query.getTimeNanos() - budget.endNanos() >= 0
-        && !query.admission().isCongested()) {
+        && !query.scheduler().isCongested()) {
       hasCheckedResults = true;
       requestBackup();
     }
@@ -354,7 +342,7 @@ final class TreeDispatch implements Dispatch {
     int spareCount = maxSampleSize - sample.getSize();
     if (spareCount >= shortfallCount) {
       sample.addPartitions(Math.min(spareCount, 2 * shortfallCount), isEligible);
-    } else {
+    } else if (!query.scheduler().isSaturated()) {
       PartitionSet late = group.getPending().minus(group.getContributing());
       sample.replacePartitions(
           late.filterIndexes(this::isOnRecoveringNode),
@@ -370,7 +358,7 @@ final class TreeDispatch implements Dispatch {
 
   /** Asks more nodes if an earlier request has not sufficed either. */
   private void requestBackup() {
-    if (!hasTooFewPartitions() || query.admission().isSaturated()) {
+    if (!hasTooFewPartitions() || query.scheduler().isSaturated()) {
       return;
     }
     int redundancy = backup == null ? BACKUP_REDUNDANCY : BACKUP_REDUNDANCY * BACKUP_REDUNDANCY;

@@ -30,7 +30,15 @@ public record SchedulingPolicy(
     /** A few buckets show how many the query needs. */
     public static final Goal PILOT = new Goal(false, 1, 1.0 / 32);
 
+    /** The query has no answer until these few buckets are read. */
+    public static final Goal FIRST_WAVE = new Goal(false, 0, PILOT.maxShare);
+
     public static final Goal REQUIRE_EXACT = new Goal(true, 1, 1);
+
+    /** Returns whether no wave reads fewer buckets. */
+    public boolean isSmallest() {
+      return maxShare <= FIRST_WAVE.maxShare;
+    }
   }
 
   /** Returns the policy of a task that belongs to no user's query. */

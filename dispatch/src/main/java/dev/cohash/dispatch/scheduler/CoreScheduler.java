@@ -213,7 +213,7 @@ public final class CoreScheduler {
   private boolean isUrgent(Job job, long nowNanos) {
     Priority.Phase phase =
         job.getPriority(getUser(job.policy.user()).share.getStatus(), nowNanos).phase();
-    return phase == Priority.Phase.CLOSING || phase == Priority.Phase.SAMPLING;
+    return phase.compareTo(Priority.Phase.SAMPLING) <= 0;
   }
 
   private @Nullable Job findNextJob(long nowNanos) {

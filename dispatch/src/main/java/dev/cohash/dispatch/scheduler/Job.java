@@ -224,7 +224,9 @@ public final class Job {
     int stepCount = finishedCount + countQueuedSteps() + usedCoreCount;
     if (finishedCount < policy.sampleShare() / policy.goal().maxShare() * stepCount
         && usedNanos < coreCount * MAX_SAMPLING_NANOS) {
-      return new Priority(Phase.SAMPLING, userStatus, usedNanos / QUANTUM_NANOS);
+      return policy.goal().isSmallest()
+          ? new Priority(Phase.FIRST_WAVE, userStatus, budget.endNanos() - nowNanos)
+          : new Priority(Phase.SAMPLING, userStatus, usedNanos / QUANTUM_NANOS);
     }
     if (share.getStatus() == FairShare.Status.OWED) {
       return new Priority(Phase.OWED, userStatus, usedNanos);

@@ -9,6 +9,9 @@ record Priority(Phase phase, FairShare.Status userStatus, long key)
   enum Phase {
     /** Its result is due, so its workers finish the steps that they have. */
     CLOSING,
+    /** It is part of a first wave. The key is the time until its deadline. */
+    FIRST_WAVE,
+
     /** It lacks its first sample. The key grows with the core time that it has used. */
     SAMPLING,
     /** It is owed core time by the other jobs of its user. */
@@ -31,7 +34,9 @@ record Priority(Phase phase, FairShare.Status userStatus, long key)
 
   /** Returns this priority without the precedence of a first sample. */
   Priority dropSamplingPrecedence() {
-    return phase == Phase.SAMPLING ? new Priority(Phase.REFINING, userStatus, key) : this;
+    return phase == Phase.FIRST_WAVE || phase == Phase.SAMPLING
+        ? new Priority(Phase.REFINING, userStatus, key)
+        : this;
   }
 
   @Override

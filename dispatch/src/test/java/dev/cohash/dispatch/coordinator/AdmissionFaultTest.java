@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.Wave;
 import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -67,7 +70,10 @@ class AdmissionFaultTest {
     cluster.simulation.runFor(ofSeconds(30));
     cluster.coordinator.resumeProcess();
     List<SimulatedQuery> backlog =
-        IntStream.range(0, 55).mapToObj(_ -> cluster.submitQuery()).toList();
+        IntStream.range(0, 55)
+            .mapToObj(
+                _ -> cluster.queueQuery("analyst", 100, PARTITIONED_FRAGMENT, cluster.timeout))
+            .toList();
     assertAnswered(cluster, backlog);
     // The nodes can finish 27 whole queries by 60% of the timeout.
     assertThat(backlog.stream().mapToInt(SimulatedQuery::getIncludedCount).sum())
@@ -93,23 +99,34 @@ class AdmissionFaultTest {
     assertAnswered(cluster, runPeak(cluster, ofSeconds(10)));
     cluster.setCapacity(20, partitionRowCount);
     List<SimulatedQuery> burst =
-        IntStream.range(0, 8).mapToObj(_ -> cluster.submitQuery()).toList();
+        IntStream.range(0, 8)
+            .mapToObj(
+                _ -> cluster.queueQuery("analyst", 100, PARTITIONED_FRAGMENT, cluster.timeout))
+            .toList();
     assertExact(cluster, burst);
   }
 
   @ParameterizedTest(name = "{0} queries on {1}% of partitions")
-  @CsvSource({"400, 100", "40, 1"})
-  void slowNodeInASmallSampleCausesNoRefusal(int queryCount, double samplePercent) {
+  @CsvSource({"400, 100, LATE", "40, 1, CUT_OFF"})
+  void slowNodeInASmallSampleCausesNoRefusal(
+      int queryCount, double samplePercent, MissingReason expectedReason) {
     SimulatedCluster cluster = createCluster(36);
     cluster.backends[5].stepNanos = _ -> ofSeconds(5).toNanos();
     List<SimulatedQuery> queries =
         IntStream.range(0, queryCount)
-            .mapToObj(_ -> cluster.submitQuery("analyst", samplePercent, PARTITIONED_FRAGMENT))
+            .mapToObj(
+                _ ->
+                    cluster.queueQuery(
+                        "analyst", samplePercent, PARTITIONED_FRAGMENT, cluster.timeout))
             .toList();
     assertAnswered(cluster, queries);
     assertThat(queries)
         .allMatch(query -> query.getIncludedCount() <= samplePercent * PARTITION_COUNT / 100)
-        .anyMatch(query -> !query.getMissing(MissingReason.CUT_OFF).isEmpty());
+        .anyMatch(
+            query ->
+                query.getMissing(expectedReason).stream()
+                    .anyMatch(index -> cluster.getReplicas(index).contains(5)));
+    assertThat(cluster.cutOffWaveCount).isPositive();
   }
 
   @Test
@@ -119,8 +136,7 @@ class AdmissionFaultTest {
     long startNanos = cluster.simulation.getTimeNanos();
     CompletableFuture<FragmentResult> round =
         cluster
-            .dispatcher
-            .openQuery(cluster.state, "analyst", 100, startNanos + ofSeconds(3).toNanos())
+            .openQuery("analyst", 100, startNanos + ofSeconds(3).toNanos())
             .runFragment(PARTITIONED_FRAGMENT, startNanos + ofSeconds(1).toNanos());
     assertThat(cluster.simulation.runUntil(round::isDone, ofSeconds(2))).isTrue();
     assertThat(round.resultNow().includedPartitions().cardinality())
@@ -128,39 +144,47 @@ class AdmissionFaultTest {
   }
 
   @ParameterizedTest(name = "{0} paused nodes")
-  @CsvSource({"0, ''", "30, 'true false'"})
+  @CsvSource({"0, NODES COORDINATOR", "30, NONE COORDINATOR"})
   void reportsWhileAQueryWaitsOnlyForSilentNodes(int pausedCount, String expectedEvents) {
     SimulatedCluster cluster = createCluster(36);
     List.of(cluster.nodes).subList(0, pausedCount).forEach(SimulatedTransport::pauseProcess);
     List<String> events = new ArrayList<>();
-    DispatchedQuery query = cluster.openQuery("analyst", 100);
-    query.setWaitListener(isWaiting -> events.add(isWaiting.toString()));
+    Demand demand =
+        cluster.createDemand(
+            "analyst",
+            100,
+            false,
+            cluster.simulation.getTimeNanos() + Duration.ofHours(1).toNanos());
+    DispatchedQuery query =
+        cluster.dispatcher.openWave(
+            cluster.state,
+            demand,
+            cluster.getScanSize(),
+            new Wave.Last(1, OptionalDouble.empty()),
+            new SamplePrefix(),
+            activity -> events.add(activity.name()));
 
     cluster.awaitQuery(cluster.submitOnlyRound(query, PARTITIONED_FRAGMENT));
 
     assertThat(String.join(" ", events)).endsWith(expectedEvents);
-    assertThat(events.isEmpty()).isEqualTo(pausedCount == 0);
+    assertThat(events.contains("NONE")).isEqualTo(pausedCount > 0);
   }
 
   @Test
-  void reportsWhileAnExactQueryWaitsForAdmission() {
+  void exactQueriesPastTheWindowWaitUntilOthersEnd() {
     SimulatedCluster cluster = createCluster(36);
     long deadlineNanos = cluster.simulation.getTimeNanos() + ofSeconds(60).toNanos();
-    Set<Integer> waitingIndexes = new HashSet<>();
-    for (int index = 0; index < 30; index++) {
-      int queryIndex = index;
-      DispatchedQuery query =
-          cluster.dispatcher.openExactQuery(cluster.state, "analyst", deadlineNanos);
-      query.setWaitListener(
-          isWaiting -> {
-            var _ = isWaiting ? waitingIndexes.add(queryIndex) : waitingIndexes.remove(queryIndex);
-          });
-      cluster.submitRound(query, PARTITIONED_FRAGMENT, ofSeconds(60));
-    }
+    Demand demand = cluster.createDemand("analyst", 100, true, deadlineNanos);
+    cluster.startedWaveCount = 0;
+    List<SimulatedQuery> queries =
+        IntStream.range(0, 30)
+            .mapToObj(_ -> cluster.queueQuery(demand, PARTITIONED_FRAGMENT))
+            .toList();
     cluster.simulation.runFor(ofMillis(5));
-    assertThat(waitingIndexes).hasSize(30 - 12);
+    assertThat(cluster.startedWaveCount).isEqualTo(12);
     cluster.simulation.runFor(ofSeconds(10));
-    assertThat(waitingIndexes).isEmpty();
+    assertThat(cluster.startedWaveCount).isEqualTo(30);
+    assertExact(cluster, queries);
   }
 
   /** Resumed nodes answer their queued pings late, which lengthens the silence timeouts. */

@@ -32,8 +32,7 @@ class CutOffAggregatorTest {
       SimulatedQuery query =
           requiresExact
               ? cluster.submitOnlyRound(
-                  cluster.dispatcher.openExactQuery(cluster.state, "analyst", deadlineNanos),
-                  PARTITIONED_FRAGMENT)
+                  cluster.openExactQuery("analyst", deadlineNanos), PARTITIONED_FRAGMENT)
               : cluster.submitQuery();
       assertThat(cluster.awaitQuery(query).getIncludedCount()).isEqualTo(PARTITION_COUNT);
       cluster.simulation.runFor(ofMillis(200));

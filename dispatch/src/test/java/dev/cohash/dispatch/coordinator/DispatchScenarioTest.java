@@ -14,7 +14,7 @@ import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
+import dev.cohash.dispatch.wave.Wave;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -95,11 +95,10 @@ class DispatchScenarioTest {
     SimulatedCluster cluster = createCluster(4);
     Fragment broadcast = createLargeFragment();
     long deadlineNanos = cluster.simulation.getTimeNanos() + ofMillis(500).toNanos();
-    DispatchedQuery requested =
-        cluster.dispatcher.openQuery(cluster.state, "analyst", 100, deadlineNanos);
+    DispatchedQuery requested = cluster.openQuery("analyst", 100, deadlineNanos);
     DispatchedQuery smallest =
-        cluster.dispatcher.openQuery(cluster.state, "analyst", 1.25, deadlineNanos);
-    smallest.setGoal(new Goal(false, 0, Goal.PILOT.maxShare()));
+        cluster.openWave(
+            cluster.createDemand("analyst", 1.25, false, deadlineNanos), new Wave.First(false));
     for (DispatchedQuery query : List.of(requested, smallest)) {
       cluster.awaitQuery(
           cluster.submitRound(query, SimulatedCluster.PARTITIONED_FRAGMENT, ofMillis(100)));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
+import dev.cohash.rpc.cluster.PartitionSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,7 +100,10 @@ class OverloadTest {
     for (int sampleIndex = 0; sampleIndex < 160_000 / sampleSize; sampleIndex++) {
       int[] indexes =
           PlannedSample.drawByNode(
-                  cluster.state.placement(), sampleSize, cluster.simulation.getRandom())
+                  cluster.state.placement(),
+                  sampleSize,
+                  PartitionSet.EMPTY,
+                  cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();
       assertThat(Arrays.stream(indexes).map(index -> index % NODE_COUNT).distinct()).hasSize(4);
@@ -155,8 +159,9 @@ class OverloadTest {
     List<SimulatedQuery> queries = new ArrayList<>();
     for (int index = 0; index < 500; index++) {
       long deadlineNanos = cluster.simulation.getTimeNanos() + cluster.timeout.toNanos();
-      DispatchedQuery runner = cluster.dispatcher.openExactQuery(cluster.state, "a", deadlineNanos);
-      queries.add(cluster.submitOnlyRound(runner, PARTITIONED_FRAGMENT));
+      queries.add(
+          cluster.queueQuery(
+              cluster.createDemand("a", 100, true, deadlineNanos), PARTITIONED_FRAGMENT));
       cluster.simulation.runFor(Duration.ofMillis(10));
     }
     cluster.simulation.runFor(ofSeconds(3));
@@ -172,8 +177,7 @@ class OverloadTest {
     List<SimulatedQuery> queries = new ArrayList<>();
     for (int index = 0; index < queryCount; index++) {
       queries.add(
-          cluster.submitBudgetedQuery(
-              "user" + index % userCount, 1.25, PARTITIONED_FRAGMENT, ofSeconds(3)));
+          cluster.queueQuery("user" + index % userCount, 1.25, PARTITIONED_FRAGMENT, ofSeconds(3)));
       cluster.simulation.runFor(Duration.ofMillis(intervalMillis));
     }
     cluster.simulation.runFor(ofSeconds(3));

@@ -8,11 +8,15 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.fault.DelayInjection;
 import dev.cohash.dispatch.node.QueryService;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.ScanSize;
+import dev.cohash.dispatch.wave.Wave;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -22,9 +26,13 @@ import dev.cohash.simulation.SimulatedTransport;
 import dev.cohash.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -48,6 +56,7 @@ final class SimulatedCluster {
           List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("x".repeat(1_000))))));
 
   private static final int CELL_SIZE = 40;
+  private static final int COORDINATOR_CORE_COUNT = 8;
 
   final Simulation simulation;
   final ClusterState state;
@@ -58,6 +67,21 @@ final class SimulatedCluster {
   final SimulatedBackend[] backends;
   final int partitionCount;
   Duration timeout = TIMEOUT;
+
+  /** The share of the data that every first wave predicts for a useful answer. */
+  double usefulShare;
+
+  int startedWaveCount;
+
+  /** The waves that ended while a node was executing one of their partitions. */
+  int cutOffWaveCount;
+
+  /** The coordinator's core time for the answer of one wave. */
+  Duration finalStageTime = Duration.ZERO;
+
+  private final PriorityQueue<Long> coreFreeNanos =
+      new PriorityQueue<>(Collections.nCopies(COORDINATOR_CORE_COUNT, 0L));
+
   private final int coreCount;
   private final SimulatedTransport injector;
   private final List<SimulatedQuery> activeQueries = new ArrayList<>();
@@ -80,7 +104,9 @@ final class SimulatedCluster {
     coordinator = simulation.startProcess(new Address("coordinator", 1));
     health = new HealthMonitor(coordinator);
     health.startHeartbeats(() -> state);
-    dispatcher = new QueryDispatcher(coordinator, health, simulation.getRandom(), Runnable::run);
+    dispatcher =
+        new QueryDispatcher(
+            coordinator, health, COORDINATOR_CORE_COUNT, simulation.getRandom(), Runnable::run);
     simulation.addInvariant(this::checkPromises);
   }
 
@@ -161,7 +187,46 @@ final class SimulatedCluster {
 
   DispatchedQuery openQuery(String user, double samplePercent) {
     long deadlineNanos = simulation.getTimeNanos() + Duration.ofHours(1).toNanos();
-    return dispatcher.openQuery(state, user, samplePercent, deadlineNanos);
+    return openQuery(user, samplePercent, deadlineNanos);
+  }
+
+  /** Opens a last wave that has not passed the queue. */
+  DispatchedQuery openQuery(String user, double samplePercent, long deadlineNanos) {
+    return openWave(
+        createDemand(user, samplePercent, false, deadlineNanos),
+        new Wave.Last(samplePercent / 100, OptionalDouble.empty()));
+  }
+
+  DispatchedQuery openExactQuery(String user, long deadlineNanos) {
+    return openWave(
+        createDemand(user, 100, true, deadlineNanos), new Wave.Last(1, OptionalDouble.empty()));
+  }
+
+  DispatchedQuery openWave(Demand demand, Wave wave) {
+    return dispatcher.openWave(state, demand, getScanSize(), wave, new SamplePrefix(), _ -> {});
+  }
+
+  Demand createDemand(
+      String user, double samplePercent, boolean requiresExact, long deadlineNanos) {
+    return new Demand(
+        user,
+        samplePercent / 100,
+        requiresExact,
+        new QueryBudget(simulation.getTimeNanos(), deadlineNanos));
+  }
+
+  ScanSize getScanSize() {
+    return new ScanSize(partitionCount, backends[0].partitionRowCount);
+  }
+
+  /** Occupies the coordinator's next free core for {@link #finalStageTime}. */
+  CompletableFuture<Void> runFinalStage() {
+    long nowNanos = simulation.getTimeNanos();
+    long endNanos = Math.max(nowNanos, coreFreeNanos.remove()) + finalStageTime.toNanos();
+    coreFreeNanos.add(endNanos);
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    simulation.scheduleTask(Duration.ofNanos(endNanos - nowNanos), () -> completion.complete(null));
+    return completion;
   }
 
   /** Starts a round, whose promises are checked after every event from now on. */
@@ -170,16 +235,21 @@ final class SimulatedCluster {
     return submitRound(runner, fragment, deadlineNanos, deadlineNanos);
   }
 
-  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
+  @SuppressWarnings("ReferenceEquality")
   private SimulatedQuery submitRound(
       DispatchedQuery runner, Fragment fragment, long endNanos, long deadlineNanos) {
-    SimulatedQuery query =
-        new SimulatedQuery(
-            fragment == SimulatedGroups.FRAGMENT
-                ? SimulatedGroups.runFragment(runner, endNanos)
-                : runner.runFragment(fragment, endNanos),
-            simulation.getTimeNanos(),
-            deadlineNanos);
+    return trackQuery(
+        fragment == SimulatedGroups.FRAGMENT
+            ? SimulatedGroups.runFragment(runner, endNanos)
+            : runner.runFragment(fragment, endNanos),
+        fragment,
+        deadlineNanos);
+  }
+
+  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"})
+  private SimulatedQuery trackQuery(
+      CompletableFuture<FragmentResult> future, Fragment fragment, long deadlineNanos) {
+    SimulatedQuery query = new SimulatedQuery(future, simulation.getTimeNanos(), deadlineNanos);
     activeQueries.add(query);
     query.future.whenComplete(
         (result, failure) -> {
@@ -199,8 +269,7 @@ final class SimulatedCluster {
 
   SimulatedQuery submitQuery(String user, double samplePercent, Fragment fragment) {
     long deadlineNanos = simulation.getTimeNanos() + timeout.toNanos();
-    return submitOnlyRound(
-        dispatcher.openQuery(state, user, samplePercent, deadlineNanos), fragment);
+    return submitOnlyRound(openQuery(user, samplePercent, deadlineNanos), fragment);
   }
 
   /** Submits a query whose round has the share of {@code deadline} that production gives it. */
@@ -209,10 +278,25 @@ final class SimulatedCluster {
     long nowNanos = simulation.getTimeNanos();
     QueryBudget budget = new QueryBudget(nowNanos, nowNanos + deadline.toNanos());
     return submitOnlyRound(
-        dispatcher.openQuery(state, user, samplePercent, budget.deadlineNanos()),
+        openQuery(user, samplePercent, budget.deadlineNanos()),
         fragment,
         budget.getRoundEndNanos(nowNanos, 0),
         budget.getExtendedEndNanos());
+  }
+
+  /** Queues a query, whose waves have the shares of {@code deadline} that production gives them. */
+  SimulatedQuery queueQuery(
+      String user, double samplePercent, Fragment fragment, Duration deadline) {
+    return queueQuery(
+        createDemand(user, samplePercent, false, simulation.getTimeNanos() + deadline.toNanos()),
+        fragment);
+  }
+
+  SimulatedQuery queueQuery(Demand demand, Fragment fragment) {
+    return trackQuery(
+        new SimulatedWaves(this, demand, fragment).submitQuery(),
+        fragment,
+        demand.budget().deadlineNanos());
   }
 
   /** Submits a large grouping, which is canceled after {@code groupingTimeout}. */
@@ -221,8 +305,8 @@ final class SimulatedCluster {
     QueryBudget budget = new QueryBudget(nowNanos, nowNanos + groupingTimeout.toNanos());
     DispatchedQuery runner =
         isExact
-            ? dispatcher.openExactQuery(state, "analyst", budget.deadlineNanos())
-            : dispatcher.openQuery(state, "analyst", 100, budget.deadlineNanos());
+            ? openExactQuery("analyst", budget.deadlineNanos())
+            : openQuery("analyst", 100, budget.deadlineNanos());
     simulation.scheduleTask(groupingTimeout, runner::close);
     return submitOnlyRound(
         runner,
@@ -257,7 +341,7 @@ final class SimulatedCluster {
     for (long nanos = 0; nanos < duration.toNanos(); ) {
       simulation.scheduleTask(
           Duration.ofNanos(nanos),
-          () -> queries.add(submitQuery(users.apply(queries.size()), 100, fragment)));
+          () -> queries.add(queueQuery(users.apply(queries.size()), 100, fragment, timeout)));
       nanos += (long) (simulation.getRandom().nextExponential() * 1e9 / queriesPerSecond);
     }
     return queries;

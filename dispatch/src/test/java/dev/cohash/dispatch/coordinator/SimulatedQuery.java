@@ -2,6 +2,7 @@ package dev.cohash.dispatch.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** One fragment that was submitted to a {@link SimulatedCluster}. */
 final class SimulatedQuery {
@@ -78,5 +80,18 @@ final class SimulatedQuery {
     }
     assertThat(classified.cardinality()).as("classified partitions").isEqualTo(partitionCount);
     assertThat(classificationCount).as("classifications").isEqualTo(partitionCount);
+  }
+
+  @Override
+  public String toString() {
+    return "%d ms + %d ms: %s"
+        .formatted(
+            startNanos / 1_000_000,
+            getLatency().toMillis(),
+            future.state() == Future.State.SUCCESS
+                ? getIncludedShare(1)
+                    + " partitions, missing "
+                    + Maps.transformValues(getResult().missingPartitions(), BitSet::cardinality)
+                : future.state());
   }
 }

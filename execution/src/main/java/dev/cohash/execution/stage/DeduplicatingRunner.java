@@ -1,20 +1,15 @@
 package dev.cohash.execution.stage;
 
 import dev.cohash.common.plan.Fragment;
-import dev.cohash.common.plan.PlanNode;
-import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.HeldRows;
-import dev.cohash.common.vector.Batch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Gives the equal fragments of one query one result, so that a subplan which the query repeats is
@@ -25,12 +20,7 @@ final class DeduplicatingRunner implements FragmentRunner {
   private static final double DEADLINE_TOLERANCE = 0.05;
 
   private record Run(
-      List<PlanNode> plans,
-      List<Batch> inputs,
-      List<Integer> rangeKeyIndexes,
-      boolean isPilot,
-      long deadlineNanos,
-      CompletableFuture<FragmentResult> result) {}
+      FragmentSignature signature, long deadlineNanos, CompletableFuture<FragmentResult> result) {}
 
   private final FragmentRunner delegate;
   private final List<Run> runs = new ArrayList<>();
@@ -46,18 +36,8 @@ final class DeduplicatingRunner implements FragmentRunner {
 
   @Override
   public CompletableFuture<FragmentResult> runFragment(Fragment fragment, long deadlineNanos) {
-    List<PlanNode> plans =
-        Stream.concat(Stream.of(fragment.plan()), Stream.ofNullable(fragment.mergePlan()))
-            .map(Plans::renumberVariables)
-            .toList();
     Run request =
-        new Run(
-            plans,
-            fragment.inputs(),
-            fragment.rangeKeyIndexes(),
-            fragment.isPilot(),
-            deadlineNanos,
-            new CompletableFuture<>());
+        new Run(new FragmentSignature(fragment), deadlineNanos, new CompletableFuture<>());
     Run run = registerRun(request);
     @SuppressWarnings("ReferenceEquality") // An equal request may have been registered earlier.
     boolean isFirst = run == request;
@@ -89,22 +69,12 @@ final class DeduplicatingRunner implements FragmentRunner {
   /** Returns the earlier run that equals {@code request}, or else adds and returns that. */
   private synchronized Run registerRun(Run request) {
     for (Run run : runs) {
-      if (run.plans().equals(request.plans())
-          && run.rangeKeyIndexes().equals(request.rangeKeyIndexes())
-          && run.isPilot() == request.isPilot()
-          && haveEqualRows(run.inputs(), request.inputs())) {
+      if (run.signature().isEquivalentTo(request.signature())) {
         return run;
       }
     }
     runs.add(request);
     return request;
-  }
-
-  private static boolean haveEqualRows(List<Batch> first, List<Batch> second) {
-    return first.size() == second.size()
-        && IntStream.range(0, first.size())
-            .allMatch(
-                index -> Arrays.equals(first.get(index).toBytes(), second.get(index).toBytes()));
   }
 
   private static FragmentResult clearCounters(FragmentResult result) {

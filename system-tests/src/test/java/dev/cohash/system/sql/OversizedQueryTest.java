@@ -24,6 +24,9 @@ final class OversizedQueryTest {
   private static final String OVERSIZED_BROADCAST =
       "SELECT count(*) FROM facts WHERE id IN (SELECT id * 1000003 + step FROM facts, steps)";
 
+  private static final String OVERSIZED_GROUPING =
+      "SELECT id * 1000003 + step, count(*) FROM facts, steps GROUP BY 1";
+
   private static ProcessCluster cluster;
   private static Connection connection;
 
@@ -51,7 +54,7 @@ final class OversizedQueryTest {
   @ValueSource(
       strings = {
         "SELECT id, step FROM facts, steps",
-        "SELECT id * 1000003 + step, count(*) FROM facts, steps GROUP BY 1",
+        "SET LOCAL cohash.answer_mode = exact; " + OVERSIZED_GROUPING,
         "SELECT count(DISTINCT id || '-' || step) FROM facts, steps",
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY ARRAY[id, step]) FROM facts, steps",
         "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY step) r FROM facts, steps) t",
@@ -83,6 +86,14 @@ final class OversizedQueryTest {
       assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("54000");
     }
 
+    assertClusterAvailable();
+  }
+
+  @Test
+  void oversizedGroupingIsAnsweredFromASampleOfItsGroups() throws IOException, SQLException {
+    assertThat(Sql.queryRows(connection, OVERSIZED_GROUPING).getFirst())
+        .containsEntry("_answer", "approximate")
+        .containsEntry("_groups_possibly_missing", "t");
     assertClusterAvailable();
   }
 

@@ -1,4 +1,4 @@
-package dev.cohash.dispatch.coordinator;
+package dev.cohash.dispatch.wave;
 
 import dev.cohash.common.query.QueryBudget;
 
@@ -7,4 +7,4 @@ import dev.cohash.common.query.QueryBudget;
  *
  * @param maxFraction the requested share of all partitions, up to 1
  */
-record Demand(String user, double maxFraction, boolean requiresExact, QueryBudget budget) {}
+public record Demand(String user, double maxFraction, boolean requiresExact, QueryBudget budget) {}

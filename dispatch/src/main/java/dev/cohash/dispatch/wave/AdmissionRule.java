@@ -1,0 +1,56 @@
+package dev.cohash.dispatch.wave;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Refuses a query only if arrivals exceed the guaranteed rate and burst, and more queries wait for
+ * an answer than got one in the last third of its timeout. It counts real answers, because any
+ * estimate of the capacity is misled by some fault. Confined to the scheduler's event loop.
+ */
+final class AdmissionRule {
+  static final int GUARANTEED_BURST_COUNT = 1_200;
+  static final int GUARANTEED_RATE_PER_CORE = 10;
+
+  /** Admits a role with few queries, even if the backlog of another gets no answers. */
+  private static final int MIN_WAITING_LIMIT = 12;
+
+  private static final int MAX_RECORDED_ANSWER_COUNT = 4_096;
+
+  private final double tokensPerNano;
+  private final Deque<Long> answerTimesNanos = new ArrayDeque<>();
+  private double tokenCount = GUARANTEED_BURST_COUNT;
+  private long refillNanos;
+
+  AdmissionRule(int coreCount, long nowNanos) {
+    tokensPerNano = GUARANTEED_RATE_PER_CORE * coreCount / 1e9;
+    refillNanos = nowNanos;
+  }
+
+  /** Records that a query has got its first answer. */
+  void recordAnswer(long nowNanos) {
+    answerTimesNanos.addFirst(nowNanos);
+    if (answerTimesNanos.size() > MAX_RECORDED_ANSWER_COUNT) {
+      answerTimesNanos.removeLast();
+    }
+  }
+
+  /** {@code waiting} counts the queries of which no wave has started. */
+  boolean tryAdmitQuery(Demand demand, RoleLoads waiting, long nowNanos) {
+    double netTokenCount = (nowNanos - refillNanos) * tokensPerNano - 1;
+    refillNanos = nowNanos;
+    boolean fitsBacklog =
+        waiting.hasCapacity(demand.user(), 1, MIN_WAITING_LIMIT)
+            || waiting.hasCapacity(
+                demand.user(), 1, countAnswers(nowNanos - demand.budget().getTimeoutNanos() / 3));
+    // A high rate that is being answered does not use up the tokens of a later burst.
+    double remainingCount = tokenCount + (fitsBacklog ? Math.max(0, netTokenCount) : netTokenCount);
+    tokenCount = Math.clamp(remainingCount, 0, GUARANTEED_BURST_COUNT);
+    return remainingCount >= 0;
+  }
+
+  private int countAnswers(long startNanos) {
+    return (int)
+        answerTimesNanos.stream().takeWhile(timeNanos -> timeNanos - startNanos >= 0).count();
+  }
+}

@@ -1,0 +1,367 @@
+package dev.cohash.dispatch.wave;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.QueryBudget;
+import dev.cohash.rpc.EventLoop;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one query: which of its waves are due, and which answer it returns when.
+ * Confined to the scheduler's event loop, except for its public methods.
+ *
+ * <p>Each wave, and the group sample, goes from {@code UNSTARTED} through {@code RUNNING} to {@code
+ * ENDED}. The query ends when the last wave succeeds, when an error of that wave is the query's
+ * own, when no better answer can arrive, or at the deadline.
+ */
+public final class ScheduledQuery<T> {
+  private enum State {
+    UNSTARTED,
+    RUNNING,
+    ENDED
+  }
+
+  /** The progress of one wave. */
+  static final class Run {
+    private State state = State.UNSTARTED;
+    private long startNanos;
+    private boolean isStopped;
+    private volatile Activity activity = Activity.COORDINATOR;
+
+    /** Returns whether it occupies a resource, and started at most {@code maxAgeNanos} ago. */
+    boolean isActive(long nowNanos, long maxAgeNanos) {
+      return state == State.RUNNING
+          && activity != Activity.NONE
+          && nowNanos - startNanos <= maxAgeNanos;
+    }
+
+    boolean isOnNodes() {
+      return activity == Activity.NODES;
+    }
+  }
+
+  final Demand demand;
+  final ScanSize scanSize;
+  final Run firstWave = new Run();
+  Run lastWave = new Run();
+
+  /** The time that the first waves of all unanswered competitors would take. */
+  long backlogNanos;
+
+  private final QueryBudget budget;
+  private final WaveRunner<T> runner;
+  private final EventLoop eventLoop;
+  private final Runnable changeListener;
+  private final Consumer<WaveAnswer<?>> answerListener;
+
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+
+  private State groupSampleState = State.UNSTARTED;
+  private OptionalDouble usefulShare = OptionalDouble.empty();
+  private boolean startsWithFirstWave;
+  private double lastWaveShare;
+  private boolean keepsGroupSample;
+  private @Nullable SqlException lastWaveError;
+  private volatile @Nullable WaveAnswer<T> keptAnswer;
+
+  /**
+   * @param hasCompetitors whether other queries are open
+   * @param changeListener is called on the event loop after each change of a wave
+   * @param answerListener is called on the event loop when the query gets its first answer
+   */
+  ScheduledQuery(
+      Demand demand,
+      ScanSize scanSize,
+      WaveRunner<T> runner,
+      boolean hasCompetitors,
+      EventLoop eventLoop,
+      Runnable changeListener,
+      Consumer<WaveAnswer<?>> answerListener) {
+    this.demand = demand;
+    this.scanSize = scanSize;
+    this.runner = runner;
+    this.eventLoop = eventLoop;
+    this.changeListener = changeListener;
+    this.answerListener = answerListener;
+    budget = demand.budget();
+    // The nodes divide their cores among long scans by the useful shares.
+    startsWithFirstWave = hasCompetitors && scanSize.isScanBound() && demand.maxFraction() == 1;
+  }
+
+  /** Returns the result of the query. Completing it from outside cancels the query. */
+  public CompletableFuture<T> getResult() {
+    return result;
+  }
+
+  /** Completes the result with the best finished answer, or else with SQLSTATE 53000. */
+  public void expireQuery() {
+    finishQuery(new DeadlineExceededException());
+  }
+
+  boolean hasAnswer() {
+    return keptAnswer != null;
+  }
+
+  boolean isLastWaveUnstarted() {
+    return lastWave.state == State.UNSTARTED;
+  }
+
+  boolean isUnstarted() {
+    return firstWave.state == State.UNSTARTED && lastWave.state == State.UNSTARTED;
+  }
+
+  /** Returns whether only the last wave can give the query an answer. */
+  boolean dependsOnLastWave() {
+    return !allowsSample() || (firstWave.state == State.ENDED && !hasAnswer());
+  }
+
+  /**
+   * Returns the share of the data that a useful answer needs; {@code defaultShare} before a first
+   * wave.
+   */
+  double getUsefulShare(double defaultShare) {
+    return Math.min(usefulShare.orElse(defaultShare), demand.maxFraction());
+  }
+
+  /**
+   * Returns until when the last wave should start: before a first wave is needed, or else with time
+   * to finish, which grows with the useful share.
+   */
+  long getLastWaveCutoffNanos() {
+    long dueNanos = budget.getFirstWaveDueNanos();
+    return firstWave.state == State.UNSTARTED
+        ? dueNanos - backlogNanos
+        : dueNanos + (long) ((1 - getUsefulShare(1)) * (budget.getHalfTimeNanos() - dueNanos));
+  }
+
+  double getLastWaveShare() {
+    return lastWaveShare;
+  }
+
+  /** Makes the first wave due at once. Returns false if it has already started. */
+  boolean requestFirstWave() {
+    startsWithFirstWave = true;
+    return firstWave.state == State.UNSTARTED;
+  }
+
+  boolean isFirstWaveDue(long nowNanos) {
+    return allowsSample()
+        && firstWave.state == State.UNSTARTED
+        && !hasAnswer()
+        && !isLastWaveSmallest()
+        && (startsWithFirstWave
+            || lastWaveError != null
+            || nowNanos - budget.startNanos() >= getFirstWaveDelayNanos());
+  }
+
+  /** A running last wave may be about to be exact, but its broadcast may also congest the nodes. */
+  private long getFirstWaveDelayNanos() {
+    long delayNanos = budget.getFirstWaveDueNanos() - budget.startNanos() - backlogNanos;
+    if (lastWave.state == State.UNSTARTED) {
+      return delayNanos;
+    }
+    return runner.getPhase() == ExecutionPhase.BROADCASTING ? delayNanos / 2 : 2 * delayNanos;
+  }
+
+  /** Returns whether a first wave would only repeat the work that the nodes are doing. */
+  private boolean isLastWaveSmallest() {
+    return lastWave.isOnNodes()
+        && lastWaveShare <= scanSize.getFirstWaveFraction()
+        && !scanSize.isScanBound();
+  }
+
+  /**
+   * A last wave waits for the useful share that a first wave is about to measure.
+   *
+   * @param isSaturated whether the load explains a slow first wave, which is then awaited
+   */
+  boolean isLastWaveDue(long nowNanos, boolean isSaturated) {
+    boolean awaitsFirstWave =
+        firstWave.state == State.RUNNING
+            ? isSaturated
+                || nowNanos - firstWave.startNanos < budget.getFirstWaveTimeoutNanos()
+                || nowNanos - budget.getFinalStageStartNanos() >= 0
+            : isFirstWaveDue(nowNanos);
+    return lastWave.state == State.UNSTARTED && !awaitsFirstWave;
+  }
+
+  void startFirstWave(boolean hasBacklog) {
+    startWave(
+        firstWave,
+        new Wave.First(hasBacklog || budget.isShort()),
+        // A sample may cause an error that all data does not, so only the last wave's errors count.
+        (answer, failure) -> {
+          usefulShare = OptionalDouble.of(answer == null ? 1 : answer.usefulShare());
+          if (answer != null
+              && answer.includedShare() >= demand.maxFraction()
+              && lastWave.state == State.UNSTARTED) {
+            result.complete(answer.value());
+          } else if (failure instanceof SqlException error
+              && error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+              && lastWave.state == State.UNSTARTED
+              && eventLoop.getTimeNanos() - budget.getFinalStageStartNanos() >= 0) {
+            finishQuery(error); // No time remains for a last wave.
+          }
+        });
+  }
+
+  void startLastWave(double share) {
+    lastWaveShare = share;
+    startWave(
+        lastWave,
+        new Wave.Last(share, usefulShare),
+        (_, failure) -> {
+          if (failure == null) {
+            result.complete(requireNonNull(keptAnswer).value());
+          } else if (allowsSample()
+              && failure instanceof SqlException error
+              && runner.isAvoidableBySample(error)) {
+            lastWaveError = error;
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+
+  /** Applies the transitions that need no capacity: the group sample, and the end of the query. */
+  void advanceState(long nowNanos) {
+    if (result.isDone()) {
+      return;
+    }
+    if (nowNanos - getEndNanos() >= 0) {
+      finishQuery(lastWaveError == null ? new DeadlineExceededException() : lastWaveError);
+
+    } else if (isGroupSampleDue(nowNanos)) {
+      groupSampleState = State.RUNNING;
+      observeTask(
+          runner::startGroupSample,
+          (answer, _) -> {
+            groupSampleState = State.ENDED;
+            if (answer != null && answer.isPresent()) {
+              keepsGroupSample = true;
+              replaceAnswer(answer.get());
+            }
+          });
+    } else if (lastWaveError != null
+        && groupSampleState != State.RUNNING
+        && (hasAnswer() || firstWave.state == State.ENDED)) {
+      finishQuery(lastWaveError);
+    }
+  }
+
+  /** Returns when the query ends if none of its waves does. */
+  long getEndNanos() {
+    if (!hasAnswer()) {
+      return budget.deadlineNanos();
+    }
+    return lastWave.state == State.UNSTARTED
+        ? budget.getFinalStageStartNanos()
+        : budget.getKeptAnswerDueNanos();
+  }
+
+  /** Stops the running last wave and queues it again, unless the query's answer depends on it. */
+  void preemptLastWave() {
+    if (!dependsOnLastWave()
+        && groupSampleState == State.UNSTARTED
+        && (scanSize.isScanBound() || lastWaveShare > scanSize.getFirstWaveFraction())) {
+      lastWave.isStopped = true;
+      lastWave = new Run();
+      runner.stopLastWave();
+    }
+  }
+
+  private boolean allowsSample() {
+    return !demand.requiresExact() && scanSize.partitionCount() > 0;
+  }
+
+  private boolean isGroupSampleDue(long nowNanos) {
+    if (!allowsSample()
+        || groupSampleState != State.UNSTARTED
+        || lastWave.state == State.UNSTARTED) {
+      return false;
+    }
+    QueryBudget waveBudget = new QueryBudget(lastWave.startNanos, budget.deadlineNanos());
+    return runner.getPhase() == ExecutionPhase.LARGE_FINAL_PLAN
+        ? lastWaveError != null || nowNanos - waveBudget.getHalfTimeNanos() >= 0
+        : lastWaveError == null && nowNanos - waveBudget.getFinalStageStartNanos() >= 0;
+  }
+
+  private void startWave(
+      Run run, Wave wave, BiConsumer<@Nullable WaveAnswer<T>, @Nullable Throwable> endListener) {
+    run.state = State.RUNNING;
+    run.startNanos = eventLoop.getTimeNanos();
+    Consumer<Activity> activityListener =
+        activity -> {
+          run.activity = activity;
+          if (activity == Activity.NONE) {
+            eventLoop.execute(changeListener);
+          }
+        };
+    observeTask(
+        () -> runner.startWave(wave, activityListener),
+        (answer, failure) -> {
+          if (run.isStopped) {
+            return;
+          }
+          run.state = State.ENDED;
+          if (answer != null && improvesAnswer(wave, answer)) {
+            replaceAnswer(answer);
+          }
+          endListener.accept(answer, failure);
+        });
+  }
+
+  private <R> void observeTask(
+      Supplier<CompletableFuture<R>> task,
+      BiConsumer<@Nullable R, @Nullable Throwable> endListener) {
+    var _ =
+        CompletableFuture.completedFuture(task)
+            .thenCompose(Supplier::get)
+            .whenComplete(
+                (value, failure) ->
+                    eventLoop.execute(
+                        () -> {
+                          endListener.accept(
+                              value,
+                              failure instanceof CompletionException
+                                  ? failure.getCause()
+                                  : failure);
+                          changeListener.run();
+                        }));
+  }
+
+  /**
+   * Only the amount of data decides, since a choice by the intervals would bias them. Each group of
+   * a group sample has the data of the last wave.
+   */
+  private boolean improvesAnswer(Wave wave, WaveAnswer<T> answer) {
+    WaveAnswer<T> kept = keptAnswer;
+    return keepsGroupSample
+        ? wave instanceof Wave.Last
+        : kept == null || answer.includedShare() >= kept.includedShare();
+  }
+
+  private void replaceAnswer(WaveAnswer<T> answer) {
+    if (!hasAnswer()) {
+      answerListener.accept(answer);
+    }
+    keptAnswer = answer;
+  }
+
+  private void finishQuery(SqlException errorWithoutAnswer) {
+    WaveAnswer<T> kept = keptAnswer;
+    if (kept == null) {
+      result.completeExceptionally(errorWithoutAnswer);
+    } else {
+      result.complete(kept.value());
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.cohash.dispatch.wave;
+
+import dev.cohash.common.error.SqlException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Computes the answers of one query. The scheduler calls it on its event loop, so no method may
+ * block. Its owner stops all its work once the query has a result.
+ */
+public interface WaveRunner<T> {
+  /**
+   * Starts {@code wave}; called once for each kind, or again after {@link #stopLastWave}.
+   *
+   * @param activityListener receives each change of the wave's activity, on any thread
+   */
+  CompletableFuture<WaveAnswer<T>> startWave(Wave wave, Consumer<Activity> activityListener);
+
+  /**
+   * Starts to answer from a sample of the groups that the last wave gathers. The result is empty if
+   * they are few.
+   */
+  CompletableFuture<Optional<WaveAnswer<T>>> startGroupSample();
+
+  /** Returns the phase of the last wave, which has started. */
+  ExecutionPhase getPhase();
+
+  /** Returns whether a smaller answer may be returned although the last wave has {@code error}. */
+  boolean isAvoidableBySample(SqlException error);
+
+  /** Stops the last wave, whose result is then ignored. */
+  void stopLastWave();
+}

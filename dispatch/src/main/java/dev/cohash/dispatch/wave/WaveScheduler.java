@@ -1,0 +1,340 @@
+package dev.cohash.dispatch.wave;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queue of a coordinator's queries. It bounds the waves that run at a time, so their rate
+ * follows the capacity without an estimate of it. First waves precede last waves, and the last
+ * waves that need the least data for a useful answer precede the others. The public methods are
+ * thread-safe; all state is confined to the event loop. See docs/dispatch.md.
+ */
+public final class WaveScheduler {
+  /** The active last waves read at most this many times all data. */
+  private static final int WINDOW_SIZE = 12;
+
+  /** Waiting first waves that stop last waves. It exceeds the count at which those start. */
+  private static final int PREEMPTION_BACKLOG_COUNT = 3 * WINDOW_SIZE;
+
+  /** However small its sample, a wave has the fixed cost of this share of the data. */
+  private static final double MIN_WAVE_LOAD = 0.25;
+
+  /** A larger sample saves less than its intervals cost. */
+  private static final double MAX_SAMPLE_SHARE = 0.5;
+
+  /** More runnable threads would starve the event loop, which then takes busy nodes for down. */
+  private static final int FIRST_WAVES_PER_CORE = 4;
+
+  /** Twice the expected core time of a first wave. It only decides how early a backlog starts. */
+  private static final long FIRST_WAVE_CORE_NANOS = Duration.ofMillis(40).toNanos();
+
+  /** Older waves no longer count as active, so that slow ones cannot block the queue. */
+  private static final long MAX_FIRST_WAVE_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long MAX_LAST_WAVE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long OVERLOAD_EXPIRY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final double SMOOTHING_FACTOR = 1.0 / 16;
+
+  private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A pass visits every query, so a long queue handles several events in one pass. */
+  private static final long PASS_DELAY_NANOS_PER_QUERY = 4_000;
+
+  private final EventLoop eventLoop;
+  private final int coreCount;
+  private final AdmissionRule admission;
+  private final List<ScheduledQuery<?>> queries = new ArrayList<>();
+
+  private EventLoop.@Nullable Timer passTimer;
+  private long passNanos;
+
+  /** When the open queries last exceeded the window. */
+  private long overloadNanos;
+
+  /**
+   * A moving average over the estimates of the current overload, for the queries that have none
+   * yet.
+   */
+  private double meanUsefulShare = 1;
+
+  private volatile int openCount;
+  private volatile boolean isCongested;
+  private volatile boolean isSaturated;
+
+  /** {@code coreCount} is that of the coordinator. */
+  public WaveScheduler(EventLoop eventLoop, int coreCount) {
+    this.eventLoop = eventLoop;
+    this.coreCount = coreCount;
+    overloadNanos = eventLoop.getTimeNanos();
+    admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
+  }
+
+  /** Queues a query. Its result is complete by the deadline of {@code demand}. */
+  public <T> ScheduledQuery<T> submitQuery(Demand demand, ScanSize scanSize, WaveRunner<T> runner) {
+    Consumer<WaveAnswer<?>> answerListener =
+        scanSize.partitionCount() == 0 ? _ -> {} : this::recordAnswer;
+    ScheduledQuery<T> query =
+        new ScheduledQuery<>(
+            demand, scanSize, runner, openCount > 0, eventLoop, this::requestPass, answerListener);
+    eventLoop.execute(() -> addQuery(query));
+    return query;
+  }
+
+  /** Returns whether first waves wait for each other, so that the load explains a late round. */
+  public boolean isCongested() {
+    return isCongested;
+  }
+
+  /**
+   * Returns whether so many queries without an answer are on the nodes that further work would only
+   * delay all.
+   */
+  public boolean isSaturated() {
+    return isSaturated;
+  }
+
+  private void addQuery(ScheduledQuery<?> query) {
+    if (query.scanSize.partitionCount() == 0) {
+      query.startLastWave(0);
+    } else if (!admission.tryAdmitQuery(
+        query.demand, sumLoads(other -> other.isUnstarted() ? 1 : 0), eventLoop.getTimeNanos())) {
+      query
+          .getResult()
+          .completeExceptionally(
+              new SqlException(
+                  SqlState.INSUFFICIENT_RESOURCES,
+                  "the coordinator receives over %d queries a second, and cannot start this one before its deadline"
+                      .formatted(AdmissionRule.GUARANTEED_RATE_PER_CORE * coreCount),
+                  "Retry later, connect to another coordinator, or increase cohash.deadline."));
+      return;
+    }
+    queries.add(query);
+    openCount = queries.size();
+    requestPass();
+  }
+
+  private void recordAnswer(WaveAnswer<?> answer) {
+    admission.recordAnswer(eventLoop.getTimeNanos());
+    if (answer.includedShare() < 1) {
+      meanUsefulShare += SMOOTHING_FACTOR * (answer.usefulShare() - meanUsefulShare);
+    }
+  }
+
+  private void requestPass() {
+    schedulePass(queries.size() <= WINDOW_SIZE ? 0 : queries.size() * PASS_DELAY_NANOS_PER_QUERY);
+  }
+
+  private void schedulePass(long delayNanos) {
+    long timeNanos = eventLoop.getTimeNanos() + delayNanos;
+    if (passTimer != null) {
+      if (timeNanos - passNanos >= 0) {
+        return;
+      }
+      passTimer.cancelTimer();
+    }
+    passNanos = timeNanos;
+    passTimer = eventLoop.scheduleTask(Duration.ofNanos(delayNanos), this::runPass);
+  }
+
+  private void runPass() {
+    passTimer = null;
+    long nowNanos = eventLoop.getTimeNanos();
+    queries.forEach(query -> query.advanceState(nowNanos));
+    queries.removeIf(query -> query.getResult().isDone());
+    openCount = queries.size();
+    if (nowNanos - overloadNanos > OVERLOAD_EXPIRY_NANOS) {
+      meanUsefulShare = 1; // The next burst may be light enough to be exact.
+    }
+    if (openCount > WINDOW_SIZE) {
+      overloadNanos = nowNanos;
+    }
+
+    RoleLoads unanswered =
+        sumLoads(query -> query.hasAnswer() || query.dependsOnLastWave() ? 0 : 1);
+    for (ScheduledQuery<?> query : queries) {
+      query.backlogNanos =
+          (long)
+              (unanswered.getCompetingLoad(query.demand.user())
+                  * FIRST_WAVE_CORE_NANOS
+                  / coreCount);
+    }
+    startFirstWaves(nowNanos);
+    startLastWaves(nowNanos);
+
+    queries.stream()
+        .mapToLong(query -> Math.min(TICK_NANOS, query.getEndNanos() - nowNanos))
+        .min()
+        .ifPresent(this::schedulePass);
+  }
+
+  private void startFirstWaves(long nowNanos) {
+    List<ScheduledQuery<?>> due =
+        queries.stream()
+            .filter(query -> query.isFirstWaveDue(nowNanos))
+            .sorted(
+                orderByCutoff(nowNanos, query -> query.demand.budget().getFinalStageStartNanos()))
+            .toList();
+    RoleLoads loads =
+        sumLoads(query -> query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS) ? 1 : 0);
+    RoleLoads waiting = new RoleLoads();
+    boolean hasWaitingWave = false;
+    for (ScheduledQuery<?> query : due) {
+      if (loads.hasCapacity(query.demand.user(), 1, FIRST_WAVES_PER_CORE * coreCount)) {
+        loads.addLoad(query.demand.user(), 1);
+        query.startFirstWave(queries.size() > 2 * WINDOW_SIZE);
+      } else {
+        hasWaitingWave = true;
+        waiting.addLoad(query.demand.user(), 1);
+      }
+    }
+    for (ScheduledQuery<?> query : queries) {
+      if (query.lastWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS)
+          && !waiting.hasCapacity(query.demand.user(), 1, PREEMPTION_BACKLOG_COUNT)) {
+        query.preemptLastWave();
+      }
+    }
+    isCongested = hasWaitingWave;
+    isSaturated =
+        queries.stream()
+                .filter(
+                    query ->
+                        !query.hasAnswer()
+                            && (query.firstWave.isOnNodes() || query.lastWave.isOnNodes()))
+                .count()
+            > WINDOW_SIZE;
+  }
+
+  private void startLastWaves(long nowNanos) {
+    Map<Boolean, List<ScheduledQuery<?>>> due =
+        queries.stream()
+            .filter(query -> query.isLastWaveDue(nowNanos, isSaturated))
+            .collect(Collectors.partitioningBy(ScheduledQuery::dependsOnLastWave));
+    startRequiredWaves(requireNonNull(due.get(true)), nowNanos);
+    startOptionalWaves(requireNonNull(due.get(false)), nowNanos);
+  }
+
+  /**
+   * Starts last waves without which their queries fail. They cannot shrink, so they have a window
+   * of their own, in which long scans also wait for each other instead of exhausting the memory.
+   */
+  private void startRequiredWaves(List<ScheduledQuery<?>> due, long nowNanos) {
+    Map<Long, RoleLoads> loadsByTimeoutSeconds = new HashMap<>();
+    for (ScheduledQuery<?> query :
+        ImmutableList.sortedCopyOf(
+            orderByCutoff(nowNanos, other -> other.demand.budget().getHalfTimeNanos()), due)) {
+      RoleLoads loads =
+          loadsByTimeoutSeconds.computeIfAbsent(
+              TimeUnit.NANOSECONDS.toSeconds(query.demand.budget().getTimeoutNanos()),
+              seconds -> sumRequiredLoads(nowNanos, TimeUnit.SECONDS.toNanos(seconds + 1)));
+      if (loads.hasCapacity(query.demand.user(), 1, WINDOW_SIZE)) {
+        query.startLastWave(query.demand.maxFraction());
+        loadsByTimeoutSeconds.clear();
+      }
+    }
+  }
+
+  /** The nodes let a new wave overtake those that are older than its {@code timeoutNanos}. */
+  private RoleLoads sumRequiredLoads(long nowNanos, long timeoutNanos) {
+    return sumLoads(
+        query ->
+            query.dependsOnLastWave()
+                ? getLastWaveLoad(
+                    query,
+                    nowNanos,
+                    query.lastWave.isOnNodes()
+                        ? timeoutNanos
+                        : Math.min(timeoutNanos, MAX_LAST_WAVE_AGE_NANOS))
+                : 0);
+  }
+
+  /** Starts last waves in the part of the window that due and active first waves leave. */
+  private void startOptionalWaves(List<ScheduledQuery<?>> due, long nowNanos) {
+    if (due.isEmpty()) {
+      return;
+    }
+    RoleLoads loads =
+        sumLoads(
+            query ->
+                (query.dependsOnLastWave()
+                        ? 0
+                        : getLastWaveLoad(query, nowNanos, MAX_LAST_WAVE_AGE_NANOS))
+                    + (query.isFirstWaveDue(nowNanos) ? 1 : 0)
+                    + (query.firstWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS)
+                        ? MIN_WAVE_LOAD
+                        : 0));
+    RoleLoads competitors =
+        sumLoads(
+            query ->
+                query.isLastWaveUnstarted()
+                        || getLastWaveLoad(query, nowNanos, MAX_LAST_WAVE_AGE_NANOS) > 0
+                    ? 1
+                    : 0);
+    Comparator<ScheduledQuery<?>> order =
+        Comparator.<ScheduledQuery<?>>comparingDouble(
+                query -> query.getUsefulShare(meanUsefulShare))
+            .thenComparing(orderByCutoff(nowNanos, ScheduledQuery::getLastWaveCutoffNanos));
+    for (ScheduledQuery<?> query : ImmutableList.sortedCopyOf(order, due)) {
+      String user = query.demand.user();
+      double fairShare = WINDOW_SIZE / competitors.getCompetingLoad(user);
+      double neededShare =
+          Math.max(query.getUsefulShare(meanUsefulShare), query.scanSize.getMinLastWaveShare());
+      double sampleShare = Math.max(neededShare, fairShare);
+      double share =
+          Math.min(sampleShare > MAX_SAMPLE_SHARE ? 1 : sampleShare, query.demand.maxFraction());
+      // The fair shares add up to one window, which the larger waves must not take from them.
+      int maxLoad = neededShare <= fairShare ? 2 * WINDOW_SIZE : WINDOW_SIZE;
+      if (share < query.demand.maxFraction() && query.requestFirstWave()) {
+        requestPass();
+      } else if (loads.hasCapacity(user, MIN_WAVE_LOAD, maxLoad)) {
+        loads.addLoad(user, Math.max(MIN_WAVE_LOAD, share));
+        query.startLastWave(share);
+      }
+    }
+  }
+
+  private static double getLastWaveLoad(ScheduledQuery<?> query, long nowNanos, long maxAgeNanos) {
+    return query.getLastWaveShare() > 0 && query.lastWave.isActive(nowNanos, maxAgeNanos)
+        ? Math.max(MIN_WAVE_LOAD, query.getLastWaveShare())
+        : 0;
+  }
+
+  /**
+   * Orders by the earliest cutoff. Queries past theirs follow, the latest first, since under a
+   * lasting overload the oldest would each start too late to finish.
+   */
+  private static Comparator<ScheduledQuery<?>> orderByCutoff(
+      long nowNanos, ToLongFunction<ScheduledQuery<?>> cutoffNanos) {
+    return Comparator.<ScheduledQuery<?>, Boolean>comparing(
+            query -> nowNanos - cutoffNanos.applyAsLong(query) > 0)
+        .thenComparingLong(query -> Math.abs(nowNanos - cutoffNanos.applyAsLong(query)));
+  }
+
+  private RoleLoads sumLoads(ToDoubleFunction<ScheduledQuery<?>> loadFunction) {
+    RoleLoads loads = new RoleLoads();
+    for (ScheduledQuery<?> query : queries) {
+      double load = loadFunction.applyAsDouble(query);
+      if (load > 0) {
+        loads.addLoad(query.demand.user(), load);
+      }
+    }
+    return loads;
+  }
+}

@@ -1,0 +1,192 @@
+package dev.cohash.dispatch.wave;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.QueryBudget;
+import dev.cohash.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Competing queries on a coordinator of 8 cores. */
+class WaveSchedulerTest {
+  private final Simulation clock = new Simulation(1);
+  private final WaveScheduler scheduler = new WaveScheduler(clock, 8);
+  private ScanSize scanSize = new ScanSize(4_000, 1_000);
+  private Duration timeout = ofSeconds(3);
+  private boolean requiresExact;
+
+  @Test
+  void burstOfLightQueriesAfterAnOverloadComputesNoEstimate() {
+    submitQueries("analyst", 300).forEach(query -> query.finishFirstWave(0));
+    clock.runFor(timeout.plusSeconds(2));
+
+    List<FakeQuery> burst = submitQueries("analyst", 60);
+    for (int step = 0; step < 5; step++) {
+      selectStarted(burst).forEach(query -> query.finishLastWave(1));
+      clock.runFor(ofMillis(100));
+    }
+    assertThat(burst)
+        .allMatch(query -> query.result.isDone() && query.firstWave == null)
+        .allMatch(query -> requireNonNull(query.lastWave).share() == 1);
+  }
+
+  @Test
+  void largeBurstRunsAllFirstWavesAndThenTheCheapestUsefulAnswers() {
+    List<FakeQuery> burst = submitQueries("analyst", 300);
+    assertThat(burst)
+        .filteredOn(query -> query.firstWave != null)
+        .hasSize(32)
+        .allMatch(query -> requireNonNull(query.firstWave).isUrgent());
+    assertThat(selectStarted(burst)).isEmpty();
+
+    burst.subList(0, 100).forEach(query -> query.finishFirstWave(1));
+    burst.subList(100, 300).forEach(query -> query.finishFirstWave(0.25));
+    clock.runFor(ofMillis(100));
+    assertThat(selectStarted(burst))
+        .hasSize(48)
+        .allMatch(query -> requireNonNull(query.lastWave).share() == 0.25);
+
+    clock.runFor(ofMillis(2_850));
+    assertThat(burst).allMatch(query -> query.result.resultNow().equals("first"));
+  }
+
+  @Test
+  void largeBurstStopsTheLastWavesOfItsFirstQueries() {
+    List<FakeQuery> first = submitQueries("analyst", 12);
+    assertThat(selectStarted(first)).hasSize(12);
+    submitQueries("analyst", 400);
+    clock.runFor(ofMillis(20));
+    first.forEach(query -> query.failLastWave(SqlState.QUERY_CANCELED));
+    clock.runFor(ofMillis(20));
+    assertThat(first).allMatch(query -> query.lastWave == null && !query.result.isDone());
+  }
+
+  @Test
+  void burstOfOneRoleDelaysNoOther() {
+    submitQueries("dashboards", 2_000);
+    assertThat(submitQueries("analyst", 1).getFirst().lastWave)
+        .isEqualTo(new Wave.Last(1, OptionalDouble.empty()));
+  }
+
+  @Test
+  void exactQueryStartsDespiteABurstAndIsNeverSampled() {
+    submitQueries("analyst", 300);
+    requiresExact = true;
+    FakeQuery query = submitQueries("analyst", 1).getFirst();
+    assertThat(query.lastWave).isEqualTo(new Wave.Last(1, OptionalDouble.empty()));
+    clock.runFor(timeout);
+    assertThat(query.firstWave).isNull();
+    assertThat(query.hasGroupSample).isFalse();
+  }
+
+  @Test
+  void longExactScansWaitForEachOtherButDelayNoShortQuery() {
+    requiresExact = true;
+    timeout = ofSeconds(60);
+    List<FakeQuery> scans = submitQueries("analyst", 30);
+    scans.forEach(query -> query.activityListener.accept(Activity.NODES));
+    timeout = ofSeconds(3);
+    requiresExact = false;
+    assertThat(submitQueries("analyst", 1).getFirst().lastWave)
+        .isEqualTo(new Wave.Last(1, OptionalDouble.empty()));
+
+    clock.runFor(ofSeconds(10));
+    assertThat(selectStarted(scans)).hasSize(12);
+    requiresExact = true;
+    assertThat(selectStarted(submitQueries("analyst", 1))).hasSize(1);
+  }
+
+  @Test
+  void oldWavesDelayNoQuery() {
+    timeout = ofSeconds(60);
+    submitQueries("analyst", 12);
+    clock.runFor(ofSeconds(3));
+    assertThat(selectStarted(submitQueries("analyst", 20))).hasSize(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 24", "300, 64"})
+  void wavesThatWaitForSilentNodesDelayNoOther(int queryCount, int expectedStartCount) {
+    List<FakeQuery> queries = submitQueries("analyst", queryCount);
+    queries.forEach(query -> query.activityListener.accept(Activity.NONE));
+    clock.runFor(ofMillis(5));
+    assertThat(queries)
+        .filteredOn(query -> query.firstWave != null || query.lastWave != null)
+        .hasSize(expectedStartCount);
+  }
+
+  @Test
+  void queryWithoutPartitionsNeverWaits() {
+    submitQueries("analyst", 2_000);
+    scanSize = new ScanSize(0, 0);
+    assertThat(selectStarted(submitQueries("analyst", 100))).hasSize(100);
+  }
+
+  @Test
+  void longScanBesideAnotherQueryFirstMeasuresItsUsefulShare() {
+    scanSize = new ScanSize(8, 125_000_000);
+    assertThat(submitQueries("analyst", 1).getFirst().firstWave).isNull();
+    List<FakeQuery> queries = submitQueries("analyst", 3);
+    assertThat(selectStarted(queries)).isEmpty();
+
+    queries.get(0).finishFirstWave(0.2);
+    queries
+        .get(1)
+        .firstAnswer
+        .completeExceptionally(new SqlException(SqlState.DIVISION_BY_ZERO, "only in the sample"));
+    clock.runFor(ofMillis(400));
+    assertThat(queries)
+        .map(query -> query.lastWave)
+        .containsExactly(
+            new Wave.Last(1, OptionalDouble.of(0.2)),
+            new Wave.Last(1, OptionalDouble.of(1)),
+            new Wave.Last(1, OptionalDouble.empty()));
+  }
+
+  @Test
+  void refusesAtOnceAndOnlyPastTheGuaranteedBurst() {
+    assertThat(submitQueries("analyst", AdmissionRule.GUARANTEED_BURST_COUNT))
+        .noneMatch(query -> query.result.isDone());
+    assertThat(submitQueries("analyst", 20).getLast().result.exceptionNow())
+        .hasMessageContaining("over 80 queries a second");
+  }
+
+  @Test
+  void answeredSurgeLeavesTheWholeBurst() {
+    for (int step = 0; step < 300; step++) {
+      submitQueries("analyst", 10).forEach(query -> query.finishLastWave(1));
+    }
+    clock.runFor(ofSeconds(1));
+    assertThat(submitQueries("analyst", AdmissionRule.GUARANTEED_BURST_COUNT))
+        .noneMatch(query -> query.result.isDone());
+  }
+
+  private static List<FakeQuery> selectStarted(List<FakeQuery> queries) {
+    return queries.stream().filter(query -> query.lastWave != null).toList();
+  }
+
+  private List<FakeQuery> submitQueries(String user, int queryCount) {
+    Demand demand =
+        new Demand(
+            user,
+            1,
+            requiresExact,
+            new QueryBudget(clock.getTimeNanos(), clock.getTimeNanos() + timeout.toNanos()));
+    List<FakeQuery> queries =
+        Stream.generate(() -> new FakeQuery(scheduler, demand, scanSize))
+            .limit(queryCount)
+            .toList();
+    clock.runFor(ofMillis(10));
+    return queries;
+  }
+}

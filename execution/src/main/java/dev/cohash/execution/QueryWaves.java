@@ -1,0 +1,195 @@
+package dev.cohash.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.QueryFutures;
+import dev.cohash.common.query.QueryThreads;
+import dev.cohash.dispatch.coordinator.DispatchedQuery;
+import dev.cohash.dispatch.coordinator.QueryDispatcher;
+import dev.cohash.dispatch.coordinator.SamplePrefix;
+import dev.cohash.dispatch.wave.Activity;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.ExecutionPhase;
+import dev.cohash.dispatch.wave.ScanSize;
+import dev.cohash.dispatch.wave.ScheduledQuery;
+import dev.cohash.dispatch.wave.Wave;
+import dev.cohash.dispatch.wave.WaveAnswer;
+import dev.cohash.dispatch.wave.WaveRunner;
+import dev.cohash.engine.GroupSampler;
+import dev.cohash.estimation.Answer;
+import dev.cohash.estimation.AnswerLabel;
+import dev.cohash.execution.stage.SizeErrors;
+import dev.cohash.rpc.cluster.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the waves of one query when the scheduler starts them, each on its own thread.
+ * Thread-safe.
+ */
+public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
+  /** Prepares the execution of one wave. */
+  public interface ExecutorFactory {
+    /** {@code maxMissingGroups} can only lower the session's limit. */
+    QueryExecutor createExecutor(DispatchedQuery rounds, int maxMissingGroups);
+  }
+
+  /** The median relative half-width up to which an answer is useful. */
+  private static final double USEFUL_ERROR = 0.05;
+
+  /** An urgent first wave has fewer groups to bound and fewer rows to send. */
+  private static final long URGENT_SAMPLE_BYTES = GroupSampler.DEFAULT_BYTE_COUNT / 16;
+
+  private static final int URGENT_MISSING_GROUP_COUNT = 1;
+
+  private record Execution(DispatchedQuery rounds, QueryExecutor executor) {
+    <T> CompletableFuture<T> startTask(Function<QueryExecutor, T> task) {
+      return QueryThreads.startTask(() -> rounds.runComputation(() -> task.apply(executor)));
+    }
+  }
+
+  private final QueryDispatcher dispatcher;
+  private final ClusterState state;
+  private final Demand demand;
+  private final ScanSize scanSize;
+  private final ExecutorFactory executorFactory;
+  private final SamplePrefix prefix = new SamplePrefix();
+  private final List<DispatchedQuery> openRounds = new ArrayList<>();
+  private final CompletableFuture<SqlException> cancellation = new CompletableFuture<>();
+  private volatile @Nullable Execution lastWave;
+
+  /** {@code readsPartitions} is false for a query over only replicated tables or constants. */
+  public QueryWaves(
+      QueryDispatcher dispatcher,
+      ClusterState state,
+      Demand demand,
+      boolean readsPartitions,
+      ExecutorFactory executorFactory) {
+    this.dispatcher = dispatcher;
+    this.state = state;
+    this.demand = demand;
+    this.executorFactory = executorFactory;
+    scanSize =
+        readsPartitions
+            ? new ScanSize(
+                state.catalog().partitionCount(),
+                state.manifest().getEntry(0).statistics().countRows())
+            : new ScanSize(0, 0);
+  }
+
+  /** Queues the query, and blocks until its best answer is due. Called once. */
+  public Answer awaitAnswer() {
+    ScheduledQuery<Answer> query = dispatcher.getScheduler().submitQuery(demand, scanSize, this);
+    var _ = cancellation.thenAccept(query.getResult()::completeExceptionally);
+    try {
+      Uninterruptibles.getUninterruptibly(
+          query.getResult(),
+          demand.budget().deadlineNanos() - System.nanoTime(),
+          TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      query.expireQuery(); // The scheduler's thread has not had a core in time.
+    } catch (ExecutionException _) {
+      // awaitResult throws the cause.
+    }
+    return QueryFutures.awaitResult(query.getResult());
+  }
+
+  @Override
+  public synchronized CompletableFuture<WaveAnswer<Answer>> startWave(
+      Wave wave, Consumer<Activity> activityListener) {
+    if (cancellation.isDone()) {
+      return CompletableFuture.failedFuture(cancellation.join());
+    }
+    DispatchedQuery rounds =
+        dispatcher.openWave(state, demand, scanSize, wave, prefix, activityListener);
+    openRounds.add(rounds);
+    boolean isUrgent = wave instanceof Wave.First first && first.isUrgent();
+    Execution execution =
+        new Execution(
+            rounds,
+            executorFactory.createExecutor(
+                rounds, isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE));
+    if (wave instanceof Wave.First) {
+      long maxSampleBytes = isUrgent ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
+      return execution.startTask(
+          executor -> assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, isUrgent)));
+    }
+    lastWave = execution;
+    return execution
+        .startTask(executor -> assessAnswer(executor.computeAnswer()))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && (getPhase() != ExecutionPhase.LARGE_FINAL_PLAN
+                      || (failure.getCause() instanceof SqlException error
+                          && SizeErrors.isSizeError(error)))) {
+                rounds.close(); // The first wave may need its memory.
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Optional<WaveAnswer<Answer>>> startGroupSample() {
+    return requireNonNull(lastWave)
+        .startTask(
+            executor ->
+                executor.hasPercentile()
+                    ? Optional.empty()
+                    : executor
+                        .computeFallback(GroupSampler.DEFAULT_BYTE_COUNT)
+                        .map(QueryWaves::assessAnswer));
+  }
+
+  @Override
+  public void stopLastWave() {
+    requireNonNull(lastWave).rounds().cancelQuery();
+  }
+
+  @Override
+  public ExecutionPhase getPhase() {
+    return requireNonNull(lastWave).executor().getPhase();
+  }
+
+  @Override
+  public boolean isAvoidableBySample(SqlException error) {
+    return error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES || SizeErrors.isSizeError(error);
+  }
+
+  /** Makes {@link #awaitAnswer} fail with SQLSTATE 57014. */
+  public void cancelQuery() {
+    cancellation.complete(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+  }
+
+  /** Stops every wave at its next checkpoint, and releases its memory. */
+  @Override
+  public synchronized void close() {
+    cancelQuery();
+    openRounds.forEach(DispatchedQuery::close);
+  }
+
+  static WaveAnswer<Answer> assessAnswer(Answer answer) {
+    AnswerLabel label = answer.label();
+    if (label == null || label.getIncludedPercent() == 100) {
+      return new WaveAnswer<>(answer, 1, 1);
+    }
+    double share = Math.min(label.getIncludedShare(), Math.nextDown(1.0));
+    return new WaveAnswer<>(
+        answer,
+        share,
+        answer.medianError() == 0
+            ? 0
+            : ErrorTarget.predictPercent(100 * share, answer.medianError(), USEFUL_ERROR) / 100);
+  }
+}
