@@ -14,6 +14,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.dispatch.wave.ExecutionPhase;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerBuilder;
@@ -27,13 +28,21 @@ import dev.cohash.estimation.round.FamilyHashes;
 import dev.cohash.estimation.round.PlanExplainer;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.estimation.round.StageEstimator;
+import dev.cohash.execution.shuffle.ShuffleContext;
+import dev.cohash.execution.shuffle.ShuffleExplainer;
+import dev.cohash.execution.shuffle.ShuffledQuery;
 import dev.cohash.execution.stage.RoundResult;
+import dev.cohash.execution.stage.SizeErrors;
 import dev.cohash.execution.stage.StageScheduler;
+import dev.cohash.planner.shuffle.ShuffleChooser;
 import dev.cohash.planner.stage.StagePlanner;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs planned queries and labels their answers. */
@@ -85,6 +94,40 @@ public final class QueryExecutor {
             node instanceof PlanNode.Broadcast && readsPartitions(node, environment.catalog()))) {
       phase = ExecutionPhase.BROADCASTING;
     }
+    ShuffledQuery shuffled =
+        environment
+            .runner()
+            .findShuffleRunner()
+            .map(runner -> new ShuffledQuery(createShuffleContext(), runner))
+            .orElse(null);
+    if (shuffled == null) {
+      return gatherAnswer();
+    }
+    Function<ShuffledQuery.Result, Answer> answers =
+        result -> createAnswer(result.stage(), result.rounds(), false);
+    try {
+      return shuffled.runIfLarge().map(answers).orElseGet(this::gatherAnswer);
+    } catch (SqlException error) {
+      if (!SizeErrors.isSizeError(error)) {
+        throw error;
+      }
+      return shuffled.runPessimistically().map(answers).orElseThrow(() -> error);
+    }
+  }
+
+  private ShuffleContext createShuffleContext() {
+    return new ShuffleContext(
+        plan,
+        environment.catalog(),
+        environment.manifest(),
+        environment.runner(),
+        environment.executionContext(),
+        environment.deadlineNanos(),
+        !shape.allowsApproximation());
+  }
+
+  /** Runs the plan as it is, with only gathers and broadcasts. */
+  private Answer gatherAnswer() {
     while (true) {
       try {
         StageEstimator stage = scheduler.get().runRounds();
@@ -155,12 +198,20 @@ public final class QueryExecutor {
 
   /** Returns the lines of EXPLAIN for a planned query: its plan, rounds and bounds. */
   public static List<String> explainQuery(
-      QueryPlan plan, Catalog catalog, Manifest manifest, AnswerMode mode) {
+      QueryPlan plan, Catalog catalog, Manifest manifest, AnswerMode mode, ShuffleCosts costs) {
     boolean needsEstimates = AnswerShape.deriveShape(plan, mode).allowsApproximation();
     QueryScope scope =
         new QueryScope(plan.root(), plan.variables(), catalog, manifest, needsEstimates);
-    return PlanExplainer.explainQuery(
-        plan, StagePlanner.planStages(plan.root(), scope.createPropertyDeriver()), scope);
+    List<String> lines =
+        new ArrayList<>(
+            PlanExplainer.explainQuery(
+                plan, StagePlanner.planStages(plan.root(), scope.createPropertyDeriver()), scope));
+    ShuffleChooser chooser = new ShuffleChooser(plan, catalog, manifest, costs, !needsEstimates);
+    if (chooser.needsShuffle(_ -> OptionalDouble.empty())) {
+      lines.addAll(
+          ShuffleExplainer.explainShuffle(chooser.planShuffle(false, _ -> OptionalDouble.empty())));
+    }
+    return lines;
   }
 
   private StageScheduler createScheduler() {

@@ -4,6 +4,7 @@ import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -90,6 +91,14 @@ public final class Planner {
     return createPlan(query, query.sharedDependences(), contexts);
   }
 
+  /** Returns the root of another plan for the source of {@code plan}, with the same outputs. */
+  public static PlanNode planAgain(QueryPlan plan, Supplier<PlannerContext> contexts) {
+    QueryPlan query = plan.source();
+    return query == null
+        ? plan.root()
+        : createPlan(query, query.sharedDependences(), contexts).root();
+  }
+
   /** Returns a coarse estimate of the rows of {@code plan}, which {@link #planQuery} returned. */
   public static double estimateRowCount(
       QueryPlan plan, Catalog catalog, Manifest manifest, Runnable cancellationCheck) {
@@ -137,7 +146,8 @@ public final class Planner {
     plan = applyRules(FINAL_RULES, sums.replaceRepeatedSums(plan), context);
 
     Set<OrderDependence> required = new HashSet<>(removed);
-    if (sums.hasDivergentCopies()) {
+    // The stages of a shuffle are not shared between the copies of a subplan.
+    if (sums.hasDivergentCopies() || (context.plansShuffle() && sums.hasCopies())) {
       required.add(OrderDependence.ROUNDING);
     }
     if (tieBreaker == null && Ties.mayRepeatChoice(plan, context)) {
@@ -145,7 +155,14 @@ public final class Planner {
     }
     return required.equals(removed)
         ? new QueryPlan(
-            plan, query.columns(), query.readsUserTable(), query.variables(), Set.of(), keyIndexes)
+            plan,
+            query.columns(),
+            query.readsUserTable(),
+            query.variables(),
+            Set.of(),
+            keyIndexes,
+            Disclosure.FULL,
+            query)
         : createPlan(query, required, contexts);
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.common.plan;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole query, before or after planning.
@@ -12,6 +13,7 @@ import java.util.Set;
  * @param sharedDependences those of subplans that other queries of the statement evaluate too
  * @param keyIndexes after planning, outputs on which no two rows agree; empty if none are known
  * @param disclosure what the role that runs the query may learn
+ * @param source the query from which the planner derived this one; null before planning
  */
 public record QueryPlan(
     PlanNode root,
@@ -20,7 +22,8 @@ public record QueryPlan(
     VariableAllocator variables,
     Set<OrderDependence> sharedDependences,
     List<Integer> keyIndexes,
-    Disclosure disclosure) {
+    Disclosure disclosure,
+    @Nullable QueryPlan source) {
   public QueryPlan(
       PlanNode root,
       List<OutputColumn> columns,
@@ -28,7 +31,15 @@ public record QueryPlan(
       VariableAllocator variables,
       Set<OrderDependence> sharedDependences,
       List<Integer> keyIndexes) {
-    this(root, columns, readsUserTable, variables, sharedDependences, keyIndexes, Disclosure.FULL);
+    this(
+        root,
+        columns,
+        readsUserTable,
+        variables,
+        sharedDependences,
+        keyIndexes,
+        Disclosure.FULL,
+        null);
   }
 
   public QueryPlan(
@@ -50,7 +61,14 @@ public record QueryPlan(
 
   public QueryPlan withDisclosure(Disclosure newDisclosure) {
     return new QueryPlan(
-        root, columns, readsUserTable, variables, sharedDependences, keyIndexes, newDisclosure);
+        root,
+        columns,
+        readsUserTable,
+        variables,
+        sharedDependences,
+        keyIndexes,
+        newDisclosure,
+        source);
   }
 
   /**

@@ -13,6 +13,12 @@ public record WindowCall(
           new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
           new Bound(BoundKind.CURRENT_ROW, null));
 
+  public static final Frame WHOLE_PARTITION_FRAME =
+      new Frame(
+          Unit.ROWS,
+          new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+          new Bound(BoundKind.UNBOUNDED_FOLLOWING, null));
+
   /** Returns a call of a ranking function, which has no argument and ignores its frame. */
   public static WindowCall createRankingCall(Variable output, Function function) {
     return new WindowCall(output, function, List.of(), DEFAULT_FRAME);

@@ -2,6 +2,7 @@ package dev.cohash.common.query;
 
 import dev.cohash.common.plan.Fragment;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the fragments of one query, all at one load version and on one planned sample. */
@@ -18,4 +19,9 @@ public interface FragmentRunner {
    * random ones. A runner that does not choose its own sample ignores them.
    */
   default void preferPartitions(BitSet partitions) {}
+
+  /** Returns empty if the planned sample is not all of the data, since a shuffle needs that. */
+  default Optional<ShuffleRunner> findShuffleRunner() {
+    return Optional.empty();
+  }
 }

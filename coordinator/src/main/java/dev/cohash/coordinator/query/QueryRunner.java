@@ -9,6 +9,7 @@ import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.monitoring.QueryLog;
 import dev.cohash.coordinator.settings.SessionSettings;
@@ -172,7 +173,11 @@ public final class QueryRunner {
                 receiptNanos,
                 () ->
                     QueryExecutor.explainQuery(
-                        plan, state.catalog(), state.manifest(), settings.getAnswerMode())));
+                        plan,
+                        state.catalog(),
+                        state.manifest(),
+                        settings.getAnswerMode(),
+                        ShuffleCosts.forCluster(state.nodes().size()))));
     if (analyze) {
       long startNanos = System.nanoTime();
       Answer answer = executeWithSettings(plan, pinned, receiptNanos);

@@ -23,6 +23,7 @@ import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.ShuffleRunner;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
 import dev.cohash.dispatch.coordinator.Dispatch.Outcome;
@@ -79,6 +80,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private final Manifest manifest;
   private final Demand demand;
   private final QueryRounds rounds;
+  private volatile @Nullable QueryShuffles shuffles;
   private volatile boolean isCanceled;
   private volatile boolean hasGatheredPartitions;
   private final ExecutionContext context;
@@ -273,6 +275,21 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
         context.memory(), () -> encodedRows.stream().map(Batch::fromBytes).toList());
   }
 
+  CompletableFuture<Batch> decodeResult(byte[] encodedRows) {
+    return CompletableFuture.supplyAsync(
+        () -> decodeRows(List.of(encodedRows)).getFirst(), decoder);
+  }
+
+  /** Call it before the first fragment, and only if the sample is all of the data. */
+  void enableShuffles(QueryShuffles queryShuffles) {
+    shuffles = queryShuffles;
+  }
+
+  @Override
+  public Optional<ShuffleRunner> findShuffleRunner() {
+    return Optional.ofNullable(shuffles);
+  }
+
   @Override
   public void preferPartitions(BitSet partitions) {
     eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
@@ -288,7 +305,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
    */
   public void cancelQuery() {
     isCanceled = true;
-    eventLoop.execute(() -> rounds.failQuery(createCancellation()));
+    eventLoop.execute(
+        () -> {
+          SqlException cancellation = createCancellation();
+          rounds.failQuery(cancellation);
+          Optional.ofNullable(shuffles).ifPresent(open -> open.failShuffles(cancellation));
+        });
   }
 
   /** Runs a part of this query, which fails once the query is canceled or needs too much memory. */

@@ -70,6 +70,34 @@ public final class QueryDispatcher {
           SqlState.CANNOT_CONNECT_NOW, "the cluster is waiting for its initial data nodes");
     }
     WaveSample sample = WaveSample.chooseSample(demand, scanSize, wave);
+    DispatchedQuery query =
+        openRounds(
+            state,
+            demand,
+            sample,
+            wave instanceof Wave.Last last && !last.extendsFirstWave()
+                ? new SamplePrefix()
+                : prefix,
+            activityListener);
+    if (wave instanceof Wave.Last last && last.share() == 1) {
+      WaveSample all = new WaveSample(1, null);
+      query.enableShuffles(
+          new QueryShuffles(
+              requester,
+              health,
+              state,
+              demand,
+              () -> openRounds(state, demand, all, new SamplePrefix(), activityListener)));
+    }
+    return query;
+  }
+
+  private DispatchedQuery openRounds(
+      ClusterState state,
+      Demand demand,
+      WaveSample sample,
+      SamplePrefix prefix,
+      Consumer<Activity> activityListener) {
     return new DispatchedQuery(
         state,
         demand,
@@ -77,15 +105,6 @@ public final class QueryDispatcher {
         requester.getTransport().getEventLoop(),
         decoder,
         new QueryRounds(
-            requester,
-            health,
-            scheduler,
-            state,
-            demand,
-            sample,
-            wave instanceof Wave.Last last && !last.extendsFirstWave()
-                ? new SamplePrefix()
-                : prefix,
-            activityListener));
+            requester, health, scheduler, state, demand, sample, prefix, activityListener));
   }
 }

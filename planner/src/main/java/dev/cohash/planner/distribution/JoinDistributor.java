@@ -1,5 +1,7 @@
 package dev.cohash.planner.distribution;
 
+import static dev.cohash.planner.support.Joins.swapInputs;
+
 import dev.cohash.common.analysis.NullAnalysis;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
@@ -75,6 +77,8 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
     if ((matchableLeft.local() == null && matchableRight.local() == null)
         || isColocated(join, matchableLeft, matchableRight)) {
       results.add(joinParts(join, matchableLeft, matchableRight));
+    } else if (exchangesInputs(join, matchableLeft, matchableRight)) {
+      results.add(gatherInputs(join, matchableLeft, matchableRight));
     } else if (matchableLeft.local() == null) {
       results.add(
           distributeFullJoin(swapInputs(join, JoinType.FULL), matchableRight, matchableLeft));
@@ -89,6 +93,9 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
 
   /** Joins two relations that have one part each. */
   private SplitPlan joinParts(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    if (exchangesInputs(join, left, right)) {
+      return gatherInputs(join, left, right);
+    }
     PlanNode leftPlan = left.getOnlyPart();
     PlanNode rightPlan = right.getOnlyPart();
     if (left.local() == null) {
@@ -108,6 +115,32 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
     return new BroadcastChooser(context).broadcastsLeft(join)
         ? joinParts(join, SplitPlan.createGlobal(left.mergeParts(context)), right)
         : joinParts(join, left, gatherRightInput(join, right));
+  }
+
+  /** Returns whether each broadcast that could join the inputs costs more than an exchange. */
+  private boolean exchangesInputs(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    if (!context.plansShuffle()
+        || join.keys().isEmpty()
+        || (left.local() == null && right.local() == null)
+        || isColocated(join, left, right)) {
+      return false;
+    }
+    return (right.local() == null || isCostlyToBroadcast(left, right))
+        && (left.local() == null
+            || isCostlyToBroadcast(
+                right.local() == null ? right : gatherRightInput(join, right), left));
+  }
+
+  private boolean isCostlyToBroadcast(SplitPlan build, SplitPlan probe) {
+    PlanNode rows = build.mergeParts(context);
+    return Sites.containsGather(rows) && context.prefersExchange(rows, probe.mergeParts(context));
+  }
+
+  /** The planner of the shuffle moves this join from the coordinator to the nodes. */
+  private SplitPlan gatherInputs(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    return SplitPlan.createGlobal(
+        join.replaceInputs(
+            Sites.moveToOneSite(List.of(left.mergeParts(context), right.mergeParts(context)))));
   }
 
   private SplitPlan joinGlobalWithLocal(PlanNode.Join join, SplitPlan left, SplitPlan right) {
@@ -206,13 +239,5 @@ record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean 
 
   private static PlanNode.Join replaceType(PlanNode.Join join, JoinType type) {
     return new PlanNode.Join(type, join.left(), join.right(), join.keys(), join.condition());
-  }
-
-  private static PlanNode.Join swapInputs(PlanNode.Join join, JoinType type) {
-    List<JoinKey> keys =
-        join.keys().stream()
-            .map(key -> new JoinKey(key.right(), key.left(), key.nullsEqual()))
-            .toList();
-    return new PlanNode.Join(type, join.right(), join.left(), keys, join.condition());
   }
 }

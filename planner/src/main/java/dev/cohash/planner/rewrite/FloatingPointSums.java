@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 public final class FloatingPointSums {
   private final PlannerContext context;
   private final Multiset<Variable> nodeEvaluations = HashMultiset.create();
+  private final Multiset<Variable> coordinatorEvaluations = HashMultiset.create();
   private final SetMultimap<Variable, PlanNode> coordinatorForms = HashMultimap.create();
 
   public FloatingPointSums(PlanNode plan, PlannerContext context) {
@@ -45,6 +46,12 @@ public final class FloatingPointSums {
   /** Returns whether the coordinator merges one sum from fragments that differ. */
   public boolean hasDivergentCopies() {
     return coordinatorForms.asMap().values().stream().anyMatch(forms -> forms.size() > 1);
+  }
+
+  /** Returns whether the plan has one sum several times, and at least once above a Gather. */
+  public boolean hasCopies() {
+    return coordinatorEvaluations.stream()
+        .anyMatch(sum -> coordinatorEvaluations.count(sum) + nodeEvaluations.count(sum) > 1);
   }
 
   /** Makes the sums of {@code plan} that the nodes evaluate more than once reproducible. */
@@ -73,6 +80,7 @@ public final class FloatingPointSums {
         boolean isReplicated = isInPartitions && !context.getProperties(node).isPartitioned();
         nodeEvaluations.add(sum, isReplicated || isReread ? 2 : 1);
       } else {
+        coordinatorEvaluations.add(sum);
         coordinatorForms.put(sum, Plans.renumberVariables(node));
       }
     }

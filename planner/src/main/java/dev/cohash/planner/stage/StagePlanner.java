@@ -59,7 +59,7 @@ public final class StagePlanner {
   }
 
   /** Returns whether the partial results of {@code aggregate} can be merged. */
-  private static boolean isDecomposable(PlanNode.Aggregate aggregate) {
+  public static boolean isDecomposable(PlanNode.Aggregate aggregate) {
     return aggregate.calls().stream()
         .allMatch(
             call ->

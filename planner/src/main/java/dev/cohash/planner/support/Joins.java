@@ -110,6 +110,14 @@ public final class Joins {
         key.right());
   }
 
+  public static PlanNode.Join swapInputs(PlanNode.Join join, JoinType type) {
+    List<JoinKey> keys =
+        join.keys().stream()
+            .map(key -> new JoinKey(key.right(), key.left(), key.nullsEqual()))
+            .toList();
+    return new PlanNode.Join(type, join.right(), join.left(), keys, join.condition());
+  }
+
   public static List<Variable> getRightKeys(List<JoinKey> keys) {
     return keys.stream().map(JoinKey::right).toList();
   }

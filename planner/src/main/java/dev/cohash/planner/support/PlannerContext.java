@@ -18,6 +18,8 @@ import dev.cohash.common.type.DataType;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The inputs and caches of one planning run. Confined to one thread. */
 public final class PlannerContext {
@@ -34,6 +36,9 @@ public final class PlannerContext {
   private final Map<Variable, Variable> originals;
 
   private int copiedNodeCount;
+
+  /** Null unless the plan is for a shuffle. */
+  private @Nullable BiPredicate<PlanNode, PlanNode> exchangeTest;
 
   public PlannerContext(
       Catalog catalog, Manifest manifest, VariableAllocator variables, Runnable cancellationCheck) {
@@ -59,6 +64,20 @@ public final class PlannerContext {
     this.totals = totals;
     this.deriver = deriver;
     this.variables = variables;
+  }
+
+  /** Makes this the context of a shuffle; {@code test} implements {@link #prefersExchange}. */
+  public void setExchangeTest(BiPredicate<PlanNode, PlanNode> test) {
+    exchangeTest = test;
+  }
+
+  public boolean plansShuffle() {
+    return exchangeTest != null;
+  }
+
+  /** Returns whether a join exchanges both inputs, instead of broadcasting {@code build}. */
+  public boolean prefersExchange(PlanNode build, PlanNode probe) {
+    return exchangeTest != null && exchangeTest.test(build, probe);
   }
 
   public Catalog getCatalog() {

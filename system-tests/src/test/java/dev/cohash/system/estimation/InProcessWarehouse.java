@@ -25,6 +25,7 @@ import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.BatchBuilder;
@@ -476,7 +477,11 @@ public final class InProcessWarehouse implements AutoCloseable {
 
   public List<String> explainQuery(String sql) {
     return QueryExecutor.explainQuery(
-        prepareQuery(sql).plan, getCatalog(), manifest, AnswerMode.BEST_EFFORT);
+        prepareQuery(sql).plan,
+        getCatalog(),
+        manifest,
+        AnswerMode.BEST_EFFORT,
+        ShuffleCosts.forCluster(1));
   }
 
   static ResultTable formatRows(Answer answer) {

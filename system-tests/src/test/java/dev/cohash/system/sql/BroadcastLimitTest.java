@@ -11,12 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,21 +49,16 @@ final class BroadcastLimitTest {
     cluster.close();
   }
 
-  /** The divisor is 0 for every row, so gathering a single one would fail with 22012. */
   @ParameterizedTest
   @CsvSource({
-    "exact, sku, %d / (id - sku), WHERE id <= 100001",
-    "best_effort, sku, %d / (id - sku), WHERE id <= 100001",
-    "exact, sku, max(%d / (id - sku)), WHERE id <= 110000 GROUP BY sku",
-    "best_effort, sku, max(%d / (id - sku)), GROUP BY sku"
+    "exact, id + %d, WHERE id <= 100001, 100001",
+    "best_effort, max(id + %d), WHERE id <= 110000 GROUP BY sku, 110000"
   })
-  void refusesBeforeGatheringAnyRow(String answerMode, String key, String value, String clauses)
-      throws SQLException {
+  void exchangesARelationThatExceedsTheLimit(
+      String answerMode, String value, String clauses, String expectedCount) throws SQLException {
     execute(connection, "SET cohash.answer_mode = " + answerMode);
-    assertThatExceptionOfType(SQLException.class)
-        .isThrownBy(() -> queryRows(connection, formatJoin(key, value, clauses)))
-        .withMessageContainingAll("more than 100000 rows", "DISTRIBUTED BY the join key")
-        .satisfies(error -> assertThat(error.getSQLState()).isEqualTo("54000"));
+    assertThat(queryRows(connection, formatJoin("sku", value, clauses)).getFirst())
+        .containsEntry("count", expectedCount);
   }
 
   /** The rows are in several partitions, so the smallest sample lacks some of them. */
@@ -86,24 +79,7 @@ final class BroadcastLimitTest {
     }
   }
 
-  /** Each of the 200,000 offers matches one sale. */
-  @Test
-  void estimatesAnOversizedBroadcastFromTheSmallestSample() throws SQLException {
-    execute(connection, "SET cohash.answer_mode = best_effort");
-    String sql =
-        "SELECT count(greatest(sales.id + c1, %s)) FROM sales LEFT JOIN (SELECT sku, %s FROM offers) o USING (sku)"
-            .formatted(formatColumns("c%d"), formatColumns("id + %d AS c%1$d"));
-
-    Map<String, String> row = queryRows(connection, sql).getFirst();
-    assertThat(row)
-        .containsEntry("_answer", "approximate")
-        .containsEntry("_partitions_included", "1");
-    assertThat(row).containsEntry("count", null).containsEntry("_status", "uncertain");
-    assertThat(Long.parseLong(row.get("count_low"))).isPositive();
-    assertThat(200_000L)
-        .isBetween(Long.parseLong(row.get("count_low")), Long.parseLong(row.get("count_high")));
-  }
-
+  /** The divisor is 0 for every row, so that no time is spent on the rows. */
   @ParameterizedTest
   @CsvSource({
     "%d / (id - sku), WHERE id <= 100000",

@@ -1,0 +1,73 @@
+package dev.cohash.common.query;
+
+/**
+ * Decides which rows move between the nodes, and not through the coordinator.
+ *
+ * @param minRowCount a relation with fewer rows is gathered or broadcast
+ * @param allowsLargeBroadcasts whether a larger one is broadcast too, where that costs less
+ */
+public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeBroadcasts) {
+  /** The system property with which a test makes small tables use exchanges. */
+  public static final String MIN_ROW_COUNT_PROPERTY = "cohash.minShuffleRows";
+
+  private static final long DEFAULT_MIN_ROW_COUNT = 400_000;
+  private static final long PESSIMISTIC_MIN_ROW_COUNT = 1_000;
+
+  /** The CPU time of exchanging a row, in units of that of receiving a broadcast row. */
+  private static final double EXCHANGE_COST = 2.5;
+
+  /** Gathering a broadcast, and encoding it, each cost about as much as one further node. */
+  private static final int COORDINATOR_COST = 2;
+
+  /** A broadcast of more values, which are rows times columns, may not fit into one message. */
+  private static final double MAX_BROADCAST_VALUE_COUNT = 24e6;
+
+  private static final double MAX_ROWS_PER_NODE = 1e9;
+  private static final double TARGET_RANGE_BYTES = 16 << 20;
+  private static final double MIN_RANGE_ROW_COUNT = 50_000;
+  private static final int RANGES_PER_NODE = 4;
+  private static final int MAX_RANGES_PER_NODE = 256;
+
+  public static ShuffleCosts forCluster(int nodeCount) {
+    long minRowCount = Long.getLong(MIN_ROW_COUNT_PROPERTY, DEFAULT_MIN_ROW_COUNT);
+    return new ShuffleCosts(nodeCount, minRowCount, minRowCount > 0);
+  }
+
+  /** Returns the costs of a query that has failed for its size, perhaps for its wide rows. */
+  public ShuffleCosts toPessimistic() {
+    return new ShuffleCosts(nodeCount, Math.min(minRowCount, PESSIMISTIC_MIN_ROW_COUNT), false);
+  }
+
+  /** Returns the costs of a join in which a broadcast is indexed {@code receiverCount} times. */
+  public ShuffleCosts withReceiverCount(int receiverCount) {
+    return new ShuffleCosts(receiverCount, minRowCount, allowsLargeBroadcasts);
+  }
+
+  public boolean isLarge(double rowCount) {
+    return rowCount >= minRowCount;
+  }
+
+  /** Returns whether so many rows would only fill the disks before the query fails. */
+  public boolean isExcessive(double rowCount) {
+    return rowCount > MAX_ROWS_PER_NODE * nodeCount;
+  }
+
+  /** Returns whether a join exchanges both inputs, instead of broadcasting its build input. */
+  public boolean prefersExchange(double buildRowCount, int buildColumnCount, double probeRowCount) {
+    return isLarge(buildRowCount)
+        && (!allowsLargeBroadcasts
+            || buildRowCount * buildColumnCount > MAX_BROADCAST_VALUE_COUNT
+            || buildRowCount * (nodeCount + COORDINATOR_COST)
+                > EXCHANGE_COST * (buildRowCount + probeRowCount));
+  }
+
+  /** Returns enough ranges to occupy the nodes, and for each range to fit into memory. */
+  public int chooseRangeCount(double rowCount, double rowBytes) {
+    double count =
+        Math.max(
+            rowCount * rowBytes / TARGET_RANGE_BYTES,
+            Math.min(rowCount / MIN_RANGE_ROW_COUNT, RANGES_PER_NODE * nodeCount));
+    int rangeCount = Math.clamp((long) Math.ceil(count), 3, MAX_RANGES_PER_NODE * nodeCount);
+    return rangeCount < nodeCount ? rangeCount : Math.ceilDiv(rangeCount, nodeCount) * nodeCount;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.cohash.dispatch.coordinator;
+
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.query.Shuffle;
+import dev.cohash.common.query.ShuffleCosts;
+import dev.cohash.common.query.ShuffleRunner;
+import dev.cohash.dispatch.attempt.Requester;
+import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.cluster.Placement;
+import dev.cohash.rpc.membership.FailureDetector;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the nodes of each shuffle of one query. Thread-safe. */
+final class QueryShuffles implements ShuffleRunner {
+  private final Requester requester;
+  private final HealthMonitor health;
+  private final ClusterState state;
+  private final Demand demand;
+  private final Supplier<DispatchedQuery> queries;
+  private final EventLoop eventLoop;
+
+  // Confined to the event loop.
+  private final List<ShuffleDispatch> dispatches = new ArrayList<>();
+  private final SequencedSet<Integer> lostNodeIds = new LinkedHashSet<>();
+  private @Nullable SqlException failure;
+
+  /** {@code queries} opens the rounds of one shuffle, which end with it. */
+  QueryShuffles(
+      Requester requester,
+      HealthMonitor health,
+      ClusterState state,
+      Demand demand,
+      Supplier<DispatchedQuery> queries) {
+    this.requester = requester;
+    this.health = health;
+    this.state = state;
+    this.demand = demand;
+    this.queries = queries;
+    eventLoop = requester.getTransport().getEventLoop();
+  }
+
+  @Override
+  public ShuffleCosts getCosts() {
+    return ShuffleCosts.forCluster(state.nodes().size());
+  }
+
+  @Override
+  public Shuffle openShuffle() {
+    CompletableFuture<ShuffleDispatch> dispatch =
+        CompletableFuture.supplyAsync(this::startDispatch, eventLoop);
+    return new DispatchedShuffle(dispatch, queries.get(), eventLoop);
+  }
+
+  /** Fails running and later shuffles with {@code exception}. Call it on the event loop. */
+  void failShuffles(SqlException exception) {
+    failure = exception;
+    dispatches.forEach(dispatch -> dispatch.failDispatch(exception));
+  }
+
+  private ShuffleDispatch startDispatch() {
+    if (failure != null) {
+      throw failure;
+    }
+    ShuffleDispatch dispatch =
+        new ShuffleDispatch(requester, state, chooseCells(), demand.user(), lostNodeIds::addFirst);
+    dispatches.removeIf(ShuffleDispatch::hasEnded);
+    dispatches.add(dispatch);
+    return dispatch;
+  }
+
+  /**
+   * Omits the unresponsive nodes, and then those that earlier shuffles have lost. Only a chosen
+   * node can produce rows, so each partition keeps one of its replicas.
+   */
+  private List<List<Integer>> chooseCells() {
+    Placement placement = state.placement();
+    Set<Integer> omittedIds = new HashSet<>();
+    Stream<Integer> unresponsiveIds =
+        placement.cells().stream().flatMap(List::stream).filter(this::isUnresponsive);
+    for (int nodeId : Stream.concat(unresponsiveIds, lostNodeIds.stream()).distinct().toList()) {
+      omittedIds.add(nodeId);
+      if (IntStream.range(0, placement.partitions().size())
+          .anyMatch(index -> omittedIds.containsAll(placement.getReplicaNodeIds(index)))) {
+        omittedIds.remove(nodeId);
+      }
+    }
+    return placement.cells().stream()
+        .map(cell -> cell.stream().filter(nodeId -> !omittedIds.contains(nodeId)).toList())
+        .filter(cell -> !cell.isEmpty())
+        .toList();
+  }
+
+  private boolean isUnresponsive(int nodeId) {
+    Address address = state.getNode(nodeId).getAddress();
+    if (requester.getDetector().getStatus(address, FailureDetector.NO_TIMEOUT)
+        == FailureDetector.PeerStatus.SUSPECTED) {
+      requester.getDetector().probePeer(address);
+      return true;
+    }
+    return !health.isUp(nodeId);
+  }
+}

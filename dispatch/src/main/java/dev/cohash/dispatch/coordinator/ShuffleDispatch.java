@@ -1,0 +1,376 @@
+package dev.cohash.dispatch.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.Shuffle;
+import dev.cohash.common.type.DataType;
+import dev.cohash.dispatch.attempt.Requester;
+import dev.cohash.dispatch.exchange.CloseExchanges;
+import dev.cohash.dispatch.exchange.CommitExchange;
+import dev.cohash.dispatch.exchange.ConsumeRange;
+import dev.cohash.dispatch.exchange.ExchangeSettings;
+import dev.cohash.dispatch.exchange.Generation;
+import dev.cohash.dispatch.exchange.GenerationId;
+import dev.cohash.dispatch.exchange.OpenExchange;
+import dev.cohash.dispatch.exchange.RenewExchanges;
+import dev.cohash.dispatch.exchange.WriterReceipt;
+import dev.cohash.dispatch.protocol.SchedulingPolicy;
+import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.EventLoop;
+import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Request;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.TransportException;
+import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.membership.FailureDetector;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The coordinator's side of one {@link Shuffle}. It renews the leases of the exchanges, and fails
+ * as a whole when it loses a node. Confined to the event loop.
+ */
+final class ShuffleDispatch {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(400);
+  private static final int LEASE_MILLIS = 20_000;
+
+  /** An idempotent request is sent again after this time, which then doubles. */
+  private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofMillis(500);
+
+  private static final int STREAM_TIMEOUT_MILLIS = 8_000;
+
+  /** The blocks of one exchange take about this much of a node's memory. */
+  private static final int STREAM_BYTES_PER_NODE = 16 << 20;
+
+  private static final int MIN_BLOCK_BYTES = 16 << 10;
+  private static final int MAX_BLOCK_BYTES = 128 << 10;
+
+  /** A node spills the rows of one exchange that exceed this. */
+  private static final long RETAINED_BYTES_PER_NODE = 64 << 20;
+
+  private final Requester requester;
+  private final EventLoop eventLoop;
+  private final ClusterState state;
+  private final List<List<Integer>> cells;
+  private final List<Integer> nodeIds;
+  private final String user;
+  private final IntConsumer lossListener;
+  private final long queryId;
+  private final int rotation;
+  private final Map<Long, Generation> generations = new LinkedHashMap<>();
+
+  /** The generations that every node has opened. */
+  private final List<GenerationId> openIds = new ArrayList<>();
+
+  /** Completes only exceptionally. */
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+
+  private Map<Integer, Integer> coreCounts = Map.of();
+  private long renewalNanos;
+
+  /**
+   * Starts to watch the nodes.
+   *
+   * @param cells the ids of the participating nodes, by cell
+   * @param lossListener receives the id of the node whose loss fails this shuffle
+   */
+  ShuffleDispatch(
+      Requester requester,
+      ClusterState state,
+      List<List<Integer>> cells,
+      String user,
+      IntConsumer lossListener) {
+    this.requester = requester;
+    this.state = state;
+    this.cells = cells;
+    this.user = user;
+    this.lossListener = lossListener;
+    eventLoop = requester.getTransport().getEventLoop();
+    nodeIds = cells.stream().flatMap(List::stream).toList();
+    queryId = requester.getRandom().nextLong();
+    rotation = requester.getRandom().nextInt();
+    renewalNanos = eventLoop.getTimeNanos();
+    nodeIds.forEach(nodeId -> requester.getDetector().probePeer(getAddress(nodeId)));
+    eventLoop.scheduleTask(CHECK_INTERVAL, this::checkNodes);
+  }
+
+  /** Starts {@code step} unless the shuffle has failed. The result fails when the shuffle does. */
+  <T> CompletableFuture<T> runStep(Supplier<CompletableFuture<T>> step) {
+    CompletableFuture<T> result = failure.thenCompose(_ -> new CompletableFuture<>());
+    if (!hasEnded()) {
+      var _ =
+          step.get()
+              .whenCompleteAsync(
+                  (value, error) -> {
+                    if (error == null) {
+                      result.complete(value);
+                    } else {
+                      failDispatch(error);
+                    }
+                  },
+                  eventLoop);
+    }
+    return result;
+  }
+
+  CompletableFuture<Long> openExchange(List<DataType> types, int rangeCount) {
+    long exchangeId = requester.getRandom().nextLong();
+    Generation generation =
+        new Generation(
+            new GenerationId(exchangeId, 0),
+            cells,
+            IntStream.range(0, rangeCount).boxed().toList(),
+            rotation);
+    generations.put(exchangeId, generation);
+    ExchangeSettings settings = chooseSettings(types, rangeCount);
+    SetMultimap<Integer, Integer> peerIds = findPeers(generation);
+    return sendToAll(
+            nodeId ->
+                new OpenExchange(
+                    generation,
+                    settings,
+                    Maps.toMap(peerIds.get(nodeId), this::getAddress),
+                    queryId,
+                    user,
+                    LEASE_MILLIS))
+        .thenApply(
+            responses -> {
+              coreCounts = Maps.transformValues(responses, OpenExchange.Response::coreCount);
+              openIds.add(generation.id());
+              return exchangeId;
+            });
+  }
+
+  CompletableFuture<Void> commitExchange(long exchangeId, List<WriterReceipt> receipts) {
+    ListMultimap<Integer, WriterReceipt> receiptsByNode =
+        Multimaps.index(receipts, WriterReceipt::nodeId);
+    Map<Integer, CommitExchange> commits = new HashMap<>();
+    for (List<Integer> cell : cells) {
+      CommitExchange commit =
+          new CommitExchange(
+              getGeneration(exchangeId).id(),
+              cell.stream().flatMap(nodeId -> receiptsByNode.get(nodeId).stream()).toList());
+      cell.forEach(nodeId -> commits.put(nodeId, commit));
+    }
+    checkState(
+        commits.keySet().containsAll(receiptsByNode.keySet()),
+        "a node outside exchange %s has a receipt",
+        exchangeId);
+    return sendToAll(nodeId -> requireNonNull(commits.get(nodeId)))
+        .thenAccept(
+            responses ->
+                responses.forEach(
+                    (nodeId, response) -> {
+                      if (!response.lostRangeIndexes().isEmpty()) {
+                        loseNode(nodeId, "it lacks rows of ranges " + response.lostRangeIndexes());
+                      }
+                    }));
+  }
+
+  /**
+   * Returns the decoded results in the order of {@code fragmentsByRange}. A node has one request
+   * for each of its cores, unless those would not fit into the write queue.
+   */
+  <T> CompletableFuture<List<T>> consumeRanges(
+      Map<Integer, byte[]> fragmentsByRange,
+      List<Long> exchangeIds,
+      Function<byte[], CompletableFuture<T>> decoder) {
+    List<GenerationId> inputIds = exchangeIds.stream().map(id -> getGeneration(id).id()).toList();
+    List<Generation.Route> routes = getGeneration(exchangeIds.getFirst()).computeRoutes();
+    long taskId = requester.getRandom().nextLong();
+    Map<Integer, CompletableFuture<T>> results = new HashMap<>();
+    Map<Integer, Queue<Supplier<CompletableFuture<?>>>> queues = new TreeMap<>();
+    fragmentsByRange.forEach(
+        (rangeIndex, fragment) -> {
+          int nodeId = routes.get(rangeIndex).consumerId();
+          ConsumeRange request =
+              new ConsumeRange(createTask(taskId, fragment), inputIds, rangeIndex);
+          queues
+              .computeIfAbsent(nodeId, _ -> new ArrayDeque<>())
+              .add(
+                  () ->
+                      results.computeIfAbsent(
+                          rangeIndex,
+                          _ ->
+                              sendRequest(nodeId, request, FailureDetector.NO_TIMEOUT)
+                                  .thenCompose(response -> decoder.apply(response.rows()))));
+        });
+    int fragmentBytes = fragmentsByRange.values().iterator().next().length;
+    int maxRequestCount = Math.max(1, Transport.MAX_MESSAGE_BYTES / 2 / fragmentBytes);
+    List<CompletableFuture<?>> senders = new ArrayList<>();
+    queues.forEach(
+        (nodeId, queue) -> {
+          int requestCount = Math.min(maxRequestCount, coreCounts.getOrDefault(nodeId, 1));
+          IntStream.range(0, requestCount).forEach(_ -> senders.add(drainQueue(queue)));
+        });
+    return awaitAll(senders)
+        .thenApply(
+            _ ->
+                fragmentsByRange.keySet().stream()
+                    .map(rangeIndex -> requireNonNull(results.get(rangeIndex)).join())
+                    .toList());
+  }
+
+  boolean hasEnded() {
+    return failure.isDone();
+  }
+
+  void closeDispatch() {
+    failDispatch(new SqlException(SqlState.QUERY_CANCELED, "the shuffle is closed"));
+  }
+
+  /** Fails all steps with {@code error}, unless the shuffle has ended, and closes its exchanges. */
+  void failDispatch(Throwable error) {
+    if (failure.completeExceptionally(error)) {
+      CloseExchanges close =
+          new CloseExchanges(generations.values().stream().map(Generation::id).toList());
+      nodeIds.forEach(nodeId -> requester.getTransport().sendMessage(getAddress(nodeId), close));
+    }
+  }
+
+  private void loseNode(int nodeId, String reason) {
+    if (!hasEnded()) {
+      lossListener.accept(nodeId);
+      failDispatch(new ResultLostException("node %d is lost: %s".formatted(nodeId, reason)));
+    }
+  }
+
+  /** Before the first exchange is open, a new shuffle costs little, so a suspicion suffices. */
+  private void checkNodes() {
+    if (hasEnded()) {
+      return;
+    }
+    eventLoop.scheduleTask(CHECK_INTERVAL, this::checkNodes);
+    FailureDetector detector = requester.getDetector();
+    Duration maxSilence = openIds.isEmpty() ? Duration.ZERO : FailureDetector.DOWN_TIMEOUT;
+    for (int nodeId : nodeIds) {
+      if (detector.isDown(getAddress(nodeId), maxSilence)) {
+        loseNode(nodeId, "it does not respond");
+        return;
+      }
+    }
+    if (eventLoop.getTimeNanos() - renewalNanos >= RENEWAL_INTERVAL.toNanos()) {
+      renewalNanos = eventLoop.getTimeNanos();
+      nodeIds.forEach(nodeId -> detector.probePeer(getAddress(nodeId)));
+      RenewExchanges renewal = new RenewExchanges(List.copyOf(openIds), LEASE_MILLIS);
+      var _ = sendToAll(_ -> renewal);
+    }
+  }
+
+  private CompletableFuture<Void> drainQueue(Queue<Supplier<CompletableFuture<?>>> queue) {
+    return queue.isEmpty() || hasEnded()
+        ? CompletableFuture.completedFuture(null)
+        : queue.remove().get().thenComposeAsync(_ -> drainQueue(queue), eventLoop);
+  }
+
+  /** Returns the responses by node id. */
+  private <R> CompletableFuture<Map<Integer, R>> sendToAll(IntFunction<Request<R>> requests) {
+    Map<Integer, CompletableFuture<R>> responses =
+        Maps.toMap(
+            nodeIds, nodeId -> sendRequest(nodeId, requests.apply(nodeId), FIRST_REQUEST_TIMEOUT));
+    return awaitAll(responses.values())
+        .thenApply(_ -> Maps.transformValues(responses, CompletableFuture::join));
+  }
+
+  /** The first failure of one of {@code futures}, which complete on the event loop, ends all. */
+  private CompletableFuture<Void> awaitAll(Collection<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(
+        futures.stream()
+            .map(
+                future ->
+                    future.whenComplete(
+                        (_, error) -> Optional.ofNullable(error).ifPresent(this::failDispatch)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Repeats {@code request} until it has a response, or {@link #checkNodes} ends the shuffle. */
+  private <R> CompletableFuture<R> sendRequest(int nodeId, Request<R> request, Duration timeout) {
+    return requester
+        .getTransport()
+        .sendRequest(getAddress(nodeId), request, timeout)
+        .exceptionallyCompose(
+            error -> {
+              if (error instanceof TransportException && !hasEnded()) {
+                return Futures.createDelay(eventLoop, CHECK_INTERVAL)
+                    .thenCompose(
+                        _ ->
+                            sendRequest(
+                                nodeId,
+                                request,
+                                Comparators.min(
+                                    timeout.multipliedBy(2), FailureDetector.NO_TIMEOUT)));
+              }
+              if (error instanceof SqlException remote
+                  && remote.getSqlState() == SqlState.CONNECTION_FAILURE) {
+                loseNode(nodeId, requireNonNull(remote.getMessage()));
+              }
+              return CompletableFuture.failedFuture(error);
+            });
+  }
+
+  /** Returns, by node id, the nodes of its cell and the consumers of the ranges that it relays. */
+  private SetMultimap<Integer, Integer> findPeers(Generation generation) {
+    SetMultimap<Integer, Integer> peerIds = LinkedHashMultimap.create();
+    List<Generation.Route> routes = generation.computeRoutes();
+    for (List<Integer> cell : cells) {
+      cell.forEach(nodeId -> peerIds.putAll(nodeId, cell));
+      routes.forEach(route -> peerIds.put(cell.get(route.getRelayIndex(cell)), route.consumerId()));
+    }
+    return peerIds;
+  }
+
+  private ExchangeSettings chooseSettings(List<DataType> types, int rangeCount) {
+    int cellSize = Math.ceilDiv(nodeIds.size(), cells.size());
+    int blockCount = 3 * (cellSize + Math.ceilDiv(rangeCount, cellSize));
+    return new ExchangeSettings(
+        types,
+        Math.clamp(STREAM_BYTES_PER_NODE / blockCount, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES),
+        RETAINED_BYTES_PER_NODE / Math.ceilDiv(rangeCount, nodeIds.size()),
+        STREAM_TIMEOUT_MILLIS);
+  }
+
+  private Task createTask(long taskId, byte[] fragment) {
+    return new Task(
+        taskId,
+        fragment,
+        state.manifest().loadVersion(),
+        state.manifest().replicated().contentId(),
+        true,
+        new SchedulingPolicy(queryId, user, SchedulingPolicy.Goal.REQUIRE_EXACT, 0, 1));
+  }
+
+  private Generation getGeneration(long exchangeId) {
+    return requireNonNull(generations.get(exchangeId), "the exchange is not open");
+  }
+
+  private Address getAddress(int nodeId) {
+    return state.getNode(nodeId).getAddress();
+  }
+}

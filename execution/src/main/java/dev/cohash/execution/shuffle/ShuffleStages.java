@@ -1,0 +1,215 @@
+package dev.cohash.execution.shuffle;
+
+import static dev.cohash.common.query.QueryFutures.awaitResult;
+
+import dev.cohash.common.plan.ExchangeSink;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.SortKey;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.Shuffle;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.ResultSample;
+import dev.cohash.estimation.round.StageEstimator;
+import dev.cohash.execution.stage.RoundResult;
+import dev.cohash.execution.stage.StageScheduler;
+import dev.cohash.planner.shuffle.KeySample;
+import dev.cohash.planner.shuffle.Part;
+import dev.cohash.planner.shuffle.ShuffleBackend;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the stages of one {@link Shuffle}, one at a time. Each counts every bucket once, or fails
+ * with SQLSTATE 53000.
+ */
+final class ShuffleStages implements ShuffleBackend {
+  private static final int MIN_SAMPLED_RANGE_COUNT = 4;
+  private static final int SAMPLED_RANGE_DIVISOR = 16;
+
+  private final ShuffleContext context;
+  private final Shuffle shuffle;
+  private final List<Long> exchangeIds = new ArrayList<>();
+  private final List<RoundResult> rounds = new ArrayList<>();
+
+  /** A part that runs several times must read the same broadcast rows each time. */
+  private final Map<PlanNode, Batch> coordinatorResults = new HashMap<>();
+
+  ShuffleStages(ShuffleContext context, Shuffle shuffle) {
+    this.context = context;
+    this.shuffle = shuffle;
+  }
+
+  List<RoundResult> getRounds() {
+    return rounds;
+  }
+
+  /** Runs the rounds of {@code plan}, a distributed one, and returns its final stage. */
+  StageEstimator runRounds(PlanNode plan) {
+    StageScheduler scheduler =
+        new StageScheduler(
+            context.createScope(plan),
+            context.runner(),
+            context.execution(),
+            context.deadlineNanos());
+    StageEstimator stage = scheduler.runRounds();
+    scheduler
+        .getRounds()
+        .forEach(
+            round ->
+                recordRound(
+                    round.isPartitioned(), round.result(), round.elapsedTime(), round.rowCount()));
+    if (!stage.isExact()) {
+      throw ShuffleContext.createTimeoutError();
+    }
+    return stage;
+  }
+
+  @Override
+  public int exchangeRows(
+      List<Part> parts, ExchangeSink.Partitioning partitioning, int rangeCount) {
+    List<DataType> types =
+        parts.getFirst().plan().getOutputs().stream().map(Variable::type).toList();
+    long exchangeId = awaitResult(shuffle.openExchange(types, rangeCount));
+    ExchangeSink sink = new ExchangeSink(exchangeId, partitioning);
+    awaitResult(shuffle.commitExchange(exchangeId, runParts(parts, sink)));
+    exchangeIds.add(exchangeId);
+    return exchangeIds.size() - 1;
+  }
+
+  @Override
+  public PlanNode collectRows(List<Part> parts) {
+    return concatenateResults(parts.getFirst().plan().getOutputs(), runParts(parts, null));
+  }
+
+  static PlanNode concatenateResults(List<Variable> outputs, List<Batch> results) {
+    return new PlanNode.Values(
+        outputs, Batch.concatenateBatches(outputs.stream().map(Variable::type).toList(), results));
+  }
+
+  @Override
+  public KeySample sampleKeys(List<Part> parts, List<SortKey> keys) {
+    KeySampler sampler = new KeySampler(keys, context.plan().variables(), context.execution());
+    return sampler.mergeSamples(parts.stream().map(part -> samplePart(part, sampler)).toList());
+  }
+
+  private PlanNode samplePart(Part part, KeySampler sampler) {
+    IntFunction<Part> sampled =
+        executionCount -> new Part(part.site(), sampler.createPlan(part.plan(), executionCount));
+    return switch (part.site()) {
+      case Part.Coordinator _ -> sampler.weightResults(runPart(sampled.apply(1), null), 1);
+      case Part.Partitions _ -> {
+        FragmentResult result =
+            context.runPilot(
+                createFragment(sampled.apply(context.catalog().partitionCount()), null)
+                    .getFragment());
+        yield sampler.weightResults(result.partialResults(), context.getCountedShare(result));
+      }
+      case Part.Ranges(int rangeCount, _) -> {
+        int step = Math.clamp(rangeCount / MIN_SAMPLED_RANGE_COUNT, 1, SAMPLED_RANGE_DIVISOR);
+        List<Integer> indexes =
+            IntStream.iterate(0, index -> index < rangeCount, index -> index + step)
+                .boxed()
+                .toList();
+        yield sampler.weightResults(
+            consumeRanges(createFragment(sampled.apply(indexes.size()), null), indexes),
+            (double) indexes.size() / rangeCount);
+      }
+    };
+  }
+
+  private List<Batch> runParts(List<Part> parts, @Nullable ExchangeSink sink) {
+    return parts.stream().flatMap(part -> runPart(part, sink).stream()).toList();
+  }
+
+  /** Returns the rows of {@code part}, or the receipts of {@code sink} if that is not null. */
+  private List<Batch> runPart(Part part, @Nullable ExchangeSink sink) {
+    return switch (part.site()) {
+      case Part.Coordinator _ when sink == null -> List.of(executeOnCoordinator(part.plan()));
+      case Part.Coordinator site ->
+          runProducer(new Part(site, new PlanNode.Broadcast(part.plan())), sink);
+      case Part.Partitions _ -> runProducer(part, sink);
+      case Part.Ranges(int rangeCount, _) ->
+          consumeRanges(
+              createFragment(part, sink), IntStream.range(0, rangeCount).boxed().toList());
+    };
+  }
+
+  /** Runs {@code part} in all partitions, or if it reads none, on one node. */
+  private List<Batch> runProducer(Part part, @Nullable ExchangeSink sink) {
+    Fragment fragment = createFragment(part, sink).getFragment();
+    long startNanos = System.nanoTime();
+    FragmentResult result = awaitResult(shuffle.runProducer(fragment, context.deadlineNanos()));
+    int partitionCount = context.catalog().partitionCount();
+    int completeCount = result.getCompletePartitions().cardinality();
+    if (completeCount < partitionCount) {
+      throw new ResultLostException(
+          "%d of %d partitions were read completely".formatted(completeCount, partitionCount));
+    }
+    recordRound(
+        part.site() instanceof Part.Partitions,
+        result,
+        Duration.ofNanos(System.nanoTime() - startNanos),
+        sink == null ? countRows(result.partialResults()) : 0);
+    return result.partialResults();
+  }
+
+  private List<Batch> consumeRanges(PartFragment fragment, List<Integer> rangeIndexes) {
+    long startNanos = System.nanoTime();
+    List<Batch> results =
+        awaitResult(
+            shuffle.consumeRanges(
+                rangeIndexes,
+                fragment::getFragment,
+                fragment.getExchangeIndexes().stream().map(exchangeIds::get).toList()));
+    recordRound(
+        false,
+        new FragmentResult(List.of(), List.of(), Map.of(), rangeIndexes.size(), 0),
+        Duration.ofNanos(System.nanoTime() - startNanos),
+        fragment.getFragment().sink() == null ? countRows(results) : 0);
+    return results;
+  }
+
+  private PartFragment createFragment(Part part, @Nullable ExchangeSink sink) {
+    return new PartFragment(
+        part, sink, context.createScope(part.plan()), this::executeOnCoordinator);
+  }
+
+  private Batch executeOnCoordinator(PlanNode plan) {
+    return coordinatorResults.computeIfAbsent(
+        plan,
+        _ -> {
+          StageEstimator stage = runRounds(plan);
+          return stage
+              .createContext(0)
+              .executePlan(Plans.selectOutputs(stage.computeEstimates().node(), plan.getOutputs()));
+        });
+  }
+
+  private void recordRound(
+      boolean isPartitioned, FragmentResult result, Duration elapsedTime, int rowCount) {
+    rounds.add(
+        new RoundResult(
+            rounds.size() + 1,
+            isPartitioned,
+            result,
+            elapsedTime,
+            rowCount,
+            ResultSample.COMPLETE,
+            false));
+  }
+
+  private static int countRows(List<Batch> batches) {
+    return batches.stream().mapToInt(Batch::rowCount).sum();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.cohash.execution.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import com.google.common.graph.Traverser;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.Shuffle;
+import dev.cohash.common.query.ShuffleCosts;
+import dev.cohash.common.query.ShuffleRunner;
+import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.round.StageEstimator;
+import dev.cohash.execution.stage.RoundResult;
+import dev.cohash.planner.shuffle.ShuffleChooser;
+import dev.cohash.planner.shuffle.ShufflePlan;
+import dev.cohash.planner.shuffle.ShufflePlanner;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+
+/**
+ * Answers a query exactly through hash and range exchanges, if it moves many rows and every
+ * partition responds. In any other case the caller runs the query's usual plan, which can estimate.
+ */
+public final class ShuffledQuery {
+  /** The final stage of an exact answer, and the rounds before it. */
+  public record Result(StageEstimator stage, List<RoundResult> rounds) {}
+
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+
+  private final ShuffleContext context;
+  private final ShuffleRunner runner;
+  private final Map<PlanNode, Double> measuredRowCounts = new HashMap<>();
+
+  /** Whether every partition responded to the last pilot. */
+  private boolean hasAllPartitions = true;
+
+  public ShuffledQuery(ShuffleContext context, ShuffleRunner runner) {
+    this.context = context;
+    this.runner = runner;
+  }
+
+  /** Returns empty unless the estimated and then the measured row counts call for an exchange. */
+  public Optional<Result> runIfLarge() {
+    ShuffleChooser chooser = createChooser(runner.getCosts());
+    return chooser.needsShuffle(_ -> OptionalDouble.empty())
+            && chooser.needsShuffle(this::measureRowCount)
+        ? runAttempts(chooser.planShuffle(false, this::findMeasuredRowCount))
+        : Optional.empty();
+  }
+
+  /**
+   * For a query that has failed for its size, against the estimates. Returns empty unless it has an
+   * operator that an exchange can divide.
+   */
+  public Optional<Result> runPessimistically() {
+    ShufflePlan plan =
+        createChooser(runner.getCosts().toPessimistic())
+            .planShuffle(true, this::findMeasuredRowCount);
+    boolean isExcessive =
+        Plans.containsMatch(
+            plan.root(), node -> plan.costs().isExcessive(plan.sizes().estimateRowCount(node)));
+    return isExcessive || ShuffleExplainer.explainShuffle(plan).isEmpty()
+        ? Optional.empty()
+        : runAttempts(plan);
+  }
+
+  private ShuffleChooser createChooser(ShuffleCosts costs) {
+    return new ShuffleChooser(
+        context.plan(), context.catalog(), context.manifest(), costs, context.requiresExact());
+  }
+
+  private Optional<Result> runAttempts(ShufflePlan plan) {
+    boolean hasRecentPilot = !measuredRowCounts.isEmpty();
+    for (Duration delay = MIN_RETRY_DELAY;
+        ;
+        delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY)) {
+      if (!context.requiresExact()) {
+        if (!hasRecentPilot) {
+          probePartitions();
+        }
+        if (!hasAllPartitions) {
+          return Optional.empty();
+        }
+      }
+      try {
+        return Optional.of(runAttempt(plan));
+      } catch (ResultLostException _) {
+        hasRecentPilot = false;
+      } catch (SqlException error) {
+        if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
+          throw error;
+        }
+        return Optional.empty();
+      }
+      if (context.deadlineNanos() - System.nanoTime() < delay.toNanos()) {
+        throw ShuffleContext.createTimeoutError();
+      }
+      Uninterruptibles.sleepUninterruptibly(delay);
+    }
+  }
+
+  private Result runAttempt(ShufflePlan plan) {
+    ShuffleStages stages;
+    PlanNode finalPlan;
+    try (Shuffle shuffle = runner.openShuffle()) {
+      stages = new ShuffleStages(context, shuffle);
+      finalPlan = ShufflePlanner.shuffleOperators(plan, stages);
+    }
+    return new Result(stages.runRounds(finalPlan), stages.getRounds());
+  }
+
+  /** A Gather that waits for a broadcast is too costly to measure. */
+  private OptionalDouble measureRowCount(PlanNode.Gather gather) {
+    if (hasAllPartitions && !Plans.containsMatch(gather, PlanNode.Broadcast.class::isInstance)) {
+      measuredRowCounts.computeIfAbsent(
+          Plans.renumberVariables(gather), _ -> countRows(gather.input()));
+    }
+    return findMeasuredRowCount(gather);
+  }
+
+  private OptionalDouble findMeasuredRowCount(PlanNode.Gather gather) {
+    Double rowCount = measuredRowCounts.get(Plans.renumberVariables(gather));
+    return rowCount == null ? OptionalDouble.empty() : OptionalDouble.of(rowCount);
+  }
+
+  private void probePartitions() {
+    for (PlanNode node :
+        Traverser.forTree(PlanNode::getInputs).breadthFirst(context.plan().root())) {
+      if (node instanceof PlanNode.Scan scan
+          && !context.catalog().getTable(scan.tableId()).isReplicated()) {
+        var _ = countRows(scan);
+        return;
+      }
+    }
+  }
+
+  /** Extrapolates the row count of {@code rows}, a plan for the partitions, from a pilot. */
+  private double countRows(PlanNode rows) {
+    Variable rowCount = context.plan().variables().createVariable("row_count", DataType.BIGINT);
+    PlanNode count =
+        new PlanNode.Aggregate(
+            new PlanNode.ForEachPartition(rows, List.of()),
+            List.of(),
+            List.of(AggregateCall.createCall(rowCount, AggregateFunction.COUNT)));
+    FragmentResult result =
+        context.runPilot(context.createScope(count).createFragment(count, null, List.of()));
+    hasAllPartitions =
+        result.includedPartitions().cardinality() == context.catalog().partitionCount();
+    return result.partialResults().stream()
+            .flatMap(batch -> batch.toRows().stream())
+            .mapToDouble(row -> (Long) requireNonNull(row.getFirst()))
+            .sum()
+        / context.getCountedShare(result);
+  }
+}
