@@ -16,7 +16,7 @@ public final class SequentialScan extends TableScan {
   private final @Nullable MorselCursor morsel;
   private final boolean readsChildren;
   private final ExecutionLimits limits;
-  private final ParentReader parentReader = new ParentReader();
+  
   private int segmentIndex;
   private int nextOrdinal;
   private int rangeEnd;
@@ -130,6 +130,6 @@ public final class SequentialScan extends TableScan {
   }
 
   private int readParent(int ordinal) {
-    return parentReader.readRange(table, ordinal, 1)[0];
+    return ParentReader.readParent(table, ordinal);
   }
 }

@@ -18,9 +18,14 @@ public final class PackedLongs {
 
   private static final int BLOCK_SHIFT = 10;
   private static final int CACHE_LINE_SIZE = 64;
+private static final int MAX_VERIFIED_ROWS_PER_VALUE = 256;
   private static final int MIN_PREFETCHED_ROW_COUNT = 256;
   private static final int MAX_PREFETCHED_ROW_COUNT = 32 * BLOCK_ROW_COUNT;
-  private static final int HEADER_SIZE = 3 * Long.BYTES;
+  
+/** The size of a block's NULL flags. A longer gap between blocks holds text entries. */
+private static final int MAX_BLOCK_GAP = BLOCK_ROW_COUNT / Byte.SIZE;
+
+private static final int HEADER_SIZE = 3 * Long.BYTES;
   private static final int MAX_OFFSET = Long.BYTES;
   private static final int DESCRIPTOR_OFFSET = 2 * Long.BYTES;
 
@@ -53,6 +58,40 @@ public final class PackedLongs {
         + BitUnpacker.readValue(run, verifyValues(descriptor, index, 1), getWidth(descriptor));
   }
 
+  /**
+   * Replaces each index in {@code indexes[start, end)} by its value, which must not be negative, or by -1 if its row is NULL. An index of -1 stays.
+   */
+  public void translateIndexes(long[] indexes, int start, int end) {
+    ValueSpan span = ValueSpan.findSpan(indexes, start, end);
+    if (!span.isDense(MAX_VERIFIED_ROWS_PER_VALUE)) {
+      for (int row = start; row < end; row++) {
+        int index = (int) indexes[row];
+        indexes[row] = index < 0 || isNull(index) ? -1 : readValue(index);
+      }
+      return;
+    }
+    for (int index = (int) span.min(), length; index <= span.max(); index += length) {
+      length = getLengthInBlock(index, (int) span.max() + 1);
+      long descriptor = run.get(LONG, getHeaderOffset(index) + DESCRIPTOR_OFFSET);
+      var _ = verifyValues(descriptor, index, length);
+      if ((descriptor & NULLS_FLAG) != 0) {
+        pages.verifyRange(locateNullWord(descriptor, (index + length - 1) & (BLOCK_ROW_COUNT - 1)), descriptor >>> 16);
+      }
+    }
+    for (int row = start; row < end; row++) {
+      indexes[row] = indexes[row] < 0 ? -1 : readVerifiedValue((int) indexes[row]);
+    }
+  }
+
+  /** Returns -1 for a NULL row. */
+  private long readVerifiedValue(int index) {
+    long header = locateHeader(index);
+    long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
+    long nullWord = (descriptor & NULLS_FLAG) == 0 ? 0 : run.get(LONG, locateNullWord(descriptor, index & (BLOCK_ROW_COUNT - 1)));
+    long value = run.get(LONG, header) + BitUnpacker.readValue(run, getBitOffset(descriptor, index), getWidth(descriptor));
+    return value | -(nullWord >>> index & 1);
+  }
+
   public boolean isNull(int index) {
     if (!hasNulls) {
       return false;
@@ -66,16 +105,7 @@ public final class PackedLongs {
    * Decodes {@code [start, start + count)} to {@code values[offset]} onward, which needs {@link
    * BitUnpacker#ARRAY_PADDING}, and widens {@code bounds} by the blocks that it reads.
    */
-  public void decodeLongs(int start, int count, long[] values, int offset, BoundsBuilder bounds) {
-    prefetchRange(start, count);
-    for (int index = start, length; index < start + count; index += length) {
-      length = getLengthInBlock(index, start + count);
-      int target = offset + index - start;
-      long header = getHeaderOffset(index);
-      long descriptor = addBlockBounds(header, bounds);
-      BitUnpacker.unpackLongs(
-          run,
-          verifyValues(descriptor, index, length),
+  public void decodeLongs(int start, int count, long[] values, int offset, BoundsBuilder bounds) { loadRange(start, count); for (int index = start, length; index < start + count; index += length) { length = getLengthInBlock(index, start + count); int target = offset + index - start; long header = locateHeader(index); long descriptor = addBlockBounds(header, bounds); BitUnpacker.unpackLongs( run, getBitOffset(descriptor, index),
           getWidth(descriptor),
           run.get(LONG, header),
           length,
@@ -86,37 +116,43 @@ public final class PackedLongs {
   }
 
   /**
-   * Loads the cache lines of {@code [start, start + count)}. Java has no prefetch instruction, but
+   * Verifies the headers and values of {@code [start, start + count)}, and loads their cache lines. Java has no prefetch instruction, but
    * a loop that only loads overlaps several times as many cache misses as one that also unpacks.
    */
-  public void prefetchRange(int start, int count) {
-    if (count < MIN_PREFETCHED_ROW_COUNT || count > MAX_PREFETCHED_ROW_COUNT) {
-      return;
+  public void loadRange(int start, int count) {
+    if (count == 0) { return; }
+    pages.verifyRange(locateHeader(start), locateHeader(start + count - 1) + HEADER_SIZE);
+    boolean prefetches = count >= MIN_PREFETCHED_ROW_COUNT && count <= MAX_PREFETCHED_ROW_COUNT;
+    long first = 0;
+    long end = 0;
+    for (int index = start, length; index < start + count; index += length) {
+      length = getLengthInBlock(index, start + count);
+      long descriptor = run.get(LONG, locateHeader(index) + DESCRIPTOR_OFFSET);
+      long bitOffset = getBitOffset(descriptor, index);
+      if (index == start || (bitOffset >>> 3) - end > MAX_BLOCK_GAP) {
+        loadBytes(first, end, prefetches);
+        first = bitOffset >>> 3;
+      }
+      end = (bitOffset + (long) length * getWidth(descriptor) + 7) >>> 3;
     }
-    int last = start + count - 1;
-    long first =
-        getBitOffset(run.get(LONG, getHeaderOffset(start) + DESCRIPTOR_OFFSET), start) >>> 3;
-    long end = getBitOffset(run.get(LONG, getHeaderOffset(last) + DESCRIPTOR_OFFSET), last) >>> 3;
+    loadBytes(first, end, prefetches);
+  }
+
+  private void loadBytes(long first, long end, boolean prefetches) {
     long bits = 0;
-    for (long offset = first; offset < end; offset += CACHE_LINE_SIZE) {
+    for (long offset = first; prefetches && offset < end; offset += CACHE_LINE_SIZE) {
       bits += run.get(Bytes.BYTE, offset);
     }
     if (bits == Long.MIN_VALUE) {
       // Unreachable, but the compiler cannot tell, and so keeps the loads.
       throw new AssertionError(bits);
     }
+pages.verifyRange(first, end);
   }
 
   /** As {@link #decodeLongs}, for codes and ordinals. */
   public void decodeInts(int start, int count, int[] values, int offset, BoundsBuilder bounds) {
-    prefetchRange(start, count);
-    for (int index = start, length; index < start + count; index += length) {
-      length = getLengthInBlock(index, start + count);
-      long header = getHeaderOffset(index);
-      long descriptor = addBlockBounds(header, bounds);
-      BitUnpacker.unpackInts(
-          run,
-          verifyValues(descriptor, index, length),
+    loadRange(start, count); for (int index = start, length; index < start + count; index += length) { length = getLengthInBlock(index, start + count); long header = locateHeader(index); long descriptor = addBlockBounds(header, bounds); BitUnpacker.unpackInts( run, getBitOffset(descriptor, index),
           getWidth(descriptor),
           (int) run.get(LONG, header),
           length,
@@ -127,15 +163,14 @@ public final class PackedLongs {
 
   /**
    * Returns the values from {@code start} to {@code end} or to the end of its block, as differences
-   * from {@code origin}, which must fit {@link PackedValues#MAX_WIDTH} bits.
+   * from {@code origin}, which must fit {@link PackedValues#MAX_WIDTH} bits. Requires a {@link #loadRange} that includes them.
    */
-  public PackedValues getBlockValues(int start, int end, long origin) {
-    long header = getHeaderOffset(start);
+  public PackedValues getBlockValues(int start, int end, long origin) { long header = locateHeader(start);
     long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
     int length = getLengthInBlock(start, end);
     return new PackedValues(
         run,
-        verifyValues(descriptor, start, length),
+        getBitOffset(descriptor, start),
         getWidth(descriptor),
         (int) (run.get(LONG, header) - origin),
         length);
@@ -190,9 +225,7 @@ public final class PackedLongs {
 
   /** Widens {@code bounds} by every block that overlaps {@code [start, start + count)}. */
   public void addBounds(int start, int count, BoundsBuilder bounds) {
-    long lastHeader = getHeaderOffset(start + count - 1);
-    long firstHeader = getHeaderOffset(start);
-    pages.verifyRange(firstHeader, lastHeader);
+    long lastHeader = locateHeader(start + count - 1); long firstHeader = locateHeader(start); pages.verifyRange(firstHeader, lastHeader + HEADER_SIZE);
     for (long header = firstHeader; header <= lastHeader; header += HEADER_SIZE) {
       addBlockBounds(header, bounds);
     }
@@ -210,9 +243,10 @@ public final class PackedLongs {
   }
 
   private void markBlockNulls(long descriptor, int start, int end, boolean[] nulls, int offset) {
-    for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
+pages.verifyRange(locateNullWord(descriptor, end - 1), locateNullWord(descriptor, start) + Long.BYTES);
+for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
       BitUnpacker.markBits(
-          readNullWord(descriptor, first),
+          run.get(LONG, locateNullWord(descriptor, first)),
           Math.max(start - first, 0),
           Math.min(end - first, Long.SIZE),
           nulls,
@@ -220,15 +254,18 @@ public final class PackedLongs {
     }
   }
 
-  private long readNullWord(long descriptor, int indexInBlock) {
-    long offset = (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES;
+  private static long locateNullWord(long descriptor, int indexInBlock) { return (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES; }
+
+private long readNullWord(long descriptor, int indexInBlock) { long offset = locateNullWord(descriptor, indexInBlock);
     pages.verifyRange(offset, offset + Long.BYTES);
     return run.get(LONG, offset);
   }
 
-  /** Returns the offset of a block's header, after verifying the header. */
+  private long locateHeader(int index) { return headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE; }
+
+/** Returns the offset of a block's header, after verifying the header. */
   private long getHeaderOffset(int index) {
-    long offset = headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE;
+    long offset = locateHeader(index);
     pages.verifyRange(offset, offset + HEADER_SIZE);
     return offset;
   }

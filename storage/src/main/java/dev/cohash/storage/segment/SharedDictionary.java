@@ -47,7 +47,7 @@ public final class SharedDictionary {
     int[] codes = new int[Math.max(1, entries.entryCount())];
     TextEntries.EntryBuffer buffer = new TextEntries.EntryBuffer();
     for (int entryIndex = 0; entryIndex < entries.entryCount(); entryIndex++) {
-      if (entries.readLength(entries.findEntry(entryIndex)) > MAX_BYTE_COUNT) {
+      if (entries.readEntryLength(entryIndex) > MAX_BYTE_COUNT) {
         return null;
       }
       entries.readEntry(entryIndex, buffer);

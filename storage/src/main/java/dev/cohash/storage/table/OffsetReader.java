@@ -81,7 +81,7 @@ public final class OffsetReader {
       int endRow = Math.min(count, table.getSegmentStart(segmentIndex + 1) - start);
       PackedLongs packed =
           requireNonNull(table.getSegment(segmentIndex).findColumn(columnIndex)).values();
-      packed.prefetchRange(firstIndex + row, endRow - row);
+      packed.loadRange(firstIndex + row, endRow - row);
       while (row < endRow) {
         PackedValues values = packed.getBlockValues(firstIndex + row, firstIndex + endRow, min);
         selectedCount = visitor.visitValues(values, row, selectedCount);

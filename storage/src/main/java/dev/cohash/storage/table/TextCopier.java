@@ -1,5 +1,7 @@
 package dev.cohash.storage.table;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -27,13 +29,15 @@ final class TextCopier {
 
   private final int columnIndex;
 
-  /** By row: the entries of its segment, or null for a NULL row. */
-  private @Nullable TextEntries[] entries = {};
+  /** Consecutive rows {@code [start, end)} of a result, which are NULL or in {@code entries}. */
+private record SegmentRows(TextEntries entries, int start, int end) {}
 
-  /** By row: its code, and then the position of its entry. */
-  private long[] positions = {};
+private final List<SegmentRows> segments = new ArrayList<>();
 
-  private long[] recentPositions = {};
+/** By row: its code, and then the position of its entry; -1 for NULL. */
+private long[] positions = {};
+
+private int[] lengths = {};
 
   TextCopier(int columnIndex) {
     this.columnIndex = columnIndex;
@@ -41,12 +45,7 @@ final class TextCopier {
 
   /** Returns the rows at {@code ordinals(0)} to {@code ordinals(count - 1)}; -1 gives NULL. */
   TextVector copyRows(TableSnapshot table, IntUnaryOperator ordinals, int count) {
-    boolean[] nulls = readCodes(table, ordinals, count);
-    for (int row = 0; row < count; row++) {
-      TextEntries source = entries[row];
-      positions[row] = source == null ? 0 : source.findEntry((int) positions[row]);
-    }
-    return copyEntries(nulls, count);
+    readCodes(table, ordinals, count); return copyEntries(count);
   }
 
   /** Like {@link #copyRows} for {@code [start, start + count)}, whose codes it unpacks together. */
@@ -56,96 +55,91 @@ final class TextCopier {
         count > 0 && start + count <= table.getSegmentStart(segmentIndex + 1)
             ? table.getSegment(segmentIndex).findColumn(columnIndex)
             : null;
-    if (column == null || column.values().hasNulls()) {
+    if (column == null) {
       return copyRows(table, index -> start + index, count);
     }
-    TextEntries source = requireNonNull(column.entries());
-    reserveRows(count);
-    Arrays.fill(entries, 0, count, source);
-    BoundsBuilder codes = new BoundsBuilder();
-    column
-        .values()
-        .decodeLongs(start - table.getSegmentStart(segmentIndex), count, positions, 0, codes);
-    // Codes count up, so most rows of a column with few repetitions have one of the last ones.
-    int endCode = (int) Math.min(codes.getMax() + 1, source.entryCount());
-    int firstCode = Math.max(0, endCode - count - PackedLongs.BLOCK_ROW_COUNT);
-    source
-        .offsets()
-        .decodeLongs(firstCode, endCode - firstCode, recentPositions, 0, new BoundsBuilder());
-    for (int row = 0; row < count; row++) {
-      int code = (int) positions[row];
-      positions[row] =
-          code >= firstCode ? recentPositions[code - firstCode] : source.findEntry(code);
-    }
-    return copyEntries(null, count);
+    beginResult(count);
+segments.add(new SegmentRows(requireNonNull(column.entries()), 0, count));
+int firstIndex = start - table.getSegmentStart(segmentIndex);
+column.values().decodeLongs(firstIndex, count, positions, 0, new BoundsBuilder());
+if (column.values().hasNulls()) {
+  boolean[] nulls = new boolean[count];
+  column.values().markNulls(firstIndex, count, nulls, 0);
+  for (int row = 0; row < count; row++) { positions[row] |= -(nulls[row] ? 1 : 0); }
+}
+return copyEntries(count);
   }
 
   /** Returns the bytes that {@link #copyRows} would copy. */
   long measureBytes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
-    var _ = readCodes(table, ordinals, count);
-    long byteCount = 0;
-    for (int row = 0; row < count; row++) {
-      TextEntries source = entries[row];
-      byteCount += source == null ? 0 : source.readLength(source.findEntry((int) positions[row]));
-    }
-    return byteCount;
-  }
+    readCodes(table, ordinals, count); return locateEntries(count); }
 
-  private void reserveRows(int count) {
-    if (entries.length < count) {
-      entries = new TextEntries[count];
-      positions = new long[count + BitUnpacker.ARRAY_PADDING];
-      recentPositions = new long[positions.length + PackedLongs.BLOCK_ROW_COUNT];
-    }
+private void beginResult(int count) {
+  segments.clear();
+  if (lengths.length < count) {
+    lengths = new int[count];
+    positions = new long[count + BitUnpacker.ARRAY_PADDING];
   }
+}
 
-  private TextVector copyEntries(boolean @Nullable [] nulls, int count) {
-    int[] offsets = new int[count + 1];
-    long byteCount = 0;
-    for (int row = 0; row < count; row++) {
-      TextEntries source = entries[row];
-      byteCount += source == null ? 0 : source.readLength(positions[row]);
-      offsets[row + 1] = (int) byteCount;
-    }
-    if (byteCount > MAX_BYTE_COUNT && count > 1) {
+/** Replaces the codes by positions, fills {@link #lengths}, and returns their sum. */
+private long locateEntries(int count) {
+  Arrays.fill(lengths, 0, count, 0);
+  for (SegmentRows rows : segments) { rows.entries.locateEntries(positions, rows.start, rows.end, lengths); }
+  long byteCount = 0;
+  for (int row = 0; row < count; row++) { byteCount += lengths[row]; }
+  return byteCount;
+}
+
+private TextVector copyEntries(int count) {
+long byteCount = locateEntries(count);
+if (byteCount > MAX_BYTE_COUNT && count > 1) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "%d values of a text column have %d bytes; a node reads at most %d bytes at a time"
               .formatted(count, byteCount, MAX_BYTE_COUNT),
           "Join fewer rows of the column, or give the nodes a larger heap.");
     }
-    byte[] bytes = new byte[offsets[count]];
-    int[] codes = new int[count];
-    for (int row = 0; row < count; row++) {
-      TextEntries source = entries[row];
-      codes[row] = row;
-      if (source != null) {
-        source.copyEntry(positions[row], offsets[row + 1] - offsets[row], bytes, offsets[row]);
-      }
-    }
-    return new TextVector(codes, nulls, new TextDictionary(bytes, offsets, count));
-  }
+    int[] offsets = new int[count + 1];
+int[] codes = new int[count];
+boolean[] nulls = new boolean[count];
+long signs = 0;
+for (int row = 0, offset = 0; row < count; row++) {
+  offset += lengths[row];
+  offsets[row + 1] = offset;
+  codes[row] = row;
+  nulls[row] = positions[row] < 0;
+  signs |= positions[row];
+}
+byte[] bytes = new byte[offsets[count] + TextEntries.TARGET_PADDING];
+for (SegmentRows rows : segments) { rows.entries.copyEntries(positions, rows.start, rows.end, offsets, bytes); }
+return new TextVector(codes, signs < 0 ? nulls : null, new TextDictionary(bytes, offsets, count));
+}
 
-  /** Returns the NULL flags. */
-  private boolean @Nullable [] readCodes(
-      TableSnapshot table, IntUnaryOperator ordinals, int count) {
-    reserveRows(count);
-    boolean[] nulls = null;
-    for (int row = 0; row < count; row++) {
-      int ordinal = ordinals.applyAsInt(row);
-      int segmentIndex = table.findSegment(ordinal);
-      int index = ordinal - table.getSegmentStart(segmentIndex);
-      StoredColumn column =
-          ordinal < 0 ? null : table.getSegment(segmentIndex).findColumn(columnIndex);
-      if (column == null || column.values().isNull(index)) {
-        nulls = nulls == null ? new boolean[count] : nulls;
-        nulls[row] = true;
-        entries[row] = null;
-      } else {
-        entries[row] = column.entries();
-        positions[row] = column.values().readValue(index);
-      }
-    }
-    return nulls;
+private void readCodes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
+  beginResult(count);
+  for (int row = 0; row < count; row++) { positions[row] = ordinals.applyAsInt(row); }
+  for (int start = 0, end; start < count; start = end) {
+    end = positions[start] < 0 ? start + 1 : readSegmentCodes(table, start, count);
   }
+}
+
+/** Replaces ordinals by codes from row {@code start} on; returns the first row of another segment. */
+private int readSegmentCodes(TableSnapshot table, int start, int count) {
+  int segmentIndex = table.findSegment((int) positions[start]);
+  int firstOrdinal = table.getSegmentStart(segmentIndex);
+  int endOrdinal = table.getSegmentStart(segmentIndex + 1);
+  int end = start;
+  do {
+    positions[end++] -= firstOrdinal;
+  } while (end < count && positions[end] >= firstOrdinal && positions[end] < endOrdinal);
+  StoredColumn column = table.getSegment(segmentIndex).findColumn(columnIndex);
+  if (column == null) {
+    Arrays.fill(positions, start, end, -1);
+  } else {
+    column.values().translateIndexes(positions, start, end);
+    segments.add(new SegmentRows(requireNonNull(column.entries()), start, end));
+  }
+  return end;
+}
 }
