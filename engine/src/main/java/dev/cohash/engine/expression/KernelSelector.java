@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression;
 
+import dev.cohash.engine.expression.text.LetterCaseNode;
 import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.DateField;
@@ -91,7 +92,8 @@ final class KernelSelector {
       case GREATEST, LEAST -> call.type().hasLongEncoding() ? new ExtremeNode(factory, call) : null;
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
       case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
-      case CAST, SATURATED_DOUBLE ->
+      case LOWER, UPPER -> new LetterCaseNode(factory, call);
+case CAST, SATURATED_DOUBLE ->
           hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
           new BitwiseNode(factory, call);

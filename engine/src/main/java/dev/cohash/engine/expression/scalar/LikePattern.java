@@ -87,8 +87,7 @@ public final class LikePattern {
         if (tokenIndex == tokens.length) {
           return true;
         }
-        retryTokenIndex = tokenIndex;
-        retryIndex = index;
+        retryTokenIndex = tokenIndex; retryIndex = findCandidate(bytes, index, end, tokenIndex); index = retryIndex;
       } else if (retryTokenIndex < 0) {
         return false;
       } else {
