@@ -42,8 +42,12 @@ final class ChunkSums {
   private long[] buffer = {};
   private long[] packedSums = {};
   private final Stripes stripes = new Stripes();
+private final GroupOrder groupOrder = new GroupOrder();
 
-  void addSum(long @Nullable [] values, long maxMagnitude, long[] output) {
+  /** Returns the sort that the calls of these sums share. */
+GroupOrder getGroupOrder() { return groupOrder; }
+
+void addSum(long @Nullable [] values, long maxMagnitude, long[] output) {
     sums.add(new Sum(values, maxMagnitude, output));
   }
 

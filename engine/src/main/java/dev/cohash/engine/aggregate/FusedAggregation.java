@@ -1,5 +1,6 @@
 package dev.cohash.engine.aggregate;
 
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnSource;
@@ -59,7 +60,10 @@ final class FusedAggregation {
   /** Whether groups came in runs, which the interpreter adds with one addition each. */
   private boolean hasRuns;
 
-  /** The rows since all slots were last evicted. */
+  /** Whether the last chunk had a narrow range of keys, as it has of a key that follows the stored order. */
+private boolean hasFewSlots = true;
+
+/** The rows since all slots were last evicted. */
   private long seenRowCount;
 
   FusedAggregation(
@@ -155,8 +159,13 @@ final class FusedAggregation {
       keySlots.renumberSlots((int) keySlotCount);
       seenRowCount -= MIN_ROW_COUNT + MIN_ROWS_PER_SLOT * keySlotCount;
     }
-    sums.addRows(keySlots.computeSlots(rowCount), (int) keySlotCount, rowCount);
-  }
+    if (keySlotCount > 1 && (hasFewSlots || isRetryDue())) {
+int[] slots = keySlots.computeSlots(rowCount, false);
+Kernels.Bounds range = Kernels.getCurrent().computeIntBounds(slots, rowCount);
+hasFewSlots = PackedSums.isNarrowRange(range);
+sums.addRows(slots, range, (int) keySlotCount, rowCount);
+} else {
+sums.addRows(keySlots.computeSlots(rowCount, true), (int) keySlotCount, rowCount); } }
 
   private void addByGroup(Operator input, ColumnSource keys, int rowCount) {
     boolean usesStripes =

@@ -1,5 +1,8 @@
 package dev.cohash.engine.operator;
 
+import dev.cohash.engine.column.Codes;
+import dev.cohash.engine.column.Offsets;
+import org.jspecify.annotations.Nullable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
@@ -55,7 +58,13 @@ public final class ExpandOperator implements Operator {
     return projections.get(projectionIndex).evaluateColumn(columnIndex);
   }
 
-  /** Leaves the input chunk whole, because the later projections need all its rows. */
+  @Override
+public @Nullable Offsets findOffsets(int columnIndex) { return projections.get(projectionIndex).findOffsets(columnIndex); }
+
+@Override
+public @Nullable Codes findCodes(int columnIndex) { return projections.get(projectionIndex).findCodes(columnIndex); }
+
+/** Leaves the input chunk whole, because the later projections need all its rows. */
   @Override
   public void retainRows(int[] selection, int rowCount) {
     Chunks.gatherInts(retainedRows, selection, rowCount, retainedRows);

@@ -1,5 +1,6 @@
 package dev.cohash.engine.expression.number;
 
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.vector.LongVector;
@@ -35,17 +36,9 @@ public final class BitwiseNode extends CallNode {
           result[row] = left[row] | right[row];
         }
       }
-      case SHIFT_LEFT -> {
-        for (int row = 0; row < rowCount; row++) {
-          result[row] = left[row] << right[row];
-        }
-      }
-      case SHIFT_RIGHT -> {
-        for (int row = 0; row < rowCount; row++) {
-          result[row] = left[row] >> right[row];
-        }
-      }
-      default -> {
+      case SHIFT_LEFT -> Kernels.getCurrent().shiftLeft(left, right, rowCount, result);
+case SHIFT_RIGHT -> shiftRight(left, rightVector, rowCount, result);
+default -> {
         for (int row = 0; row < rowCount; row++) {
           result[row] = Long.bitCount(left[row] & right[row]);
         }
@@ -63,4 +56,11 @@ public final class BitwiseNode extends CallNode {
             leftVector.max() >> rightVector.min())
         : LongKernels.tightenBounds(new LongVector(result, nulls), rowCount);
   }
+
+/** The JIT vectorizes only a shift by a constant. */
+private static void shiftRight(long[] values, LongVector distances, int rowCount, long[] output) {
+if (distances.min() == distances.max()) {
+int distance = (int) distances.min();
+for (int row = 0; row < rowCount; row++) { output[row] = values[row] >> distance; }
+} else { for (int row = 0; row < rowCount; row++) { output[row] = values[row] >> distances.values()[row]; } } }
 }
