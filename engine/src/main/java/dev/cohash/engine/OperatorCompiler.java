@@ -193,7 +193,7 @@ final class OperatorCompiler {
         new SequentialScan(
             filter,
             isPartitioned ? cursor::getPartition : shared::getReplicatedPartition,
-            Pipelines.createPruner(pipeline, filter),
+            pipelines.createPruner(pipeline, filter),
             isPartitioned ? bucket : new BucketCursor(cursor),
             isPartitioned && scope instanceof Scope.Morsel morsel ? morsel.cursor() : null,
             limits));

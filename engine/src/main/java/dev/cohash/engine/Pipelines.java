@@ -1,5 +1,7 @@
 package dev.cohash.engine;
 
+import dev.cohash.engine.kernel.Kernels;
+import dev.cohash.engine.scan.ColumnRange;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -104,7 +106,8 @@ final class Pipelines {
   }
 
   /** Returns a pruner for the scan of the pipeline that ends in {@code node}. */
-  static BlockPruner createPruner(PlanNode node, ScanFilter filter) {
+  BlockPruner createPruner(PlanNode node, ScanFilter filter) {
+List<ColumnRange> joinRanges = findJoinRanges(node, filter);
     for (PlanNode member : listNodes(node)) {
       if (member instanceof PlanNode.Join join
           && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
@@ -112,11 +115,22 @@ final class Pipelines {
               .filter(key -> isScanColumn(key.left(), filter, VirtualColumns.PARENT_ORDINAL))
               .isPresent()) {
         ScanFilter parentFilter = findScan(join.right()).orElseThrow();
-        return new BlockPruner(filter, createPruner(join.right(), parentFilter));
+        return new BlockPruner(filter, joinRanges, createPruner(join.right(), parentFilter));
       }
     }
-    return new BlockPruner(filter, null);
-  }
+    return new BlockPruner(filter, joinRanges, null); }
+
+/** Returns the key ranges of the shared join tables in which each row of the scan needs a match. */
+private List<ColumnRange> findJoinRanges(PlanNode node, ScanFilter filter) {
+List<ColumnRange> ranges = new ArrayList<>();
+for (PlanNode member : listNodes(node)) {
+if (member instanceof PlanNode.Join join && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI) && !shared.readsPartition(join.right()) && shared.findLookupTarget(join).isEmpty()) {
+for (int keyIndex = 0; keyIndex < join.keys().size(); keyIndex++) {
+JoinKey key = join.keys().get(keyIndex);
+if (!key.nullsEqual() && key.left().type().scale() == key.right().type().scale() && filter.listBoundedColumns().contains(key.left())) {
+Kernels.Bounds bounds = shared.getJoinTable(join).getKeyBounds(keyIndex);
+ranges.add(new ColumnRange(filter.scan().outputs().indexOf(key.left()), bounds.min(), bounds.max())); } } } }
+return ranges; }
 
   private static Optional<JoinKey> findOrdinalKey(PlanNode.Join join) {
     return findScan(join.right())

@@ -1,5 +1,10 @@
 package dev.cohash.engine.scan;
 
+import dev.cohash.common.plan.Variable;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.ParentReader;
@@ -9,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules out ranges of rows from block bounds: by the ranges on their own columns, and by those on
+ * Rules out ranges of rows from block bounds: by the filters and join keys of their own columns, and by those of
  * the ancestors that they must join with. Not thread-safe.
  */
 public final class BlockPruner {
@@ -19,25 +24,22 @@ public final class BlockPruner {
   private final int tableId;
   private final List<Integer> columnIndexes;
   private final List<ColumnRange> ranges;
-  private final List<ColumnReader> readers;
+  private final List<BlockCondition> conditions;
+private final List<Variable> outputs;
+private final Map<Integer, ColumnReader> readers = new HashMap<>();
   private final @Nullable BlockPruner parent;
   private final ParentReader parentReader = new ParentReader();
   private @Nullable TableSnapshot table;
 
-  /** If {@code parent} is not null, only rows whose parent it accepts are needed. */
-  public BlockPruner(ScanFilter filter, @Nullable BlockPruner parent) {
+  /** Only rows in {@code joinRanges} are needed, and if {@code parent} is not null, only those whose parent it accepts. */
+public BlockPruner(ScanFilter filter, List<ColumnRange> joinRanges, @Nullable BlockPruner parent) {
     this.parent = parent != null && parent.canPrune() ? parent : null;
     tableId = filter.scan().tableId();
     columnIndexes = filter.scan().columnIndexes();
-    ranges = filter.ranges();
-    readers =
-        ranges.stream()
-            .map(
-                range ->
-                    new ColumnReader(
-                        filter.scan().columnIndexes().get(range.outputIndex()),
-                        filter.scan().outputs().get(range.outputIndex()).type()))
-            .toList();
+    outputs = filter.scan().outputs();
+ranges = Stream.concat(filter.ranges().stream(), joinRanges.stream()).toList();
+Set<Variable> columns = filter.listBoundedColumns();
+conditions = filter.residuals().stream().flatMap(predicate -> BlockCondition.deriveCondition(predicate, columns).stream()).toList();
   }
 
   void openPartition(PartitionSnapshot partition) {
@@ -52,15 +54,12 @@ public final class BlockPruner {
     if (table == null || !canPrune()) {
       return false;
     }
-    for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
-      ValueBounds bounds = readers.get(rangeIndex).readBounds(table, start, count);
-      if (ranges.get(rangeIndex).acceptsNone(bounds)) {
-        return true;
-      }
-    }
-    if (parent == null) {
-      return false;
-    }
+    TableSnapshot rows = table;
+for (ColumnRange range : ranges) { if (range.acceptsNone(readBounds(rows, range.outputIndex(), start, count))) { return true; } }
+// A condition costs as much as filtering a few hundred rows.
+if (rows.getOrdinalCount() > TableSnapshot.BLOCK_ROW_COUNT) {
+for (BlockCondition condition : conditions) { if (!condition.mayAcceptRows(column -> readBounds(rows, outputs.indexOf(column), start, count))) { return true; } } }
+if (parent == null) { return false; }
     ValueBounds parents = parentReader.readBounds(table, start, count);
     if (parents.min() > parents.max()) {
       return true;
@@ -69,7 +68,10 @@ public final class BlockPruner {
     return span <= MAX_PARENT_SPAN && parent.excludesRows((int) parents.min(), (int) span);
   }
 
-  private boolean canPrune() {
-    return !ranges.isEmpty() || parent != null;
+  private ValueBounds readBounds(TableSnapshot rows, int outputIndex, int start, int count) {
+return readers.computeIfAbsent(outputIndex, index -> new ColumnReader(columnIndexes.get(index), outputs.get(index).type())).readBounds(rows, start, count); }
+
+private boolean canPrune() {
+    return !ranges.isEmpty() || !conditions.isEmpty() || parent != null;
   }
 }

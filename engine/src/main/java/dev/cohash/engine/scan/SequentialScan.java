@@ -24,6 +24,9 @@ public final class SequentialScan extends TableScan {
   private int morselStart;
   private int morselEnd;
 
+/** Until the pruner has excluded a chunk, testing single blocks is unlikely to pay. */
+private boolean hasSkippedRows;
+
   /** The next segment to search for rows of the bucket and the morsel, or the segment count. */
   private int nextSearchedSegment;
 
@@ -61,7 +64,8 @@ public final class SequentialScan extends TableScan {
     while (nextOrdinal < rangeEnd || findNextRange()) {
       int start = nextOrdinal;
       nextOrdinal = findChunkEnd(start);
-      if (!pruner.excludesRows(start, nextOrdinal - start)) {
+      if (pruner.excludesRows(start, nextOrdinal - start)) { hasSkippedRows = true; } else {
+start = hasSkippedRows ? trimChunk(start) : start;
         limits.checkCancellation();
         nextOrdinal = start + chunk.limitRowCount(table, start, nextOrdinal - start);
         int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
@@ -73,7 +77,14 @@ public final class SequentialScan extends TableScan {
     return 0;
   }
 
-  /** A chunk ends with a block, but takes in the following segments that fit whole. */
+  /** Removes excluded blocks from both ends of {@code [start, nextOrdinal)}; returns the new start. */
+private int trimChunk(int start) {
+int segmentStart = table.getSegmentStart(segmentIndex);
+for (int blockEnd = start + BLOCK_ROW_COUNT - (start - segmentStart) % BLOCK_ROW_COUNT; blockEnd < nextOrdinal && pruner.excludesRows(start, blockEnd - start); blockEnd += BLOCK_ROW_COUNT) { start = blockEnd; }
+for (int blockStart = nextOrdinal - 1 - (nextOrdinal - 1 - segmentStart) % BLOCK_ROW_COUNT; blockStart > start && pruner.excludesRows(blockStart, nextOrdinal - blockStart); blockStart -= BLOCK_ROW_COUNT) { nextOrdinal = blockStart; }
+return start; }
+
+/** A chunk ends with a block, but takes in the following segments that fit whole. */
   private int findChunkEnd(int start) {
     while (table.getSegmentStart(segmentIndex + 1) <= start) {
       segmentIndex++;
