@@ -1,5 +1,6 @@
 package dev.cohash.engine.column;
 
+import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.DoubleVector;
@@ -13,11 +14,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Concatenates vectors of one type. Unlike a {@code VectorBuilder} it copies in bulk, stores each
- * distinct string once, is charged to the memory limit, and keeps its arrays when it is cleared.
+ * Concatenates vectors of one type. Unlike a {@code VectorBuilder} it copies in bulk, stores frequent
+ * strings once, is charged to the memory limit, and keeps its arrays when it is cleared.
  */
 public final class ColumnAppender {
-  private final DataType type;
+  private static final int UNIQUENESS_SAMPLE_SIZE = 64;
+
+private final DataType type;
   private final ExecutionLimits limits;
   private final TextInterner interner;
   private final TextTranslator translator;
@@ -81,7 +84,7 @@ public final class ColumnAppender {
         codes = limits.growArray(codes, totalCount);
         translatedCodes = limits.growArray(translatedCodes, addedCount);
         System.arraycopy(
-            translator.translateCodes(vector, addedCount, translatedCodes),
+            storeTexts(vector, addedCount),
             0,
             codes,
             rowCount,
@@ -123,7 +126,22 @@ public final class ColumnAppender {
         : new LongVector(longs, outputNulls, 0, 0);
   }
 
-  private void boxRows(Vector source, int offset, int boxedCount) {
+  /** Returns the id of each row. If the first rows are all new, the others are not hashed. */
+private int[] storeTexts(TextVector vector, int count) {
+TextDictionary source = vector.dictionary();
+boolean areUnique = count > UNIQUENESS_SAMPLE_SIZE && source.getEntryCount() >= count;
+for (int row = 0, previousCode = -1; areUnique && row < count; row++) {
+int code = vector.codes()[row];
+areUnique = code > previousCode;
+previousCode = code; }
+for (int row = 0, sampledCount = 0; areUnique && row < count; row++) {
+int newId = interner.getEntryCount();
+if (vector.isNull(row)) { translatedCodes[row] = 0; }
+else if (sampledCount++ < UNIQUENESS_SAMPLE_SIZE) { translatedCodes[row] = interner.resolveId(source, vector.codes()[row], true); areUnique = translatedCodes[row] == newId; }
+else { translatedCodes[row] = interner.appendUnindexed(source, vector.codes()[row]); } }
+return areUnique ? translatedCodes : translator.translateCodes(vector, count, translatedCodes); }
+
+private void boxRows(Vector source, int offset, int boxedCount) {
     objects = limits.growArray(objects, (long) offset + boxedCount);
     for (int row = 0; row < boxedCount; row++) {
       objects[offset + row] = source.getValue(type, row);

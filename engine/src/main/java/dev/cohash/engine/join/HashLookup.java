@@ -1,5 +1,6 @@
 package dev.cohash.engine.join;
 
+import dev.cohash.common.vector.TextVector;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.plan.JoinKey;
@@ -24,7 +25,8 @@ final class HashLookup implements RowLookup, GatherSource {
   private final List<JoinKey> keys;
   private final int[] keyColumnIndexes;
   private final GroupTable.KeyFinder finder;
-  private final boolean readsRightRows;
+  private final @Nullable DictionaryIndex dictionaryIndex;
+private final boolean readsRightRows;
   private long gatheredRowCount;
   private long probeCount;
   private boolean expectsMisses;
@@ -36,6 +38,8 @@ final class HashLookup implements RowLookup, GatherSource {
         Layouts.getColumnIndexes(
             keys.stream().map(JoinKey::left).toList(), join.left().getOutputs());
     finder = table.createFinder();
+boolean hasTextKey = keys.size() == 1 && keys.getFirst().left().type().kind().isText();
+dictionaryIndex = hasTextKey && !keys.getFirst().nullsEqual() ? new DictionaryIndex(table, finder) : null;
     readsRightRows = LookupJoinOperator.readsRightRows(join);
   }
 
@@ -51,7 +55,8 @@ final class HashLookup implements RowLookup, GatherSource {
       selectConsecutiveKeys(range, left, rowCount, leftRows, rightRows);
       return;
     }
-    probeCount += rowCount;
+    if (dictionaryIndex != null && dictionaryIndex.selectMatches((TextVector) left.getColumn(keyColumnIndexes[0]), rowCount, leftRows, rightRows)) { return; }
+probeCount += rowCount;
     DenseKeyIndex index =
         probeCount > DenseKeyIndex.MIN_PROBE_COUNT ? table.findDenseIndex().orElse(null) : null;
     if (index == null) {

@@ -40,14 +40,7 @@ public final class OrderCodes {
         usedCodes.set(text.codes()[row]);
       }
     }
-    long[] ranksByCode =
-        computeRanks(
-            usedCodes.stream(),
-            dictionary.getEntryCount(),
-            (left, right) -> {
-              Checkpoints.passCheckpoint();
-              return dictionary.compareEntries(left, dictionary, right);
-            });
+    long[] ranksByCode = TextRanker.rankEntries(dictionary, usedCodes.stream().toArray());
     long[] ranks = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
       ranks[row] = text.isNull(row) ? 0 : ranksByCode[text.codes()[row]];
