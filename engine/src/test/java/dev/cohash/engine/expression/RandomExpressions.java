@@ -28,7 +28,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Generates well-typed expressions and values, with a bias toward boundaries. */
-final class RandomExpressions {
+public final class RandomExpressions {
   private static final DataType WHOLE = DataType.createNumeric(DataType.UNSPECIFIED, 0);
   private static final DataType CENTS = DataType.createNumeric(DataType.UNSPECIFIED, 2);
   private static final DataType RATE = DataType.createNumeric(DataType.UNSPECIFIED, 4);
@@ -59,7 +59,7 @@ final class RandomExpressions {
 
   private final Random random;
 
-  RandomExpressions(Random random) {
+  public RandomExpressions(Random random) {
     this.random = random;
   }
 
@@ -67,7 +67,7 @@ final class RandomExpressions {
     return random.nextInt(4) == 0 ? BOOLEAN : choose(TYPES);
   }
 
-  Object createValue(DataType type, boolean allowsExtremes) {
+  public Object createValue(DataType type, boolean allowsExtremes) {
     boolean isExtreme = allowsExtremes && random.nextInt(4) == 0;
     long small = random.nextInt(41) - 20L;
     long large =
@@ -106,7 +106,7 @@ final class RandomExpressions {
     };
   }
 
-  Expression createExpression(DataType type, int depth) {
+  public Expression createExpression(DataType type, int depth) {
     if (depth <= 0 || random.nextInt(8) == 0) {
       return random.nextInt(3) == 0
           ? createLiteral(type)
@@ -198,7 +198,7 @@ final class RandomExpressions {
               createExpression(TEXT, depth),
               choosePosition(),
               choosePosition());
-      case 0 -> createFunction(TEXT, "UPPER REVERSE", depth, TEXT);
+      case 0 -> createFunction(TEXT, "UPPER LOWER REVERSE", depth, TEXT);
       case 1 -> createFunction(TEXT, "CONCAT CONCAT_STRICT", depth, TEXT, TEXT);
       case 2 -> createFunction(TEXT, "CAST", depth, choose(List.of(INTEGER, CENTS, DATE, BOOLEAN)));
       default ->
