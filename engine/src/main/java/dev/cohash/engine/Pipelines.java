@@ -1,7 +1,5 @@
 package dev.cohash.engine;
 
-import dev.cohash.engine.kernel.Kernels;
-import dev.cohash.engine.scan.ColumnRange;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -12,7 +10,9 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.join.JoinTable;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.scan.BlockPruner;
+import dev.cohash.engine.scan.ColumnRange;
 import dev.cohash.engine.scan.ScanFilter;
 import dev.cohash.engine.scan.VirtualColumns;
 import java.util.ArrayList;
@@ -107,7 +107,7 @@ final class Pipelines {
 
   /** Returns a pruner for the scan of the pipeline that ends in {@code node}. */
   BlockPruner createPruner(PlanNode node, ScanFilter filter) {
-List<ColumnRange> joinRanges = findJoinRanges(node, filter);
+    List<ColumnRange> joinRanges = findJoinRanges(node, filter);
     for (PlanNode member : listNodes(node)) {
       if (member instanceof PlanNode.Join join
           && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
@@ -118,19 +118,34 @@ List<ColumnRange> joinRanges = findJoinRanges(node, filter);
         return new BlockPruner(filter, joinRanges, createPruner(join.right(), parentFilter));
       }
     }
-    return new BlockPruner(filter, joinRanges, null); }
+    return new BlockPruner(filter, joinRanges, null);
+  }
 
-/** Returns the key ranges of the shared join tables in which each row of the scan needs a match. */
-private List<ColumnRange> findJoinRanges(PlanNode node, ScanFilter filter) {
-List<ColumnRange> ranges = new ArrayList<>();
-for (PlanNode member : listNodes(node)) {
-if (member instanceof PlanNode.Join join && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI) && !shared.readsPartition(join.right()) && shared.findLookupTarget(join).isEmpty()) {
-for (int keyIndex = 0; keyIndex < join.keys().size(); keyIndex++) {
-JoinKey key = join.keys().get(keyIndex);
-if (!key.nullsEqual() && key.left().type().scale() == key.right().type().scale() && filter.listBoundedColumns().contains(key.left())) {
-Kernels.Bounds bounds = shared.getJoinTable(join).getKeyBounds(keyIndex);
-ranges.add(new ColumnRange(filter.scan().outputs().indexOf(key.left()), bounds.min(), bounds.max())); } } } }
-return ranges; }
+  /**
+   * Returns the key ranges of the shared join tables in which each row of the scan needs a match.
+   */
+  private List<ColumnRange> findJoinRanges(PlanNode node, ScanFilter filter) {
+    List<ColumnRange> ranges = new ArrayList<>();
+    for (PlanNode member : listNodes(node)) {
+      if (member instanceof PlanNode.Join join
+          && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
+          && !shared.readsPartition(join.right())
+          && shared.findLookupTarget(join).isEmpty()) {
+        for (int keyIndex = 0; keyIndex < join.keys().size(); keyIndex++) {
+          JoinKey key = join.keys().get(keyIndex);
+          if (!key.nullsEqual()
+              && key.left().type().scale() == key.right().type().scale()
+              && filter.listBoundedColumns().contains(key.left())) {
+            Kernels.Bounds bounds = shared.getJoinTable(join).getKeyBounds(keyIndex);
+            ranges.add(
+                new ColumnRange(
+                    filter.scan().outputs().indexOf(key.left()), bounds.min(), bounds.max()));
+          }
+        }
+      }
+    }
+    return ranges;
+  }
 
   private static Optional<JoinKey> findOrdinalKey(PlanNode.Join join) {
     return findScan(join.right())

@@ -1,5 +1,9 @@
 package dev.cohash.engine;
 
+import static dev.cohash.common.plan.Call.createCall;
+import static dev.cohash.common.type.DataType.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.Literal;
@@ -22,48 +26,66 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import static dev.cohash.common.plan.Call.createCall;
-import static dev.cohash.common.type.DataType.TEXT;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Compares the operations on encoded text with those on strings. */
 class TextKernelsTest {
-private static final int TRIAL_COUNT = 300;
-private static final Variable COLUMN = new Variable(0, "column", TEXT);
+  private static final int TRIAL_COUNT = 300;
+  private static final Variable COLUMN = new Variable(0, "column", TEXT);
 
-private final Random random = new Random(1);
+  private final Random random = new Random(1);
 
-@ParameterizedTest
-@EnumSource(names = {"LOWER", "UPPER"})
-void mapsLetterCaseByCodePoint(ScalarFunction function) {
-Projection projection = ExpressionCompiler.compileProjection(List.of(createCall(TEXT, function, COLUMN)), List.of(COLUMN));
-for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-Batch rows = RandomTexts.createRows(random, 1 + random.nextInt(40));
-projection.bindRows(rows.columns()::get, rows.rowCount());
-for (int row = 0; row < rows.rowCount(); row++) {
-Literal text = new Literal(TEXT, rows.columns().getFirst().getValue(TEXT, row));
-assertThat(projection.evaluateColumn(0).getValue(TEXT, row)).isEqualTo(ConstantEvaluator.evaluateConstant(createCall(TEXT, function, text))); } } }
+  @ParameterizedTest
+  @EnumSource(names = {"LOWER", "UPPER"})
+  void mapsLetterCaseByCodePoint(ScalarFunction function) {
+    Projection projection =
+        ExpressionCompiler.compileProjection(
+            List.of(createCall(TEXT, function, COLUMN)), List.of(COLUMN));
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      Batch rows = RandomTexts.createRows(random, 1 + random.nextInt(40));
+      projection.bindRows(rows.columns()::get, rows.rowCount());
+      for (int row = 0; row < rows.rowCount(); row++) {
+        Literal text = new Literal(TEXT, rows.columns().getFirst().getValue(TEXT, row));
+        assertThat(projection.evaluateColumn(0).getValue(TEXT, row))
+            .isEqualTo(ConstantEvaluator.evaluateConstant(createCall(TEXT, function, text)));
+      }
+    }
+  }
 
-@Test
-void ranksTextsInByteOrder() {
-for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-int rowCount = random.nextInt(40);
-Vector texts = RandomTexts.createRows(random, rowCount).columns().getFirst();
-long[] ranks = OrderCodes.encodeValues(texts, rowCount).values();
-List<Integer> rows = IntStream.range(0, rowCount).filter(row -> !texts.isNull(row)).boxed().toList();
-for (List<Integer> pair : Lists.cartesianProduct(rows, rows)) {
-int expected = ValueOrder.compareValues(texts.getValue(TEXT, pair.getFirst()), texts.getValue(TEXT, pair.getLast()));
-assertThat(Long.compare(ranks[pair.getFirst()], ranks[pair.getLast()])).isEqualTo(Integer.signum(expected)); } } }
+  @Test
+  void ranksTextsInByteOrder() {
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      int rowCount = random.nextInt(40);
+      Vector texts = RandomTexts.createRows(random, rowCount).columns().getFirst();
+      long[] ranks = OrderCodes.encodeValues(texts, rowCount).values();
+      List<Integer> rows =
+          IntStream.range(0, rowCount).filter(row -> !texts.isNull(row)).boxed().toList();
+      for (List<Integer> pair : Lists.cartesianProduct(rows, rows)) {
+        int expected =
+            ValueOrder.compareValues(
+                texts.getValue(TEXT, pair.getFirst()), texts.getValue(TEXT, pair.getLast()));
+        assertThat(Long.compare(ranks[pair.getFirst()], ranks[pair.getLast()]))
+            .isEqualTo(Integer.signum(expected));
+      }
+    }
+  }
 
-@Test
-void appendsUniqueAndRepeatedTexts() {
-ColumnAppender appender = new ColumnAppender(TEXT, new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openAccount()));
-List<List<@Nullable Object>> expected = new ArrayList<>();
-for (int trial = 1; trial <= TRIAL_COUNT; trial++) {
-Batch rows = RandomTexts.createRows(random, 1 + random.nextInt(500));
-appender.appendRows(rows.columns().getFirst(), rows.rowCount());
-expected.addAll(rows.toRows());
-if (trial % 60 == 0) {
-assertThat(new Batch(List.of(TEXT), List.of(appender.getVector()), expected.size()).toRows()).isEqualTo(expected);
-appender.clearRows(); expected.clear(); } } }
+  @Test
+  void appendsUniqueAndRepeatedTexts() {
+    ColumnAppender appender =
+        new ColumnAppender(
+            TEXT, new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openAccount()));
+    List<List<@Nullable Object>> expected = new ArrayList<>();
+    for (int trial = 1; trial <= TRIAL_COUNT; trial++) {
+      Batch rows = RandomTexts.createRows(random, 1 + random.nextInt(500));
+      appender.appendRows(rows.columns().getFirst(), rows.rowCount());
+      expected.addAll(rows.toRows());
+      if (trial % 60 == 0) {
+        assertThat(
+                new Batch(List.of(TEXT), List.of(appender.getVector()), expected.size()).toRows())
+            .isEqualTo(expected);
+        appender.clearRows();
+        expected.clear();
+      }
+    }
+  }
 }

@@ -22,7 +22,7 @@ public final class TextInterner {
   private int[] offsets = {0};
   private int entryCount;
   private int indexedCount;
-private int generation;
+  private int generation;
   private @Nullable TextDictionary dictionary;
 
   /** Open addressing; a slot holds the hash in its high half and the id plus one in its low. */
@@ -60,7 +60,8 @@ private int generation;
     if (entryCount > MAX_RETAINED_ENTRY_COUNT) {
       Arrays.fill(slots, 0, slotMask + 1, 0);
       slotMask = MIN_SLOT_COUNT - 1;
-      entryCount = 0; indexedCount = 0;
+      entryCount = 0;
+      indexedCount = 0;
       dictionary = null;
       generation++;
     }
@@ -88,21 +89,27 @@ private int generation;
       return -1;
     }
     int id = appendBytes(sourceBytes, start, end);
-slots[slot] = ((long) hash << 32) | entryCount;
-if (++indexedCount > slotMask / 2) { doubleSlots(); }
-return id; }
+    slots[slot] = ((long) hash << 32) | entryCount;
+    if (++indexedCount > slotMask / 2) {
+      doubleSlots();
+    }
+    return id;
+  }
 
-/** Adds an entry of {@code source} under a new id, which {@link #resolveId} never returns. */
-public int appendUnindexed(TextDictionary source, int code) { return appendBytes(source.getBytes(), source.getStart(code), source.getEnd(code)); }
+  /** Adds an entry of {@code source} under a new id, which {@link #resolveId} never returns. */
+  public int appendUnindexed(TextDictionary source, int code) {
+    return appendBytes(source.getBytes(), source.getStart(code), source.getEnd(code));
+  }
 
-private int appendBytes(byte[] sourceBytes, int start, int end) {
-int offset = offsets[entryCount];
-bytes = allocator.growArray(bytes, (long) offset + end - start);
-offsets = allocator.growArray(offsets, entryCount + 2L);
-System.arraycopy(sourceBytes, start, bytes, offset, end - start);
-offsets[++entryCount] = offset + end - start;
-dictionary = null;
-return entryCount - 1; }
+  private int appendBytes(byte[] sourceBytes, int start, int end) {
+    int offset = offsets[entryCount];
+    bytes = allocator.growArray(bytes, (long) offset + end - start);
+    offsets = allocator.growArray(offsets, entryCount + 2L);
+    System.arraycopy(sourceBytes, start, bytes, offset, end - start);
+    offsets[++entryCount] = offset + end - start;
+    dictionary = null;
+    return entryCount - 1;
+  }
 
   private void doubleSlots() {
     long[] entries = Arrays.copyOf(slots, slotMask + 1);

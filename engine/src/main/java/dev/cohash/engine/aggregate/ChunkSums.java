@@ -42,12 +42,14 @@ final class ChunkSums {
   private long[] buffer = {};
   private long[] packedSums = {};
   private final Stripes stripes = new Stripes();
-private final GroupOrder groupOrder = new GroupOrder();
+  private final GroupOrder groupOrder = new GroupOrder();
 
   /** Returns the sort that the calls of these sums share. */
-GroupOrder getGroupOrder() { return groupOrder; }
+  GroupOrder getGroupOrder() {
+    return groupOrder;
+  }
 
-void addSum(long @Nullable [] values, long maxMagnitude, long[] output) {
+  void addSum(long @Nullable [] values, long maxMagnitude, long[] output) {
     sums.add(new Sum(values, maxMagnitude, output));
   }
 

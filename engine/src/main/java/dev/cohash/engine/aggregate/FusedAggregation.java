@@ -1,6 +1,5 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnSource;
@@ -9,6 +8,7 @@ import dev.cohash.engine.fused.Formula;
 import dev.cohash.engine.fused.LoopTiering;
 import dev.cohash.engine.group.GroupRuns;
 import dev.cohash.engine.group.GroupTable;
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.Operator;
 import java.util.Arrays;
@@ -60,10 +60,13 @@ final class FusedAggregation {
   /** Whether groups came in runs, which the interpreter adds with one addition each. */
   private boolean hasRuns;
 
-  /** Whether the last chunk had a narrow range of keys, as it has of a key that follows the stored order. */
-private boolean hasFewSlots = true;
+  /**
+   * Whether the last chunk had a narrow range of keys, as it has of a key that follows the stored
+   * order.
+   */
+  private boolean hasFewSlots = true;
 
-/** The rows since all slots were last evicted. */
+  /** The rows since all slots were last evicted. */
   private long seenRowCount;
 
   FusedAggregation(
@@ -160,12 +163,14 @@ private boolean hasFewSlots = true;
       seenRowCount -= MIN_ROW_COUNT + MIN_ROWS_PER_SLOT * keySlotCount;
     }
     if (keySlotCount > 1 && (hasFewSlots || isRetryDue())) {
-int[] slots = keySlots.computeSlots(rowCount, false);
-Kernels.Bounds range = Kernels.getCurrent().computeIntBounds(slots, rowCount);
-hasFewSlots = PackedSums.isNarrowRange(range);
-sums.addRows(slots, range, (int) keySlotCount, rowCount);
-} else {
-sums.addRows(keySlots.computeSlots(rowCount, true), (int) keySlotCount, rowCount); } }
+      int[] slots = keySlots.computeSlots(rowCount, false);
+      Kernels.Bounds range = Kernels.getCurrent().computeIntBounds(slots, rowCount);
+      hasFewSlots = PackedSums.isNarrowRange(range);
+      sums.addRows(slots, range, (int) keySlotCount, rowCount);
+    } else {
+      sums.addRows(keySlots.computeSlots(rowCount, true), (int) keySlotCount, rowCount);
+    }
+  }
 
   private void addByGroup(Operator input, ColumnSource keys, int rowCount) {
     boolean usesStripes =

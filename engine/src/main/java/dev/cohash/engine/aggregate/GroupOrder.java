@@ -2,11 +2,11 @@ package dev.cohash.engine.aggregate;
 
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.kernel.Kernels;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a chunk, sorted by group, so that the sums of a group stay in registers. The calls of an aggregation share one sort.
+ * The rows of a chunk, sorted by group, so that the sums of a group stay in registers. The calls of
+ * an aggregation share one sort.
  */
 final class GroupOrder {
   static final int MIN_ROWS_PER_GROUP = 16;
@@ -23,7 +23,8 @@ final class GroupOrder {
   boolean sortRows(GroupedRows rows) {
     if (rows != sortedChunk) {
       sortedChunk = rows;
-      Kernels.Bounds range = Kernels.getCurrent().computeIntBounds(rows.getGroups(), rows.rowCount());
+      Kernels.Bounds range =
+          Kernels.getCurrent().computeIntBounds(rows.getGroups(), rows.rowCount());
       firstGroup = (int) range.min();
       lastGroup = (int) range.max();
       isSorted = lastGroup - firstGroup < rows.rowCount() / MIN_ROWS_PER_GROUP;
@@ -36,12 +37,18 @@ final class GroupOrder {
     return isSorted;
   }
 
-  int getFirstGroup() { return firstGroup; }
+  int getFirstGroup() {
+    return firstGroup;
+  }
 
-  int getLastGroup() { return lastGroup; }
+  int getLastGroup() {
+    return lastGroup;
+  }
 
   /** Returns the first position of {@code group}; that of the next group is its end. */
-  int getStart(int group) { return starts[group - firstGroup]; }
+  int getStart(int group) {
+    return starts[group - firstGroup];
+  }
 
   /** Copies {@code values} in sorted order, with 0 for NULL. */
   void gatherValues(double[] values, boolean @Nullable [] nulls, double[] output) {
@@ -50,12 +57,16 @@ final class GroupOrder {
     if (nulls != null) {
       for (int position = 0; position < rowCount; position++) {
         int row = rows == null ? position : rows[position];
-        output[position] = Double.longBitsToDouble(Double.doubleToRawLongBits(values[row]) & ((nulls[row] ? 1 : 0) - 1));
+        output[position] =
+            Double.longBitsToDouble(
+                Double.doubleToRawLongBits(values[row]) & ((nulls[row] ? 1 : 0) - 1));
       }
     } else if (rows == null) {
       System.arraycopy(values, 0, output, 0, rowCount);
     } else {
-      for (int position = 0; position < rowCount; position++) { output[position] = values[rows[position]]; }
+      for (int position = 0; position < rowCount; position++) {
+        output[position] = values[rows[position]];
+      }
     }
   }
 
@@ -64,9 +75,15 @@ final class GroupOrder {
     int[] output = order;
     int[] positions = new int[lastGroup - firstGroup + 2];
     int first = firstGroup;
-    for (int row = 0; row < rowCount; row++) { positions[groups[row] - first]++; }
-    for (int index = 1; index < positions.length; index++) { positions[index] += positions[index - 1]; }
-    for (int row = rowCount - 1; row >= 0; row--) { output[--positions[groups[row] - first]] = row; }
+    for (int row = 0; row < rowCount; row++) {
+      positions[groups[row] - first]++;
+    }
+    for (int index = 1; index < positions.length; index++) {
+      positions[index] += positions[index - 1];
+    }
+    for (int row = rowCount - 1; row >= 0; row--) {
+      output[--positions[groups[row] - first]] = row;
+    }
     starts = positions;
   }
 }

@@ -114,8 +114,12 @@ final class KeySlots {
     slotCount = newSlotCount;
   }
 
-  /** Returns the slot of each row of the current chunk; unless it {@code usesStripes}, in the first stripe. */
-int[] computeSlots(int rowCount, boolean usesStripes) { int[] prefixes = usesStripes && slotCount > countKeys(domains) ? STRIPES : ZEROS;
+  /**
+   * Returns the slot of each row of the current chunk; unless it {@code usesStripes}, in the first
+   * stripe.
+   */
+  int[] computeSlots(int rowCount, boolean usesStripes) {
+    int[] prefixes = usesStripes && slotCount > countKeys(domains) ? STRIPES : ZEROS;
     for (int keyIndex = 0; keyIndex < domains.length && slotCount > 1; keyIndex++) {
       int size = (int) domains[keyIndex].getSize();
       int base = (int) (offsets[keyIndex].min() - domains[keyIndex].min);

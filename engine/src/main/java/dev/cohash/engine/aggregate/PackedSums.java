@@ -11,7 +11,7 @@ import dev.cohash.engine.kernel.Kernels;
  * every used slot, are evicted, and passed to a consumer in batches.
  */
 final class PackedSums {
-private static final int MASKED_SLOT_COUNT = 4;
+  private static final int MASKED_SLOT_COUNT = 4;
 
   interface EvictionConsumer {
     /** May call {@link #unpackSums}. A slot may occur several times, and no count is 0. */
@@ -57,10 +57,11 @@ private static final int MASKED_SLOT_COUNT = 4;
 
   /** Adds the current chunk. {@code slots} are below {@code slotLimit}, and unread if that is 1. */
   void addRows(int[] slots, int slotLimit, int rowCount) {
-addRows(slots, new Kernels.Bounds(0, slotLimit - 1L), slotLimit, rowCount); }
+    addRows(slots, new Kernels.Bounds(0, slotLimit - 1L), slotLimit, rowCount);
+  }
 
-/** The same for {@code slots} that lie in {@code range}. */
-void addRows(int[] slots, Kernels.Bounds range, int slotLimit, int rowCount) {
+  /** The same for {@code slots} that lie in {@code range}. */
+  void addRows(int[] slots, Kernels.Bounds range, int slotLimit, int rowCount) {
     slotCount = Math.max(slotCount, slotLimit);
     int wordCount = layout.getWordCount();
     while (sums.length < wordCount) {
@@ -69,11 +70,16 @@ void addRows(int[] slots, Kernels.Bounds range, int slotLimit, int rowCount) {
       evictedWords = ObjectArrays.concat(evictedWords, limits.growArray(new long[0], CHUNK_SIZE));
     }
     for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
-      sums[wordIndex] = limits.growArray(sums[wordIndex], slotCount + (isNarrowRange(range) ? MASKED_SLOT_COUNT : 0L));
+      sums[wordIndex] =
+          limits.growArray(
+              sums[wordIndex], slotCount + (isNarrowRange(range) ? MASKED_SLOT_COUNT : 0L));
       layout.computeWords(wordIndex, rowCount, rowWords[wordIndex]);
     }
     for (int start = 0; start < rowCount; ) {
-      start = slotLimit == 1 ? addToOnlySlot(start, rowCount) : addToSlots(slots, range, start, rowCount);
+      start =
+          slotLimit == 1
+              ? addToOnlySlot(start, rowCount)
+              : addToSlots(slots, range, start, rowCount);
     }
   }
 
@@ -100,7 +106,11 @@ void addRows(int[] slots, Kernels.Bounds range, int slotLimit, int rowCount) {
     }
     int end = Math.min(rowCount, start + capacity - maxSlotRowCount);
     for (int wordIndex = 0; wordIndex < layout.getWordCount(); wordIndex++) {
-      if (isNarrowRange(range)) { addWordsByMask(rowWords[wordIndex], slots, range, start, end, sums[wordIndex]); } else { addWords(rowWords[wordIndex], slots, start, end, sums[wordIndex]); }
+      if (isNarrowRange(range)) {
+        addWordsByMask(rowWords[wordIndex], slots, range, start, end, sums[wordIndex]);
+      } else {
+        addWords(rowWords[wordIndex], slots, start, end, sums[wordIndex]);
+      }
     }
     maxSlotRowCount += end - start;
     return end;
@@ -118,13 +128,22 @@ void addRows(int[] slots, Kernels.Bounds range, int slotLimit, int rowCount) {
   }
 
   /** Returns whether slots in {@code range} are summed in registers, and so need no stripes. */
-static boolean isNarrowRange(Kernels.Bounds range) { return range.max() - range.min() < Math.max(1, Kernels.getCurrent().getMaxMaskedSlotCount()); }
+  static boolean isNarrowRange(Kernels.Bounds range) {
+    return range.max() - range.min() < Math.max(1, Kernels.getCurrent().getMaxMaskedSlotCount());
+  }
 
-private static void addWordsByMask(long[] words, int[] slots, Kernels.Bounds range, int start, int end, long[] sums) {
-if (range.min() == range.max()) { sums[(int) range.min()] += Kernels.getCurrent().sumLongs(words, start, end); return; }
-for (int slot = (int) range.min(); slot <= range.max(); slot += MASKED_SLOT_COUNT) { Kernels.getCurrent().addToFourSlots(words, slots, slot, start, end, sums); } }
+  private static void addWordsByMask(
+      long[] words, int[] slots, Kernels.Bounds range, int start, int end, long[] sums) {
+    if (range.min() == range.max()) {
+      sums[(int) range.min()] += Kernels.getCurrent().sumLongs(words, start, end);
+      return;
+    }
+    for (int slot = (int) range.min(); slot <= range.max(); slot += MASKED_SLOT_COUNT) {
+      Kernels.getCurrent().addToFourSlots(words, slots, slot, start, end, sums);
+    }
+  }
 
-private static void addWords(long[] words, int[] slots, int start, int end, long[] sums) {
+  private static void addWords(long[] words, int[] slots, int start, int end, long[] sums) {
     for (int row = start; row < end; row++) {
       sums[slots[row]] += words[row];
     }

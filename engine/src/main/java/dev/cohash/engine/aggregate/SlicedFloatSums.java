@@ -15,8 +15,6 @@ final class SlicedFloatSums {
   /** The sum of a chunk of such slices fits in the 53 bits of a double. */
   private static final int SLICE_BIT_COUNT = 51 - Integer.numberOfTrailingZeros(CHUNK_SIZE);
 
-  
-
   /** Products of two magnitudes in this range, and their errors, neither overflow nor underflow. */
   private static final long MIN_BITS = Double.doubleToRawLongBits(0x1p-400);
 
@@ -26,7 +24,7 @@ final class SlicedFloatSums {
   private final double[] firstTerms = new double[CHUNK_SIZE];
   private final double[] secondTerms = new double[CHUNK_SIZE];
   private final double[] sliceSums = new double[2];
-private GroupOrder order = new GroupOrder();
+  private GroupOrder order = new GroupOrder();
 
   SlicedFloatSums(ExactFloatSums sums) {
     this.sums = sums;
@@ -36,7 +34,9 @@ private GroupOrder order = new GroupOrder();
     return rows.rowCount() >= GroupOrder.MIN_ROWS_PER_GROUP;
   }
 
-  private boolean sortRows(GroupedRows rows) { order = rows.sums() == null ? order : rows.sums().getGroupOrder(); return order.sortRows(rows);
+  private boolean sortRows(GroupedRows rows) {
+    order = rows.sums() == null ? order : rows.sums().getGroupOrder();
+    return order.sortRows(rows);
   }
 
   /** Adds the rows that are not NULL, or returns false for many groups or an extreme magnitude. */
@@ -69,7 +69,10 @@ private GroupOrder order = new GroupOrder();
     return true;
   }
 
-  /** Copies the rows by group, NULL as 0, and returns whether all other magnitudes are in the supported range. */
+  /**
+   * Copies the rows by group, NULL as 0, and returns whether all other magnitudes are in the
+   * supported range.
+   */
   private boolean copyValues(
       double[] values, boolean @Nullable [] nulls, int rowCount, double[] output) {
     order.gatherValues(values, nulls, output);
@@ -84,15 +87,23 @@ private GroupOrder order = new GroupOrder();
   }
 
   private void addTerms(double[] terms, int exponent) {
-// Adding such a constant rounds a term to the last bit of the slice.
-double highRounder = Math.scalb(0x1.8p52, exponent - SLICE_BIT_COUNT);
-double lowRounder = Math.scalb(highRounder, -SLICE_BIT_COUNT);
-Kernels kernels = Kernels.getCurrent();
-for (int group = order.getFirstGroup(); group <= order.getLastGroup(); group++) {
-int start = order.getStart(group); int end = order.getStart(group + 1);
-Arrays.fill(sliceSums, 0);
-if (kernels.addSlices(terms, start, end, highRounder, lowRounder, sliceSums)) {
-for (int position = start; position < end; position++) { if (terms[position] != 0) { sums.addValue(group, terms[position]); } } }
-sums.addValue(group, sliceSums[0]); sums.addValue(group, sliceSums[1]); }
+    // Adding such a constant rounds a term to the last bit of the slice.
+    double highRounder = Math.scalb(0x1.8p52, exponent - SLICE_BIT_COUNT);
+    double lowRounder = Math.scalb(highRounder, -SLICE_BIT_COUNT);
+    Kernels kernels = Kernels.getCurrent();
+    for (int group = order.getFirstGroup(); group <= order.getLastGroup(); group++) {
+      int start = order.getStart(group);
+      int end = order.getStart(group + 1);
+      Arrays.fill(sliceSums, 0);
+      if (kernels.addSlices(terms, start, end, highRounder, lowRounder, sliceSums)) {
+        for (int position = start; position < end; position++) {
+          if (terms[position] != 0) {
+            sums.addValue(group, terms[position]);
+          }
+        }
+      }
+      sums.addValue(group, sliceSums[0]);
+      sums.addValue(group, sliceSums[1]);
+    }
   }
 }

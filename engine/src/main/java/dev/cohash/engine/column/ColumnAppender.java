@@ -1,11 +1,11 @@
 package dev.cohash.engine.column;
 
-import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;
+import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
@@ -14,13 +14,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Concatenates vectors of one type. Unlike a {@code VectorBuilder} it copies in bulk, stores frequent
- * strings once, is charged to the memory limit, and keeps its arrays when it is cleared.
+ * Concatenates vectors of one type. Unlike a {@code VectorBuilder} it copies in bulk, stores
+ * frequent strings once, is charged to the memory limit, and keeps its arrays when it is cleared.
  */
 public final class ColumnAppender {
   private static final int UNIQUENESS_SAMPLE_SIZE = 64;
 
-private final DataType type;
+  private final DataType type;
   private final ExecutionLimits limits;
   private final TextInterner interner;
   private final TextTranslator translator;
@@ -83,12 +83,7 @@ private final DataType type;
       case TextVector vector -> {
         codes = limits.growArray(codes, totalCount);
         translatedCodes = limits.growArray(translatedCodes, addedCount);
-        System.arraycopy(
-            storeTexts(vector, addedCount),
-            0,
-            codes,
-            rowCount,
-            addedCount);
+        System.arraycopy(storeTexts(vector, addedCount), 0, codes, rowCount, addedCount);
       }
       case LongVector _, ObjectVector _ -> boxRows(source, rowCount, addedCount);
     }
@@ -127,21 +122,29 @@ private final DataType type;
   }
 
   /** Returns the id of each row. If the first rows are all new, the others are not hashed. */
-private int[] storeTexts(TextVector vector, int count) {
-TextDictionary source = vector.dictionary();
-boolean areUnique = count > UNIQUENESS_SAMPLE_SIZE && source.getEntryCount() >= count;
-for (int row = 0, previousCode = -1; areUnique && row < count; row++) {
-int code = vector.codes()[row];
-areUnique = code > previousCode;
-previousCode = code; }
-for (int row = 0, sampledCount = 0; areUnique && row < count; row++) {
-int newId = interner.getEntryCount();
-if (vector.isNull(row)) { translatedCodes[row] = 0; }
-else if (sampledCount++ < UNIQUENESS_SAMPLE_SIZE) { translatedCodes[row] = interner.resolveId(source, vector.codes()[row], true); areUnique = translatedCodes[row] == newId; }
-else { translatedCodes[row] = interner.appendUnindexed(source, vector.codes()[row]); } }
-return areUnique ? translatedCodes : translator.translateCodes(vector, count, translatedCodes); }
+  private int[] storeTexts(TextVector vector, int count) {
+    TextDictionary source = vector.dictionary();
+    boolean areUnique = count > UNIQUENESS_SAMPLE_SIZE && source.getEntryCount() >= count;
+    for (int row = 0, previousCode = -1; areUnique && row < count; row++) {
+      int code = vector.codes()[row];
+      areUnique = code > previousCode;
+      previousCode = code;
+    }
+    for (int row = 0, sampledCount = 0; areUnique && row < count; row++) {
+      int newId = interner.getEntryCount();
+      if (vector.isNull(row)) {
+        translatedCodes[row] = 0;
+      } else if (sampledCount++ < UNIQUENESS_SAMPLE_SIZE) {
+        translatedCodes[row] = interner.resolveId(source, vector.codes()[row], true);
+        areUnique = translatedCodes[row] == newId;
+      } else {
+        translatedCodes[row] = interner.appendUnindexed(source, vector.codes()[row]);
+      }
+    }
+    return areUnique ? translatedCodes : translator.translateCodes(vector, count, translatedCodes);
+  }
 
-private void boxRows(Vector source, int offset, int boxedCount) {
+  private void boxRows(Vector source, int offset, int boxedCount) {
     objects = limits.growArray(objects, (long) offset + boxedCount);
     for (int row = 0; row < boxedCount; row++) {
       objects[offset + row] = source.getValue(type, row);

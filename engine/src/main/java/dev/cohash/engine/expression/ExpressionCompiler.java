@@ -44,9 +44,11 @@ public final class ExpressionCompiler {
   }
 
   /** Compiles an expression for few rows, without generated loops. */
-public static Node compileNode(Expression expression, List<Variable> layout) { return new CachingNodeFactory(layout).getNode(CallRewriter.rewriteExpression(expression)); }
+  public static Node compileNode(Expression expression, List<Variable> layout) {
+    return new CachingNodeFactory(layout).getNode(CallRewriter.rewriteExpression(expression));
+  }
 
-/** Compiles expressions for a consumer that generates its own loops from their formulas. */
+  /** Compiles expressions for a consumer that generates its own loops from their formulas. */
   public static FormulaGraph compileFormulas(List<Expression> expressions, List<Variable> layout) {
     NodeFactory factory = new CachingNodeFactory(layout);
     return new FormulaGraph(

@@ -1,6 +1,5 @@
 package dev.cohash.engine.expression;
 
-import dev.cohash.engine.expression.text.LetterCaseNode;
 import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.DateField;
@@ -41,6 +40,7 @@ import dev.cohash.engine.expression.temporal.ClockTruncationNode;
 import dev.cohash.engine.expression.temporal.DurationNode;
 import dev.cohash.engine.expression.temporal.LocalTimeNode;
 import dev.cohash.engine.expression.temporal.MonthShiftNode;
+import dev.cohash.engine.expression.text.LetterCaseNode;
 import dev.cohash.engine.expression.text.LikeNode;
 import dev.cohash.engine.expression.text.SubstringNode;
 import java.math.RoundingMode;
@@ -93,7 +93,7 @@ final class KernelSelector {
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
       case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
       case LOWER, UPPER -> new LetterCaseNode(factory, call);
-case CAST, SATURATED_DOUBLE ->
+      case CAST, SATURATED_DOUBLE ->
           hasOnlyVariableAt(0) && firstType.hasLongEncoding() ? createCast() : null;
       case BIT_AND, BIT_OR, SHIFT_LEFT, SHIFT_RIGHT, COUNT_COMMON_BITS ->
           new BitwiseNode(factory, call);

@@ -11,7 +11,10 @@ import dev.cohash.engine.group.GroupTable;
 import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the groups of a {@link JoinTable} by the dictionary code of its only key. NULL matches nothing. */
+/**
+ * Finds the groups of a {@link JoinTable} by the dictionary code of its only key. NULL matches
+ * nothing.
+ */
 final class DictionaryIndex {
   /** Lets the gather kernel load a small table into registers. */
   private static final int MIN_ARRAY_LENGTH = 32;

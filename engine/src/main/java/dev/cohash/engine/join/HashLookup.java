@@ -1,11 +1,11 @@
 package dev.cohash.engine.join;
 
-import dev.cohash.common.vector.TextVector;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ColumnSource;
@@ -26,7 +26,7 @@ final class HashLookup implements RowLookup, GatherSource {
   private final int[] keyColumnIndexes;
   private final GroupTable.KeyFinder finder;
   private final @Nullable DictionaryIndex dictionaryIndex;
-private final boolean readsRightRows;
+  private final boolean readsRightRows;
   private long gatheredRowCount;
   private long probeCount;
   private boolean expectsMisses;
@@ -38,8 +38,9 @@ private final boolean readsRightRows;
         Layouts.getColumnIndexes(
             keys.stream().map(JoinKey::left).toList(), join.left().getOutputs());
     finder = table.createFinder();
-boolean hasTextKey = keys.size() == 1 && keys.getFirst().left().type().kind().isText();
-dictionaryIndex = hasTextKey && !keys.getFirst().nullsEqual() ? new DictionaryIndex(table, finder) : null;
+    boolean hasTextKey = keys.size() == 1 && keys.getFirst().left().type().kind().isText();
+    dictionaryIndex =
+        hasTextKey && !keys.getFirst().nullsEqual() ? new DictionaryIndex(table, finder) : null;
     readsRightRows = LookupJoinOperator.readsRightRows(join);
   }
 
@@ -55,8 +56,12 @@ dictionaryIndex = hasTextKey && !keys.getFirst().nullsEqual() ? new DictionaryIn
       selectConsecutiveKeys(range, left, rowCount, leftRows, rightRows);
       return;
     }
-    if (dictionaryIndex != null && dictionaryIndex.selectMatches((TextVector) left.getColumn(keyColumnIndexes[0]), rowCount, leftRows, rightRows)) { return; }
-probeCount += rowCount;
+    if (dictionaryIndex != null
+        && dictionaryIndex.selectMatches(
+            (TextVector) left.getColumn(keyColumnIndexes[0]), rowCount, leftRows, rightRows)) {
+      return;
+    }
+    probeCount += rowCount;
     DenseKeyIndex index =
         probeCount > DenseKeyIndex.MIN_PROBE_COUNT ? table.findDenseIndex().orElse(null) : null;
     if (index == null) {

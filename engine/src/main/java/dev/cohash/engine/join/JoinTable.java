@@ -40,8 +40,8 @@ public final class JoinTable {
   private final boolean needsRows;
 
   private final Kernels.Bounds[] keyBounds;
-private long buildCount;
-private Batch rows;
+  private long buildCount;
+  private Batch rows;
   private boolean isUnique;
   private boolean hasRangeIndex;
   private List<Supplier<Optional<NarrowColumn>>> narrowColumns = List.of();
@@ -64,7 +64,7 @@ private Batch rows;
     keyColumnIndexes = Layouts.getColumnIndexes(keyVariables, layout);
     hasIntegerKey = keyVariables.size() == 1 && keyVariables.getFirst().type().kind().isInteger();
     needsRows = !testsExistenceOnly(join);
-keyBounds = new Kernels.Bounds[keyVariables.size()];
+    keyBounds = new Kernels.Bounds[keyVariables.size()];
     keys = GroupTable.createLookupTable(Layouts.getTypes(keyVariables), needsRows, limits);
     appender = new RowAppender(needsRows ? Layouts.getTypes(layout) : List.of(), limits);
     rows = appender.getBatch();
@@ -84,8 +84,8 @@ keyBounds = new Kernels.Bounds[keyVariables.size()];
   /** The same; {@code inputRows}, if not null, holds those rows already, so they are not copied. */
   public void buildTable(Operator input, @Nullable Batch inputRows) {
     int builtRowCount = 0;
-buildCount++;
-Arrays.fill(keyBounds, new Kernels.Bounds(Long.MAX_VALUE, Long.MIN_VALUE));
+    buildCount++;
+    Arrays.fill(keyBounds, new Kernels.Bounds(Long.MAX_VALUE, Long.MIN_VALUE));
     keys.clearGroups();
     appender.clearRows();
     isUnique = true;
@@ -103,7 +103,7 @@ Arrays.fill(keyBounds, new Kernels.Bounds(Long.MAX_VALUE, Long.MIN_VALUE));
         }
       }
       extendKeyBounds(keyColumns, rowCount);
-if (inputRows == null) {
+      if (inputRows == null) {
         appender.appendRows(input, rowCount);
       }
       builtRowCount += rowCount;
@@ -156,12 +156,16 @@ if (inputRows == null) {
   }
 
   /** Returns bounds of the long encodings of a key. */
-public Kernels.Bounds getKeyBounds(int keyIndex) { return keyBounds[keyIndex]; }
+  public Kernels.Bounds getKeyBounds(int keyIndex) {
+    return keyBounds[keyIndex];
+  }
 
-/** Returns a number that changes whenever the content does. */
-long getBuildCount() { return buildCount; }
+  /** Returns a number that changes whenever the content does. */
+  long getBuildCount() {
+    return buildCount;
+  }
 
-boolean mayHaveNulls(int keyIndex) {
+  boolean mayHaveNulls(int keyIndex) {
     return keys.mayHaveNulls(keyIndex);
   }
 
@@ -212,11 +216,19 @@ boolean mayHaveNulls(int keyIndex) {
   }
 
   private void extendKeyBounds(ColumnSource keyColumns, int rowCount) {
-for (int index = 0; index < keyBounds.length; index++) {
-Kernels.Bounds added = keyColumns.getColumn(index) instanceof LongVector longs ? Kernels.getCurrent().computeBounds(longs.values(), rowCount) : new Kernels.Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
-keyBounds[index] = new Kernels.Bounds(Math.min(keyBounds[index].min(), added.min()), Math.max(keyBounds[index].max(), added.max())); } }
+    for (int index = 0; index < keyBounds.length; index++) {
+      Kernels.Bounds added =
+          keyColumns.getColumn(index) instanceof LongVector longs
+              ? Kernels.getCurrent().computeBounds(longs.values(), rowCount)
+              : new Kernels.Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
+      keyBounds[index] =
+          new Kernels.Bounds(
+              Math.min(keyBounds[index].min(), added.min()),
+              Math.max(keyBounds[index].max(), added.max()));
+    }
+  }
 
-private boolean extendConsecutiveKeys(LongVector column, int rowCount) {
+  private boolean extendConsecutiveKeys(LongVector column, int rowCount) {
     long[] values = column.values();
     long min = consecutiveKeys == null ? values[0] : consecutiveKeys.min();
     long first = consecutiveKeys == null ? min : consecutiveKeys.max() + 1;

@@ -81,7 +81,7 @@ final class KernelWorkload {
     count = kernels.selectRunStarts(indexes, rowCount, intOutput);
     observer.observeResult(count, intOutput, count, longOutput, 0);
     runFlagKernels(kernels, intOutput, longOutput, observer);
-runArithmeticKernels(kernels, intOutput, longOutput, observer);
+    runArithmeticKernels(kernels, intOutput, longOutput, observer);
     kernels.widenFlags(flags, rowCount, longOutput);
     Arrays.setAll(doubleOutput, row -> indexes[row] - 3);
     bounds = kernels.computeMagnitudeBounds(hasNulls ? doubles : doubleOutput, rowCount);
@@ -93,26 +93,28 @@ runArithmeticKernels(kernels, intOutput, longOutput, observer);
     observer.observeResult(0, intOutput, 0, longOutput, rowCount);
   }
 
-  private void runArithmeticKernels(Kernels kernels, int[] intOutput, long[] longOutput, Observer observer) {
-int intCount = Math.min(rowCount, ints.length);
-Kernels.Bounds bounds = kernels.computeIntBounds(ints, intCount);
-kernels.shiftLeft(longs, longTable, intCount, longOutput);
-observer.observeResult(bounds.min(), intOutput, 0, longOutput, intCount);
-int start = rowCount / 8;
-int firstSlot = rowCount % 5;
-Arrays.fill(longOutput, 0, Byte.SIZE, 1);
-kernels.addToFourSlots(longs, indexes, firstSlot, start, rowCount, longOutput);
-observer.observeResult(bounds.max(), intOutput, 0, longOutput, Byte.SIZE);
-// Only the inexact quotients leave a rest.
-Arrays.setAll(doubleOutput, row -> (indexes[row] - 9) / (hasNulls ? 3.0 : 4.0));
-double[] sums = {1, 0};
-boolean hasRests = kernels.addSlices(doubleOutput, start, rowCount, 0x1.8p52, 0x1.8p32, sums);
-kernels.encodeDoubles(doubleOutput, 0, rowCount, longOutput);
-observer.observeResult(hasRests ? 1 : 0, intOutput, 0, longOutput, rowCount);
-kernels.encodeDoubles(sums, 0, sums.length, longOutput);
-observer.observeResult(0, intOutput, 0, longOutput, sums.length); }
+  private void runArithmeticKernels(
+      Kernels kernels, int[] intOutput, long[] longOutput, Observer observer) {
+    int intCount = Math.min(rowCount, ints.length);
+    Kernels.Bounds bounds = kernels.computeIntBounds(ints, intCount);
+    kernels.shiftLeft(longs, longTable, intCount, longOutput);
+    observer.observeResult(bounds.min(), intOutput, 0, longOutput, intCount);
+    int start = rowCount / 8;
+    int firstSlot = rowCount % 5;
+    Arrays.fill(longOutput, 0, Byte.SIZE, 1);
+    kernels.addToFourSlots(longs, indexes, firstSlot, start, rowCount, longOutput);
+    observer.observeResult(bounds.max(), intOutput, 0, longOutput, Byte.SIZE);
+    // Only the inexact quotients leave a rest.
+    Arrays.setAll(doubleOutput, row -> (indexes[row] - 9) / (hasNulls ? 3.0 : 4.0));
+    double[] sums = {1, 0};
+    boolean hasRests = kernels.addSlices(doubleOutput, start, rowCount, 0x1.8p52, 0x1.8p32, sums);
+    kernels.encodeDoubles(doubleOutput, 0, rowCount, longOutput);
+    observer.observeResult(hasRests ? 1 : 0, intOutput, 0, longOutput, rowCount);
+    kernels.encodeDoubles(sums, 0, sums.length, longOutput);
+    observer.observeResult(0, intOutput, 0, longOutput, sums.length);
+  }
 
-private void runFlagKernels(
+  private void runFlagKernels(
       Kernels kernels, int[] intOutput, long[] longOutput, Observer observer) {
     int count = kernels.flagLongs(longs, hasNulls ? flags : null, min, max, rowCount, flagOutput);
     observer.observeResult(

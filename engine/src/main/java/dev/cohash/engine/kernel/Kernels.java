@@ -84,23 +84,29 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
 
   Bounds computeBounds(long[] values, int rowCount);
 
-/** Requires at least one row. */
-Bounds computeIntBounds(int[] values, int rowCount);
+  /** Requires at least one row. */
+  Bounds computeIntBounds(int[] values, int rowCount);
 
-/** Returns the slot count up to which {@link #addToFourSlots} beats one addition per row. */
-int getMaxMaskedSlotCount();
+  /** Returns the slot count up to which {@link #addToFourSlots} beats one addition per row. */
+  int getMaxMaskedSlotCount();
 
-/** Adds to {@code sums[slot]} each of the rows {@code [start, end)} whose slot is in {@code [firstSlot, firstSlot + 4)}. {@code sums} must have those elements. */
-void addToFourSlots(long[] values, int[] slots, int firstSlot, int start, int end, long[] sums);
+  /**
+   * Adds to {@code sums[slot]} each of the rows {@code [start, end)} whose slot is in {@code
+   * [firstSlot, firstSlot + 4)}. {@code sums} must have those elements.
+   */
+  void addToFourSlots(long[] values, int[] slots, int firstSlot, int start, int end, long[] sums);
 
-/**
- * Cuts each of {@code terms[start, end)} into a high slice, rounded by adding and subtracting {@code highRounder}, a low slice, rounded by {@code lowRounder}, and a rest, which replaces the term.
- * Adds the slices to {@code sums[0]} and {@code sums[1]}, which must be exact in any order, and returns whether a rest is not 0.
- */
-boolean addSlices(double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums);
+  /**
+   * Cuts each of {@code terms[start, end)} into a high slice, rounded by adding and subtracting
+   * {@code highRounder}, a low slice, rounded by {@code lowRounder}, and a rest, which replaces the
+   * term. Adds the slices to {@code sums[0]} and {@code sums[1]}, which must be exact in any order,
+   * and returns whether a rest is not 0.
+   */
+  boolean addSlices(
+      double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums);
 
-/** Outputs {@code value << distance}. */
-void shiftLeft(long[] values, long[] distances, int rowCount, long[] output);
+  /** Outputs {@code value << distance}. */
+  void shiftLeft(long[] values, long[] distances, int rowCount, long[] output);
 
   /**
    * Returns the bits of the least magnitude that is not 0, and of the greatest one. NaN is

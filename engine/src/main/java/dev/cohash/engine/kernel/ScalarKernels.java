@@ -257,45 +257,78 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-public Bounds computeIntBounds(int[] values, int rowCount) { return extendIntBounds(values, 0, rowCount, Integer.MAX_VALUE, Integer.MIN_VALUE); }
+  public Bounds computeIntBounds(int[] values, int rowCount) {
+    return extendIntBounds(values, 0, rowCount, Integer.MAX_VALUE, Integer.MIN_VALUE);
+  }
 
-static Bounds extendIntBounds(int[] values, int start, int end, int initialMin, int initialMax) {
-int min = initialMin; int max = initialMax;
-for (int row = start; row < end; row++) { min = Math.min(min, values[row]); max = Math.max(max, values[row]); }
-return new Bounds(min, max); }
+  static Bounds extendIntBounds(int[] values, int start, int end, int initialMin, int initialMax) {
+    int min = initialMin;
+    int max = initialMax;
+    for (int row = start; row < end; row++) {
+      min = Math.min(min, values[row]);
+      max = Math.max(max, values[row]);
+    }
+    return new Bounds(min, max);
+  }
 
-@Override
-public int getMaxMaskedSlotCount() { return 0; }
+  @Override
+  public int getMaxMaskedSlotCount() {
+    return 0;
+  }
 
-@Override
-public void addToFourSlots(long[] values, int[] slots, int firstSlot, int start, int end, long[] sums) { addRangeToFourSlots(values, slots, firstSlot, start, end, sums); }
+  @Override
+  public void addToFourSlots(
+      long[] values, int[] slots, int firstSlot, int start, int end, long[] sums) {
+    addRangeToFourSlots(values, slots, firstSlot, start, end, sums);
+  }
 
-static void addRangeToFourSlots(long[] values, int[] slots, int firstSlot, int start, int end, long[] sums) {
-for (int row = start; row < end; row++) { if ((slots[row] - firstSlot) >>> 2 == 0) { sums[slots[row]] += values[row]; } } }
+  static void addRangeToFourSlots(
+      long[] values, int[] slots, int firstSlot, int start, int end, long[] sums) {
+    for (int row = start; row < end; row++) {
+      if ((slots[row] - firstSlot) >>> 2 == 0) {
+        sums[slots[row]] += values[row];
+      }
+    }
+  }
 
-@Override
-public boolean addSlices(double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums) { return addRangeSlices(terms, start, end, highRounder, lowRounder, sums) != 0; }
+  @Override
+  public boolean addSlices(
+      double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums) {
+    return addRangeSlices(terms, start, end, highRounder, lowRounder, sums) != 0;
+  }
 
-/** Returns the bitwise OR of the magnitudes of the rests. */
-static long addRangeSlices(double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums) {
-double highSum = 0; double lowSum = 0; long restBits = 0;
-for (int row = start; row < end; row++) {
-double high = (terms[row] + highRounder) - highRounder;
-double rest = terms[row] - high;
-double low = (rest + lowRounder) - lowRounder;
-terms[row] = rest - low;
-restBits |= Double.doubleToRawLongBits(rest - low);
-highSum += high; lowSum += low; }
-sums[0] += highSum; sums[1] += lowSum;
-return restBits & Long.MAX_VALUE; }
+  /** Returns the bitwise OR of the magnitudes of the rests. */
+  static long addRangeSlices(
+      double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums) {
+    double highSum = 0;
+    double lowSum = 0;
+    long restBits = 0;
+    for (int row = start; row < end; row++) {
+      double high = (terms[row] + highRounder) - highRounder;
+      double rest = terms[row] - high;
+      double low = (rest + lowRounder) - lowRounder;
+      terms[row] = rest - low;
+      restBits |= Double.doubleToRawLongBits(rest - low);
+      highSum += high;
+      lowSum += low;
+    }
+    sums[0] += highSum;
+    sums[1] += lowSum;
+    return restBits & Long.MAX_VALUE;
+  }
 
-@Override
-public void shiftLeft(long[] values, long[] distances, int rowCount, long[] output) { shiftLeft(values, distances, 0, rowCount, output); }
+  @Override
+  public void shiftLeft(long[] values, long[] distances, int rowCount, long[] output) {
+    shiftLeft(values, distances, 0, rowCount, output);
+  }
 
-static void shiftLeft(long[] values, long[] distances, int start, int end, long[] output) {
-for (int row = start; row < end; row++) { output[row] = values[row] << distances[row]; } }
+  static void shiftLeft(long[] values, long[] distances, int start, int end, long[] output) {
+    for (int row = start; row < end; row++) {
+      output[row] = values[row] << distances[row];
+    }
+  }
 
-static Bounds extendBounds(long[] values, int start, int end, long initialMin, long initialMax) {
+  static Bounds extendBounds(long[] values, int start, int end, long initialMin, long initialMax) {
     long min = initialMin;
     long max = initialMax;
     for (int row = start; row < end; row++) {

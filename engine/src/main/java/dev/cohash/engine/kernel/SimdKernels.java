@@ -332,56 +332,84 @@ final class SimdKernels implements Kernels {
   }
 
   @Override
-public Bounds computeIntBounds(int[] values, int rowCount) {
-IntVector mins = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-IntVector maxes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
-int row = 0;
-for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
-IntVector vector = IntVector.fromArray(INTS, values, row); mins = mins.min(vector); maxes = maxes.max(vector); }
-return ScalarKernels.extendIntBounds(values, row, rowCount, mins.reduceLanes(MIN), maxes.reduceLanes(MAX)); }
+  public Bounds computeIntBounds(int[] values, int rowCount) {
+    IntVector mins = IntVector.broadcast(INTS, Integer.MAX_VALUE);
+    IntVector maxes = IntVector.broadcast(INTS, Integer.MIN_VALUE);
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      IntVector vector = IntVector.fromArray(INTS, values, row);
+      mins = mins.min(vector);
+      maxes = maxes.max(vector);
+    }
+    return ScalarKernels.extendIntBounds(
+        values, row, rowCount, mins.reduceLanes(MIN), maxes.reduceLanes(MAX));
+  }
 
-@Override
-public int getMaxMaskedSlotCount() { return LONGS.length() / 4 * 4; }
+  @Override
+  public int getMaxMaskedSlotCount() {
+    return LONGS.length() / 4 * 4;
+  }
 
-@Override
-public void addToFourSlots(long[] values, int[] slots, int firstSlot, int start, int end, long[] sums) {
-LongVector first = LongVector.zero(LONGS); LongVector second = first; LongVector third = first; LongVector fourth = first;
-int row = start;
-for (; row <= end - LONGS.length(); row += LONGS.length()) {
-LongVector vector = LongVector.fromArray(LONGS, values, row);
-LongVector rowSlots = loadInts(slots, row);
-first = first.add(vector, rowSlots.eq(firstSlot));
-second = second.add(vector, rowSlots.eq(firstSlot + 1L));
-third = third.add(vector, rowSlots.eq(firstSlot + 2L));
-fourth = fourth.add(vector, rowSlots.eq(firstSlot + 3L)); }
-sums[firstSlot] += first.reduceLanes(ADD); sums[firstSlot + 1] += second.reduceLanes(ADD); sums[firstSlot + 2] += third.reduceLanes(ADD); sums[firstSlot + 3] += fourth.reduceLanes(ADD);
-ScalarKernels.addRangeToFourSlots(values, slots, firstSlot, row, end, sums); }
+  @Override
+  public void addToFourSlots(
+      long[] values, int[] slots, int firstSlot, int start, int end, long[] sums) {
+    LongVector first = LongVector.zero(LONGS);
+    LongVector second = first;
+    LongVector third = first;
+    LongVector fourth = first;
+    int row = start;
+    for (; row <= end - LONGS.length(); row += LONGS.length()) {
+      LongVector vector = LongVector.fromArray(LONGS, values, row);
+      LongVector rowSlots = loadInts(slots, row);
+      first = first.add(vector, rowSlots.eq(firstSlot));
+      second = second.add(vector, rowSlots.eq(firstSlot + 1L));
+      third = third.add(vector, rowSlots.eq(firstSlot + 2L));
+      fourth = fourth.add(vector, rowSlots.eq(firstSlot + 3L));
+    }
+    sums[firstSlot] += first.reduceLanes(ADD);
+    sums[firstSlot + 1] += second.reduceLanes(ADD);
+    sums[firstSlot + 2] += third.reduceLanes(ADD);
+    sums[firstSlot + 3] += fourth.reduceLanes(ADD);
+    ScalarKernels.addRangeToFourSlots(values, slots, firstSlot, row, end, sums);
+  }
 
-@Override
-public boolean addSlices(double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums) {
-DoubleVector highSums = DoubleVector.zero(DOUBLES); DoubleVector lowSums = highSums;
-LongVector restBits = LongVector.zero(LONGS);
-int row = start;
-for (; row <= end - DOUBLES.length(); row += DOUBLES.length()) {
-DoubleVector rest = DoubleVector.fromArray(DOUBLES, terms, row);
-DoubleVector high = rest.add(highRounder).sub(highRounder);
-rest = rest.sub(high);
-DoubleVector low = rest.add(lowRounder).sub(lowRounder);
-rest = rest.sub(low);
-rest.intoArray(terms, row);
-restBits = restBits.or(rest.reinterpretAsLongs());
-highSums = highSums.add(high); lowSums = lowSums.add(low); }
-sums[0] += highSums.reduceLanes(ADD); sums[1] += lowSums.reduceLanes(ADD);
-return ((restBits.reduceLanes(VectorOperators.OR) & Long.MAX_VALUE) | ScalarKernels.addRangeSlices(terms, row, end, highRounder, lowRounder, sums)) != 0; }
+  @Override
+  public boolean addSlices(
+      double[] terms, int start, int end, double highRounder, double lowRounder, double[] sums) {
+    DoubleVector highSums = DoubleVector.zero(DOUBLES);
+    DoubleVector lowSums = highSums;
+    LongVector restBits = LongVector.zero(LONGS);
+    int row = start;
+    for (; row <= end - DOUBLES.length(); row += DOUBLES.length()) {
+      DoubleVector rest = DoubleVector.fromArray(DOUBLES, terms, row);
+      DoubleVector high = rest.add(highRounder).sub(highRounder);
+      rest = rest.sub(high);
+      DoubleVector low = rest.add(lowRounder).sub(lowRounder);
+      rest = rest.sub(low);
+      rest.intoArray(terms, row);
+      restBits = restBits.or(rest.reinterpretAsLongs());
+      highSums = highSums.add(high);
+      lowSums = lowSums.add(low);
+    }
+    sums[0] += highSums.reduceLanes(ADD);
+    sums[1] += lowSums.reduceLanes(ADD);
+    return ((restBits.reduceLanes(VectorOperators.OR) & Long.MAX_VALUE)
+            | ScalarKernels.addRangeSlices(terms, row, end, highRounder, lowRounder, sums))
+        != 0;
+  }
 
-@Override
-public void shiftLeft(long[] values, long[] distances, int rowCount, long[] output) {
-int row = 0;
-for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
-LongVector.fromArray(LONGS, values, row).lanewise(LSHL, LongVector.fromArray(LONGS, distances, row)).intoArray(output, row); }
-ScalarKernels.shiftLeft(values, distances, row, rowCount, output); }
+  @Override
+  public void shiftLeft(long[] values, long[] distances, int rowCount, long[] output) {
+    int row = 0;
+    for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+      LongVector.fromArray(LONGS, values, row)
+          .lanewise(LSHL, LongVector.fromArray(LONGS, distances, row))
+          .intoArray(output, row);
+    }
+    ScalarKernels.shiftLeft(values, distances, row, rowCount, output);
+  }
 
-@Override
+  @Override
   public Bounds computeMagnitudeBounds(double[] values, int rowCount) {
     LongVector mins = LongVector.broadcast(LONGS, Long.MAX_VALUE);
     LongVector maxes = LongVector.zero(LONGS);

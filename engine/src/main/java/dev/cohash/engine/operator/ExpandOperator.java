@@ -1,16 +1,16 @@
 package dev.cohash.engine.operator;
 
-import dev.cohash.engine.column.Codes;
-import dev.cohash.engine.column.Offsets;
-import org.jspecify.annotations.Nullable;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.Chunks;
+import dev.cohash.engine.column.Codes;
 import dev.cohash.engine.column.GatheredColumns;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.Projection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Returns each input chunk once per projection. */
 public final class ExpandOperator implements Operator {
@@ -59,12 +59,16 @@ public final class ExpandOperator implements Operator {
   }
 
   @Override
-public @Nullable Offsets findOffsets(int columnIndex) { return projections.get(projectionIndex).findOffsets(columnIndex); }
+  public @Nullable Offsets findOffsets(int columnIndex) {
+    return projections.get(projectionIndex).findOffsets(columnIndex);
+  }
 
-@Override
-public @Nullable Codes findCodes(int columnIndex) { return projections.get(projectionIndex).findCodes(columnIndex); }
+  @Override
+  public @Nullable Codes findCodes(int columnIndex) {
+    return projections.get(projectionIndex).findCodes(columnIndex);
+  }
 
-/** Leaves the input chunk whole, because the later projections need all its rows. */
+  /** Leaves the input chunk whole, because the later projections need all its rows. */
   @Override
   public void retainRows(int[] selection, int rowCount) {
     Chunks.gatherInts(retainedRows, selection, rowCount, retainedRows);

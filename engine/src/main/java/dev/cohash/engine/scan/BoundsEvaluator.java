@@ -1,7 +1,6 @@
 package dev.cohash.engine.scan;
 
 import com.google.common.base.Suppliers;
-import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.LongVector;
@@ -24,21 +23,26 @@ final class BoundsEvaluator {
   private boolean lastResult;
 
   BoundsEvaluator(Expression predicate, Variable column) {
-    this.predicate = Suppliers.memoize(() -> ExpressionCompiler.compileNode(predicate, List.of(column)));
+    this.predicate =
+        Suppliers.memoize(() -> ExpressionCompiler.compileNode(predicate, List.of(column)));
   }
 
   static boolean canEnumerate(ValueBounds bounds) {
-    return bounds.min() > bounds.max() || Long.compareUnsigned(bounds.max() - bounds.min(), MAX_ENUMERATED_VALUE_COUNT) < 0;
+    return bounds.min() > bounds.max()
+        || Long.compareUnsigned(bounds.max() - bounds.min(), MAX_ENUMERATED_VALUE_COUNT) < 0;
   }
 
   /** Tests all values, and NULL if it may occur. Requires {@link #canEnumerate}. */
   boolean acceptsAnyValue(ValueBounds bounds) {
     if (!bounds.equals(lastBounds)) {
-      long[] values = new long[bounds.min() > bounds.max() ? 0 : (int) (bounds.max() - bounds.min()) + 1];
+      long[] values =
+          new long[bounds.min() > bounds.max() ? 0 : (int) (bounds.max() - bounds.min()) + 1];
       Arrays.setAll(values, index -> bounds.min() + index);
       lastResult =
-          (values.length > 0 && acceptsAnyRow(new LongVector(values, null, bounds.min(), bounds.max())))
-              || (bounds.mayHaveNulls() && acceptsAnyRow(new LongVector(new long[1], new boolean[] {true}, 0, 0)));
+          (values.length > 0
+                  && acceptsAnyRow(new LongVector(values, null, bounds.min(), bounds.max())))
+              || (bounds.mayHaveNulls()
+                  && acceptsAnyRow(new LongVector(new long[1], new boolean[] {true}, 0, 0)));
       lastBounds = bounds;
     }
     return lastResult;
@@ -47,7 +51,9 @@ final class BoundsEvaluator {
   /** Tests the least and the greatest value. */
   boolean acceptsAnyEnd(ValueBounds bounds) {
     return bounds.min() <= bounds.max()
-        && acceptsAnyRow(new LongVector(new long[] {bounds.min(), bounds.max()}, null, bounds.min(), bounds.max()));
+        && acceptsAnyRow(
+            new LongVector(
+                new long[] {bounds.min(), bounds.max()}, null, bounds.min(), bounds.max()));
   }
 
   private boolean acceptsAnyRow(LongVector values) {

@@ -1,14 +1,11 @@
 package dev.cohash.engine.scan;
 
-import dev.cohash.common.plan.Variable;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
 import dev.cohash.common.analysis.ConstantComparison;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.engine.expression.rewrite.LongRange;
@@ -18,6 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The predicate of a scan, divided into the ranges that block bounds can decide and the rest.
@@ -65,17 +65,29 @@ public record ScanFilter(PlanNode.Scan scan, List<ColumnRange> ranges, List<Expr
                     scan.outputs().indexOf(range.operand()), range.low(), range.high()));
   }
 
-  /** Returns the stored columns whose values all have a long encoding, and so lie within block bounds. */
-public Set<Variable> listBoundedColumns() {
-return IntStream.range(0, scan.outputs().size()).filter(index -> scan.columnIndexes().get(index) >= 0).mapToObj(scan.outputs()::get).filter(column -> hasBounds(column.type())).collect(Collectors.toUnmodifiableSet()); }
+  /**
+   * Returns the stored columns whose values all have a long encoding, and so lie within block
+   * bounds.
+   */
+  public Set<Variable> listBoundedColumns() {
+    return IntStream.range(0, scan.outputs().size())
+        .filter(index -> scan.columnIndexes().get(index) >= 0)
+        .mapToObj(scan.outputs()::get)
+        .filter(column -> hasBounds(column.type()))
+        .collect(Collectors.toUnmodifiableSet());
+  }
 
-private static boolean hasBounds(DataType type) {
-boolean isWide = type.precision() == DataType.UNSPECIFIED || type.precision() > MAX_LONG_PRECISION;
-return type.hasLongEncoding() && !(type.kind() == TypeKind.NUMERIC && isWide); }
+  private static boolean hasBounds(DataType type) {
+    boolean isWide =
+        type.precision() == DataType.UNSPECIFIED || type.precision() > MAX_LONG_PRECISION;
+    return type.hasLongEncoding() && !(type.kind() == TypeKind.NUMERIC && isWide);
+  }
 
-/** Returns whether {@code literal} and all values of a column convert to one long encoding. */
-private static boolean canEncode(Literal literal, DataType columnType) {
-if (!hasBounds(columnType)) { return false; }
+  /** Returns whether {@code literal} and all values of a column convert to one long encoding. */
+  private static boolean canEncode(Literal literal, DataType columnType) {
+    if (!hasBounds(columnType)) {
+      return false;
+    }
     return columnType.kind().isNumber()
         ? literal.value() instanceof Long || literal.value() instanceof BigDecimal
         : literal.type().kind() == columnType.kind();

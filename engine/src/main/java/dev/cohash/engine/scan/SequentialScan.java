@@ -16,7 +16,7 @@ public final class SequentialScan extends TableScan {
   private final @Nullable MorselCursor morsel;
   private final boolean readsChildren;
   private final ExecutionLimits limits;
-  
+
   private int segmentIndex;
   private int nextOrdinal;
   private int rangeEnd;
@@ -24,8 +24,8 @@ public final class SequentialScan extends TableScan {
   private int morselStart;
   private int morselEnd;
 
-/** Until the pruner has excluded a chunk, testing single blocks is unlikely to pay. */
-private boolean hasSkippedRows;
+  /** Until the pruner has excluded a chunk, testing single blocks is unlikely to pay. */
+  private boolean hasSkippedRows;
 
   /** The next segment to search for rows of the bucket and the morsel, or the segment count. */
   private int nextSearchedSegment;
@@ -64,8 +64,10 @@ private boolean hasSkippedRows;
     while (nextOrdinal < rangeEnd || findNextRange()) {
       int start = nextOrdinal;
       nextOrdinal = findChunkEnd(start);
-      if (pruner.excludesRows(start, nextOrdinal - start)) { hasSkippedRows = true; } else {
-start = hasSkippedRows ? trimChunk(start) : start;
+      if (pruner.excludesRows(start, nextOrdinal - start)) {
+        hasSkippedRows = true;
+      } else {
+        start = hasSkippedRows ? trimChunk(start) : start;
         limits.checkCancellation();
         nextOrdinal = start + chunk.limitRowCount(table, start, nextOrdinal - start);
         int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
@@ -77,14 +79,25 @@ start = hasSkippedRows ? trimChunk(start) : start;
     return 0;
   }
 
-  /** Removes excluded blocks from both ends of {@code [start, nextOrdinal)}; returns the new start. */
-private int trimChunk(int start) {
-int segmentStart = table.getSegmentStart(segmentIndex);
-for (int blockEnd = start + BLOCK_ROW_COUNT - (start - segmentStart) % BLOCK_ROW_COUNT; blockEnd < nextOrdinal && pruner.excludesRows(start, blockEnd - start); blockEnd += BLOCK_ROW_COUNT) { start = blockEnd; }
-for (int blockStart = nextOrdinal - 1 - (nextOrdinal - 1 - segmentStart) % BLOCK_ROW_COUNT; blockStart > start && pruner.excludesRows(blockStart, nextOrdinal - blockStart); blockStart -= BLOCK_ROW_COUNT) { nextOrdinal = blockStart; }
-return start; }
+  /**
+   * Removes excluded blocks from both ends of {@code [start, nextOrdinal)}; returns the new start.
+   */
+  private int trimChunk(int start) {
+    int segmentStart = table.getSegmentStart(segmentIndex);
+    for (int blockEnd = start + BLOCK_ROW_COUNT - (start - segmentStart) % BLOCK_ROW_COUNT;
+        blockEnd < nextOrdinal && pruner.excludesRows(start, blockEnd - start);
+        blockEnd += BLOCK_ROW_COUNT) {
+      start = blockEnd;
+    }
+    for (int blockStart = nextOrdinal - 1 - (nextOrdinal - 1 - segmentStart) % BLOCK_ROW_COUNT;
+        blockStart > start && pruner.excludesRows(blockStart, nextOrdinal - blockStart);
+        blockStart -= BLOCK_ROW_COUNT) {
+      nextOrdinal = blockStart;
+    }
+    return start;
+  }
 
-/** A chunk ends with a block, but takes in the following segments that fit whole. */
+  /** A chunk ends with a block, but takes in the following segments that fit whole. */
   private int findChunkEnd(int start) {
     while (table.getSegmentStart(segmentIndex + 1) <= start) {
       segmentIndex++;

@@ -2,7 +2,6 @@ package dev.cohash.engine.sort;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.Checkpoints;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.ObjectVector;

@@ -86,8 +86,10 @@ public final class RowSorter {
     boolean isSorted = LongSorter.isAscending(entries, 0, rowCount);
     distributeEntries(groups, starts, rowCount);
     int groupCount = starts.length - 1;
-    if (!isSorted) { sortEachGroup(groups, starts, rowCount); }
-unpackRows(rowCount);
+    if (!isSorted) {
+      sortEachGroup(groups, starts, rowCount);
+    }
+    unpackRows(rowCount);
     for (int group = 0; next.fieldIndex < fields.size() && group < groupCount; group++) {
       sortTies(starts[group], starts[group + 1], getPositionMask(rowCount), next);
     }
@@ -95,23 +97,30 @@ unpackRows(rowCount);
   }
 
   /** Sorts only the groups with a descent, since a loop per group would mispredict its end. */
-private void sortEachGroup(int[] groups, int[] starts, int rowCount) {
-long[] values = entries;
-int[] continuesGroup = order;
-Arrays.fill(continuesGroup, 0, rowCount, -1);
-for (int group = 0; group < starts.length && starts[group] < rowCount; group++) { continuesGroup[starts[group]] = 0; }
-int mask = (int) getPositionMask(rowCount);
-for (int position = findDescent(values, continuesGroup, 1, rowCount); position < rowCount; ) {
-int group = groups[(int) values[position] & mask];
-longSorter.sortValues(values, starts[group], starts[group + 1]);
-position = findDescent(values, continuesGroup, starts[group + 1], rowCount); } }
+  private void sortEachGroup(int[] groups, int[] starts, int rowCount) {
+    long[] values = entries;
+    int[] continuesGroup = order;
+    Arrays.fill(continuesGroup, 0, rowCount, -1);
+    for (int group = 0; group < starts.length && starts[group] < rowCount; group++) {
+      continuesGroup[starts[group]] = 0;
+    }
+    int mask = (int) getPositionMask(rowCount);
+    for (int position = findDescent(values, continuesGroup, 1, rowCount); position < rowCount; ) {
+      int group = groups[(int) values[position] & mask];
+      longSorter.sortValues(values, starts[group], starts[group + 1]);
+      position = findDescent(values, continuesGroup, starts[group + 1], rowCount);
+    }
+  }
 
-private static int findDescent(long[] values, int[] masks, int start, int end) {
-int position = start;
-while (position < end && ((values[position] - values[position - 1]) & masks[position]) >= 0) { position++; }
-return position; }
+  private static int findDescent(long[] values, int[] masks, int start, int end) {
+    int position = start;
+    while (position < end && ((values[position] - values[position - 1]) & masks[position]) >= 0) {
+      position++;
+    }
+    return position;
+  }
 
-private void distributeEntries(int[] groups, int[] starts, int rowCount) {
+  private void distributeEntries(int[] groups, int[] starts, int rowCount) {
     long[] input = entries;
     long[] output = limits.growArray(ungroupedEntries, rowCount);
     for (int row = 0; row < rowCount; row++) {

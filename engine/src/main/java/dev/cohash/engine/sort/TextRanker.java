@@ -7,7 +7,8 @@ import java.util.Arrays;
 import java.util.Deque;
 
 /**
- * Ranks dictionary entries in byte order. It sorts longs that hold four bytes of an entry and its code, and then each run of ties by the next four.
+ * Ranks dictionary entries in byte order. It sorts longs that hold four bytes of an entry and its
+ * code, and then each run of ties by the next four.
  */
 final class TextRanker {
   private static final int CODE_BIT_COUNT = 31;
@@ -35,7 +36,9 @@ final class TextRanker {
       }
       Arrays.sort(keys, ties.start, ties.end);
       for (int start = ties.start, end; start < ties.end; start = end) {
-        for (end = start; end < ties.end && (keys[end] ^ keys[start]) >>> CODE_BIT_COUNT == 0; end++) {
+        for (end = start;
+            end < ties.end && (keys[end] ^ keys[start]) >>> CODE_BIT_COUNT == 0;
+            end++) {
           ranks[getCode(keys[end])] = start;
         }
         int code = getCode(keys[start]);

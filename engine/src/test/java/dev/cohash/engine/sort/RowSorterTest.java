@@ -43,9 +43,20 @@ class RowSorterTest {
                   .sorted(expectedOrder)
                   .mapToInt(Integer::intValue)
                   .toArray());
-int groupCount = 1 + random.nextInt(1 + rowCount);
-int[] groups = random.ints(rowCount, 0, groupCount).toArray();
-assertThat(Arrays.copyOf(sorter.sortGroups(groups, new int[groupCount + 1], columns, rowCount), rowCount)).as("groups of trial %d", trial).isEqualTo(IntStream.range(0, rowCount).boxed().sorted(Comparator.<Integer>comparingInt(row -> groups[row]).thenComparing(expectedOrder)).mapToInt(Integer::intValue).toArray());
+      int groupCount = 1 + random.nextInt(1 + rowCount);
+      int[] groups = random.ints(rowCount, 0, groupCount).toArray();
+      assertThat(
+              Arrays.copyOf(
+                  sorter.sortGroups(groups, new int[groupCount + 1], columns, rowCount), rowCount))
+          .as("groups of trial %d", trial)
+          .isEqualTo(
+              IntStream.range(0, rowCount)
+                  .boxed()
+                  .sorted(
+                      Comparator.<Integer>comparingInt(row -> groups[row])
+                          .thenComparing(expectedOrder))
+                  .mapToInt(Integer::intValue)
+                  .toArray());
     }
   }
 

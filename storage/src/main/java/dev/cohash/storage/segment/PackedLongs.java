@@ -18,14 +18,14 @@ public final class PackedLongs {
 
   private static final int BLOCK_SHIFT = 10;
   private static final int CACHE_LINE_SIZE = 64;
-private static final int MAX_VERIFIED_ROWS_PER_VALUE = 256;
+  private static final int MAX_VERIFIED_ROWS_PER_VALUE = 256;
   private static final int MIN_PREFETCHED_ROW_COUNT = 256;
   private static final int MAX_PREFETCHED_ROW_COUNT = 32 * BLOCK_ROW_COUNT;
-  
-/** The size of a block's NULL flags. A longer gap between blocks holds text entries. */
-private static final int MAX_BLOCK_GAP = BLOCK_ROW_COUNT / Byte.SIZE;
 
-private static final int HEADER_SIZE = 3 * Long.BYTES;
+  /** The size of a block's NULL flags. A longer gap between blocks holds text entries. */
+  private static final int MAX_BLOCK_GAP = BLOCK_ROW_COUNT / Byte.SIZE;
+
+  private static final int HEADER_SIZE = 3 * Long.BYTES;
   private static final int MAX_OFFSET = Long.BYTES;
   private static final int DESCRIPTOR_OFFSET = 2 * Long.BYTES;
 
@@ -59,7 +59,8 @@ private static final int HEADER_SIZE = 3 * Long.BYTES;
   }
 
   /**
-   * Replaces each index in {@code indexes[start, end)} by its value, which must not be negative, or by -1 if its row is NULL. An index of -1 stays.
+   * Replaces each index in {@code indexes[start, end)} by its value, which must not be negative, or
+   * by -1 if its row is NULL. An index of -1 stays.
    */
   public void translateIndexes(long[] indexes, int start, int end) {
     ValueSpan span = ValueSpan.findSpan(indexes, start, end);
@@ -75,7 +76,9 @@ private static final int HEADER_SIZE = 3 * Long.BYTES;
       long descriptor = run.get(LONG, getHeaderOffset(index) + DESCRIPTOR_OFFSET);
       var _ = verifyValues(descriptor, index, length);
       if ((descriptor & NULLS_FLAG) != 0) {
-        pages.verifyRange(locateNullWord(descriptor, (index + length - 1) & (BLOCK_ROW_COUNT - 1)), descriptor >>> 16);
+        pages.verifyRange(
+            locateNullWord(descriptor, (index + length - 1) & (BLOCK_ROW_COUNT - 1)),
+            descriptor >>> 16);
       }
     }
     for (int row = start; row < end; row++) {
@@ -87,8 +90,13 @@ private static final int HEADER_SIZE = 3 * Long.BYTES;
   private long readVerifiedValue(int index) {
     long header = locateHeader(index);
     long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
-    long nullWord = (descriptor & NULLS_FLAG) == 0 ? 0 : run.get(LONG, locateNullWord(descriptor, index & (BLOCK_ROW_COUNT - 1)));
-    long value = run.get(LONG, header) + BitUnpacker.readValue(run, getBitOffset(descriptor, index), getWidth(descriptor));
+    long nullWord =
+        (descriptor & NULLS_FLAG) == 0
+            ? 0
+            : run.get(LONG, locateNullWord(descriptor, index & (BLOCK_ROW_COUNT - 1)));
+    long value =
+        run.get(LONG, header)
+            + BitUnpacker.readValue(run, getBitOffset(descriptor, index), getWidth(descriptor));
     return value | -(nullWord >>> index & 1);
   }
 
@@ -105,7 +113,16 @@ private static final int HEADER_SIZE = 3 * Long.BYTES;
    * Decodes {@code [start, start + count)} to {@code values[offset]} onward, which needs {@link
    * BitUnpacker#ARRAY_PADDING}, and widens {@code bounds} by the blocks that it reads.
    */
-  public void decodeLongs(int start, int count, long[] values, int offset, BoundsBuilder bounds) { loadRange(start, count); for (int index = start, length; index < start + count; index += length) { length = getLengthInBlock(index, start + count); int target = offset + index - start; long header = locateHeader(index); long descriptor = addBlockBounds(header, bounds); BitUnpacker.unpackLongs( run, getBitOffset(descriptor, index),
+  public void decodeLongs(int start, int count, long[] values, int offset, BoundsBuilder bounds) {
+    loadRange(start, count);
+    for (int index = start, length; index < start + count; index += length) {
+      length = getLengthInBlock(index, start + count);
+      int target = offset + index - start;
+      long header = locateHeader(index);
+      long descriptor = addBlockBounds(header, bounds);
+      BitUnpacker.unpackLongs(
+          run,
+          getBitOffset(descriptor, index),
           getWidth(descriptor),
           run.get(LONG, header),
           length,
@@ -116,11 +133,14 @@ private static final int HEADER_SIZE = 3 * Long.BYTES;
   }
 
   /**
-   * Verifies the headers and values of {@code [start, start + count)}, and loads their cache lines. Java has no prefetch instruction, but
-   * a loop that only loads overlaps several times as many cache misses as one that also unpacks.
+   * Verifies the headers and values of {@code [start, start + count)}, and loads their cache lines.
+   * Java has no prefetch instruction, but a loop that only loads overlaps several times as many
+   * cache misses as one that also unpacks.
    */
   public void loadRange(int start, int count) {
-    if (count == 0) { return; }
+    if (count == 0) {
+      return;
+    }
     pages.verifyRange(locateHeader(start), locateHeader(start + count - 1) + HEADER_SIZE);
     boolean prefetches = count >= MIN_PREFETCHED_ROW_COUNT && count <= MAX_PREFETCHED_ROW_COUNT;
     long first = 0;
@@ -147,12 +167,19 @@ private static final int HEADER_SIZE = 3 * Long.BYTES;
       // Unreachable, but the compiler cannot tell, and so keeps the loads.
       throw new AssertionError(bits);
     }
-pages.verifyRange(first, end);
+    pages.verifyRange(first, end);
   }
 
   /** As {@link #decodeLongs}, for codes and ordinals. */
   public void decodeInts(int start, int count, int[] values, int offset, BoundsBuilder bounds) {
-    loadRange(start, count); for (int index = start, length; index < start + count; index += length) { length = getLengthInBlock(index, start + count); long header = locateHeader(index); long descriptor = addBlockBounds(header, bounds); BitUnpacker.unpackInts( run, getBitOffset(descriptor, index),
+    loadRange(start, count);
+    for (int index = start, length; index < start + count; index += length) {
+      length = getLengthInBlock(index, start + count);
+      long header = locateHeader(index);
+      long descriptor = addBlockBounds(header, bounds);
+      BitUnpacker.unpackInts(
+          run,
+          getBitOffset(descriptor, index),
           getWidth(descriptor),
           (int) run.get(LONG, header),
           length,
@@ -163,9 +190,11 @@ pages.verifyRange(first, end);
 
   /**
    * Returns the values from {@code start} to {@code end} or to the end of its block, as differences
-   * from {@code origin}, which must fit {@link PackedValues#MAX_WIDTH} bits. Requires a {@link #loadRange} that includes them.
+   * from {@code origin}, which must fit {@link PackedValues#MAX_WIDTH} bits. Requires a {@link
+   * #loadRange} that includes them.
    */
-  public PackedValues getBlockValues(int start, int end, long origin) { long header = locateHeader(start);
+  public PackedValues getBlockValues(int start, int end, long origin) {
+    long header = locateHeader(start);
     long descriptor = run.get(LONG, header + DESCRIPTOR_OFFSET);
     int length = getLengthInBlock(start, end);
     return new PackedValues(
@@ -225,7 +254,9 @@ pages.verifyRange(first, end);
 
   /** Widens {@code bounds} by every block that overlaps {@code [start, start + count)}. */
   public void addBounds(int start, int count, BoundsBuilder bounds) {
-    long lastHeader = locateHeader(start + count - 1); long firstHeader = locateHeader(start); pages.verifyRange(firstHeader, lastHeader + HEADER_SIZE);
+    long lastHeader = locateHeader(start + count - 1);
+    long firstHeader = locateHeader(start);
+    pages.verifyRange(firstHeader, lastHeader + HEADER_SIZE);
     for (long header = firstHeader; header <= lastHeader; header += HEADER_SIZE) {
       addBlockBounds(header, bounds);
     }
@@ -243,8 +274,9 @@ pages.verifyRange(first, end);
   }
 
   private void markBlockNulls(long descriptor, int start, int end, boolean[] nulls, int offset) {
-pages.verifyRange(locateNullWord(descriptor, end - 1), locateNullWord(descriptor, start) + Long.BYTES);
-for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
+    pages.verifyRange(
+        locateNullWord(descriptor, end - 1), locateNullWord(descriptor, start) + Long.BYTES);
+    for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
       BitUnpacker.markBits(
           run.get(LONG, locateNullWord(descriptor, first)),
           Math.max(start - first, 0),
@@ -254,16 +286,21 @@ for (int first = start & -Long.SIZE; first < end; first += Long.SIZE) {
     }
   }
 
-  private static long locateNullWord(long descriptor, int indexInBlock) { return (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES; }
+  private static long locateNullWord(long descriptor, int indexInBlock) {
+    return (descriptor >>> 16) - (1L + (indexInBlock >>> 6)) * Long.BYTES;
+  }
 
-private long readNullWord(long descriptor, int indexInBlock) { long offset = locateNullWord(descriptor, indexInBlock);
+  private long readNullWord(long descriptor, int indexInBlock) {
+    long offset = locateNullWord(descriptor, indexInBlock);
     pages.verifyRange(offset, offset + Long.BYTES);
     return run.get(LONG, offset);
   }
 
-  private long locateHeader(int index) { return headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE; }
+  private long locateHeader(int index) {
+    return headersOffset + (long) (index >>> BLOCK_SHIFT) * HEADER_SIZE;
+  }
 
-/** Returns the offset of a block's header, after verifying the header. */
+  /** Returns the offset of a block's header, after verifying the header. */
   private long getHeaderOffset(int index) {
     long offset = locateHeader(index);
     pages.verifyRange(offset, offset + HEADER_SIZE);

@@ -1,21 +1,22 @@
 package dev.cohash.storage.segment;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static dev.cohash.storage.segment.PackedLongs.BLOCK_ROW_COUNT;
 
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.PageChecksums;
 import dev.cohash.storage.kernel.BitUnpacker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** The verified entries that {@link TextWriter} wrote for one column of one segment. */
 public final class TextEntries {
-public static final int TARGET_PADDING = 32;
+  public static final int TARGET_PADDING = 32;
 
-private static final int MAX_VERIFIED_BYTES_PER_ENTRY = 1024;
-private static final VarHandle TARGET_LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MAX_VERIFIED_BYTES_PER_ENTRY = 1024;
+  private static final VarHandle TARGET_LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final MemorySegment run;
   private final PageChecksums pages;
@@ -77,62 +78,71 @@ private static final VarHandle TARGET_LONGS = MethodHandles.byteArrayViewVarHand
   }
 
   /**
- * Replaces each of {@code codes[start, end)} by the position of its entry, verifies that entry, and writes its length to the same index of {@code lengths}. The code -1 stays, with length 0.
- */
-public void locateEntries(long[] codes, int start, int end, int[] lengths) {
-  offsets.translateIndexes(codes, start, end);
-  ValueSpan span = ValueSpan.findSpan(codes, start, end);
-  boolean isDense = span.isDense(MAX_VERIFIED_BYTES_PER_ENTRY);
-  if (isDense) {
-    verifyEntries(span.min(), span.max());
-  }
-  for (int row = start; row < end; row++) {
-    long position = codes[row];
-    if (!isDense && position >= 0) {
-      verifyEntries(position, position);
+   * Replaces each of {@code codes[start, end)} by the position of its entry, verifies that entry,
+   * and writes its length to the same index of {@code lengths}. The code -1 stays, with length 0.
+   */
+  public void locateEntries(long[] codes, int start, int end, int[] lengths) {
+    offsets.translateIndexes(codes, start, end);
+    ValueSpan span = ValueSpan.findSpan(codes, start, end);
+    boolean isDense = span.isDense(MAX_VERIFIED_BYTES_PER_ENTRY);
+    if (isDense) {
+      verifyEntries(span.min(), span.max());
     }
-    lengths[row] = position < 0 ? 0 : readVerifiedLength(position);
+    for (int row = start; row < end; row++) {
+      long position = codes[row];
+      if (!isDense && position >= 0) {
+        verifyEntries(position, position);
+      }
+      lengths[row] = position < 0 ? 0 : readVerifiedLength(position);
+    }
   }
-}
 
-/**
- * Copies the entry at each of {@code positions[start, end)}, from {@link #locateEntries}, to {@code target[targetOffsets[row], targetOffsets[row + 1])}. It overwrites up to {@link #TARGET_PADDING} further bytes.
- */
-public void copyEntries(long[] positions, int start, int end, int[] targetOffsets, byte[] target) {
-  for (int row = start; row < end; row++) {
-    int offset = targetOffsets[row];
-    int length = targetOffsets[row + 1] - offset;
-    long source = positions[row] + getHeaderSize(length);
-    if (length > TARGET_PADDING) {
-      MemorySegment.copy(run, Bytes.BYTE, source, target, offset, length);
-    } else {
-      // A fixed length avoids a mispredicted branch. The directory of the run follows the entries.
-      for (int index = 0; index < TARGET_PADDING; index += Long.BYTES) {
-        TARGET_LONGS.set(target, offset + index, run.get(Bytes.LONG, source + index));
+  /**
+   * Copies the entry at each of {@code positions[start, end)}, from {@link #locateEntries}, to
+   * {@code target[targetOffsets[row], targetOffsets[row + 1])}. It overwrites up to {@link
+   * #TARGET_PADDING} further bytes.
+   */
+  public void copyEntries(
+      long[] positions, int start, int end, int[] targetOffsets, byte[] target) {
+    for (int row = start; row < end; row++) {
+      int offset = targetOffsets[row];
+      int length = targetOffsets[row + 1] - offset;
+      long source = positions[row] + getHeaderSize(length);
+      if (length > TARGET_PADDING) {
+        MemorySegment.copy(run, Bytes.BYTE, source, target, offset, length);
+      } else {
+        // A fixed length avoids a mispredicted branch. The directory of the run follows the
+        // entries.
+        for (int index = 0; index < TARGET_PADDING; index += Long.BYTES) {
+          TARGET_LONGS.set(target, offset + index, run.get(Bytes.LONG, source + index));
+        }
       }
     }
   }
-}
 
-int readEntryLength(int code) { return readLength(offsets.readValue(code)); }
+  int readEntryLength(int code) {
+    return readLength(offsets.readValue(code));
+  }
 
-private void verifyEntries(long firstPosition, long lastPosition) {
-  int length = readLength(lastPosition);
-  pages.verifyRange(firstPosition, lastPosition + getHeaderSize(length) + length);
-}
+  private void verifyEntries(long firstPosition, long lastPosition) {
+    int length = readLength(lastPosition);
+    pages.verifyRange(firstPosition, lastPosition + getHeaderSize(length) + length);
+  }
 
-private int readLength(long position) {
-  // Block headers follow the entries, so the stream does not end within this range.
-  pages.verifyRange(position, position + 1 + Integer.BYTES);
-  return readVerifiedLength(position);
-}
+  private int readLength(long position) {
+    // Block headers follow the entries, so the stream does not end within this range.
+    pages.verifyRange(position, position + 1 + Integer.BYTES);
+    return readVerifiedLength(position);
+  }
 
-private int readVerifiedLength(long position) {
-  int length = run.get(Bytes.BYTE, position) & 0xff;
-  return length == TextWriter.LONG_ENTRY_MARKER ? run.get(Bytes.INT, position + 1) : length;
-}
+  private int readVerifiedLength(long position) {
+    int length = run.get(Bytes.BYTE, position) & 0xff;
+    return length == TextWriter.LONG_ENTRY_MARKER ? run.get(Bytes.INT, position + 1) : length;
+  }
 
-private static int getHeaderSize(int length) { return length < TextWriter.LONG_ENTRY_MARKER ? 1 : 1 + Integer.BYTES; }
+  private static int getHeaderSize(int length) {
+    return length < TextWriter.LONG_ENTRY_MARKER ? 1 : 1 + Integer.BYTES;
+  }
 
   private void copyEntry(long position, int length, byte[] target, int targetOffset) {
     int headerSize = getHeaderSize(length);

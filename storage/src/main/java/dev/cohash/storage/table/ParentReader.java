@@ -1,8 +1,8 @@
 package dev.cohash.storage.table;
 
-import dev.cohash.storage.segment.StoredColumn;
 import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.kernel.RowPicker;
+import dev.cohash.storage.segment.StoredColumn;
 import dev.cohash.storage.segment.TableLayout;
 
 /**
@@ -21,14 +21,16 @@ public final class ParentReader {
   }
 
   /** Returns the parent ordinal of one row. */
-public static int readParent(TableSnapshot table, int ordinal) {
-  int segmentIndex = table.findSegment(ordinal);
-  int index = ordinal - table.getSegmentStart(segmentIndex);
-  StoredColumn column = table.getSegment(segmentIndex).findColumn(TableLayout.PARENT_COLUMN);
-  return column == null || column.values().isNull(index) ? -1 : (int) column.values().readValue(index);
-}
+  public static int readParent(TableSnapshot table, int ordinal) {
+    int segmentIndex = table.findSegment(ordinal);
+    int index = ordinal - table.getSegmentStart(segmentIndex);
+    StoredColumn column = table.getSegment(segmentIndex).findColumn(TableLayout.PARENT_COLUMN);
+    return column == null || column.values().isNull(index)
+        ? -1
+        : (int) column.values().readValue(index);
+  }
 
-/** Returns the parent ordinals of the first {@code count} {@code ordinals}; -1 gives -1. */
+  /** Returns the parent ordinals of the first {@code count} {@code ordinals}; -1 gives -1. */
   public int[] gatherRows(TableSnapshot table, int[] ordinals, int count) {
     decoder.decodeRows(table, ordinals, count);
     return finishResult(count);

@@ -1,7 +1,5 @@
 package dev.cohash.storage.table;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -10,12 +8,12 @@ import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.storage.kernel.BitUnpacker;
 import dev.cohash.storage.segment.BoundsBuilder;
-import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.StoredColumn;
 import dev.cohash.storage.segment.TextEntries;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies rows of a text column that the shared dictionary does not hold. A row's code, the offset
@@ -30,14 +28,14 @@ final class TextCopier {
   private final int columnIndex;
 
   /** Consecutive rows {@code [start, end)} of a result, which are NULL or in {@code entries}. */
-private record SegmentRows(TextEntries entries, int start, int end) {}
+  private record SegmentRows(TextEntries entries, int start, int end) {}
 
-private final List<SegmentRows> segments = new ArrayList<>();
+  private final List<SegmentRows> segments = new ArrayList<>();
 
-/** By row: its code, and then the position of its entry; -1 for NULL. */
-private long[] positions = {};
+  /** By row: its code, and then the position of its entry; -1 for NULL. */
+  private long[] positions = {};
 
-private int[] lengths = {};
+  private int[] lengths = {};
 
   TextCopier(int columnIndex) {
     this.columnIndex = columnIndex;
@@ -45,7 +43,8 @@ private int[] lengths = {};
 
   /** Returns the rows at {@code ordinals(0)} to {@code ordinals(count - 1)}; -1 gives NULL. */
   TextVector copyRows(TableSnapshot table, IntUnaryOperator ordinals, int count) {
-    readCodes(table, ordinals, count); return copyEntries(count);
+    readCodes(table, ordinals, count);
+    return copyEntries(count);
   }
 
   /** Like {@link #copyRows} for {@code [start, start + count)}, whose codes it unpacks together. */
@@ -59,41 +58,49 @@ private int[] lengths = {};
       return copyRows(table, index -> start + index, count);
     }
     beginResult(count);
-segments.add(new SegmentRows(requireNonNull(column.entries()), 0, count));
-int firstIndex = start - table.getSegmentStart(segmentIndex);
-column.values().decodeLongs(firstIndex, count, positions, 0, new BoundsBuilder());
-if (column.values().hasNulls()) {
-  boolean[] nulls = new boolean[count];
-  column.values().markNulls(firstIndex, count, nulls, 0);
-  for (int row = 0; row < count; row++) { positions[row] |= -(nulls[row] ? 1 : 0); }
-}
-return copyEntries(count);
+    segments.add(new SegmentRows(requireNonNull(column.entries()), 0, count));
+    int firstIndex = start - table.getSegmentStart(segmentIndex);
+    column.values().decodeLongs(firstIndex, count, positions, 0, new BoundsBuilder());
+    if (column.values().hasNulls()) {
+      boolean[] nulls = new boolean[count];
+      column.values().markNulls(firstIndex, count, nulls, 0);
+      for (int row = 0; row < count; row++) {
+        positions[row] |= -(nulls[row] ? 1 : 0);
+      }
+    }
+    return copyEntries(count);
   }
 
   /** Returns the bytes that {@link #copyRows} would copy. */
   long measureBytes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
-    readCodes(table, ordinals, count); return locateEntries(count); }
-
-private void beginResult(int count) {
-  segments.clear();
-  if (lengths.length < count) {
-    lengths = new int[count];
-    positions = new long[count + BitUnpacker.ARRAY_PADDING];
+    readCodes(table, ordinals, count);
+    return locateEntries(count);
   }
-}
 
-/** Replaces the codes by positions, fills {@link #lengths}, and returns their sum. */
-private long locateEntries(int count) {
-  Arrays.fill(lengths, 0, count, 0);
-  for (SegmentRows rows : segments) { rows.entries.locateEntries(positions, rows.start, rows.end, lengths); }
-  long byteCount = 0;
-  for (int row = 0; row < count; row++) { byteCount += lengths[row]; }
-  return byteCount;
-}
+  private void beginResult(int count) {
+    segments.clear();
+    if (lengths.length < count) {
+      lengths = new int[count];
+      positions = new long[count + BitUnpacker.ARRAY_PADDING];
+    }
+  }
 
-private TextVector copyEntries(int count) {
-long byteCount = locateEntries(count);
-if (byteCount > MAX_BYTE_COUNT && count > 1) {
+  /** Replaces the codes by positions, fills {@link #lengths}, and returns their sum. */
+  private long locateEntries(int count) {
+    Arrays.fill(lengths, 0, count, 0);
+    for (SegmentRows rows : segments) {
+      rows.entries.locateEntries(positions, rows.start, rows.end, lengths);
+    }
+    long byteCount = 0;
+    for (int row = 0; row < count; row++) {
+      byteCount += lengths[row];
+    }
+    return byteCount;
+  }
+
+  private TextVector copyEntries(int count) {
+    long byteCount = locateEntries(count);
+    if (byteCount > MAX_BYTE_COUNT && count > 1) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "%d values of a text column have %d bytes; a node reads at most %d bytes at a time"
@@ -101,45 +108,52 @@ if (byteCount > MAX_BYTE_COUNT && count > 1) {
           "Join fewer rows of the column, or give the nodes a larger heap.");
     }
     int[] offsets = new int[count + 1];
-int[] codes = new int[count];
-boolean[] nulls = new boolean[count];
-long signs = 0;
-for (int row = 0, offset = 0; row < count; row++) {
-  offset += lengths[row];
-  offsets[row + 1] = offset;
-  codes[row] = row;
-  nulls[row] = positions[row] < 0;
-  signs |= positions[row];
-}
-byte[] bytes = new byte[offsets[count] + TextEntries.TARGET_PADDING];
-for (SegmentRows rows : segments) { rows.entries.copyEntries(positions, rows.start, rows.end, offsets, bytes); }
-return new TextVector(codes, signs < 0 ? nulls : null, new TextDictionary(bytes, offsets, count));
-}
-
-private void readCodes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
-  beginResult(count);
-  for (int row = 0; row < count; row++) { positions[row] = ordinals.applyAsInt(row); }
-  for (int start = 0, end; start < count; start = end) {
-    end = positions[start] < 0 ? start + 1 : readSegmentCodes(table, start, count);
+    int[] codes = new int[count];
+    boolean[] nulls = new boolean[count];
+    long signs = 0;
+    for (int row = 0, offset = 0; row < count; row++) {
+      offset += lengths[row];
+      offsets[row + 1] = offset;
+      codes[row] = row;
+      nulls[row] = positions[row] < 0;
+      signs |= positions[row];
+    }
+    byte[] bytes = new byte[offsets[count] + TextEntries.TARGET_PADDING];
+    for (SegmentRows rows : segments) {
+      rows.entries.copyEntries(positions, rows.start, rows.end, offsets, bytes);
+    }
+    return new TextVector(
+        codes, signs < 0 ? nulls : null, new TextDictionary(bytes, offsets, count));
   }
-}
 
-/** Replaces ordinals by codes from row {@code start} on; returns the first row of another segment. */
-private int readSegmentCodes(TableSnapshot table, int start, int count) {
-  int segmentIndex = table.findSegment((int) positions[start]);
-  int firstOrdinal = table.getSegmentStart(segmentIndex);
-  int endOrdinal = table.getSegmentStart(segmentIndex + 1);
-  int end = start;
-  do {
-    positions[end++] -= firstOrdinal;
-  } while (end < count && positions[end] >= firstOrdinal && positions[end] < endOrdinal);
-  StoredColumn column = table.getSegment(segmentIndex).findColumn(columnIndex);
-  if (column == null) {
-    Arrays.fill(positions, start, end, -1);
-  } else {
-    column.values().translateIndexes(positions, start, end);
-    segments.add(new SegmentRows(requireNonNull(column.entries()), start, end));
+  private void readCodes(TableSnapshot table, IntUnaryOperator ordinals, int count) {
+    beginResult(count);
+    for (int row = 0; row < count; row++) {
+      positions[row] = ordinals.applyAsInt(row);
+    }
+    for (int start = 0, end; start < count; start = end) {
+      end = positions[start] < 0 ? start + 1 : readSegmentCodes(table, start, count);
+    }
   }
-  return end;
-}
+
+  /**
+   * Replaces ordinals by codes from row {@code start} on; returns the first row of another segment.
+   */
+  private int readSegmentCodes(TableSnapshot table, int start, int count) {
+    int segmentIndex = table.findSegment((int) positions[start]);
+    int firstOrdinal = table.getSegmentStart(segmentIndex);
+    int endOrdinal = table.getSegmentStart(segmentIndex + 1);
+    int end = start;
+    do {
+      positions[end++] -= firstOrdinal;
+    } while (end < count && positions[end] >= firstOrdinal && positions[end] < endOrdinal);
+    StoredColumn column = table.getSegment(segmentIndex).findColumn(columnIndex);
+    if (column == null) {
+      Arrays.fill(positions, start, end, -1);
+    } else {
+      column.values().translateIndexes(positions, start, end);
+      segments.add(new SegmentRows(requireNonNull(column.entries()), start, end));
+    }
+    return end;
+  }
 }

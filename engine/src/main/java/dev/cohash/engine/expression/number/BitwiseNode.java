@@ -1,6 +1,5 @@
 package dev.cohash.engine.expression.number;
 
-import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.vector.LongVector;
@@ -8,6 +7,7 @@ import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.graph.CallNode;
 import dev.cohash.engine.expression.graph.LongKernels;
 import dev.cohash.engine.expression.graph.NodeFactory;
+import dev.cohash.engine.kernel.Kernels;
 import org.jspecify.annotations.Nullable;
 
 /** A bitwise function of two integers. */
@@ -37,8 +37,8 @@ public final class BitwiseNode extends CallNode {
         }
       }
       case SHIFT_LEFT -> Kernels.getCurrent().shiftLeft(left, right, rowCount, result);
-case SHIFT_RIGHT -> shiftRight(left, rightVector, rowCount, result);
-default -> {
+      case SHIFT_RIGHT -> shiftRight(left, rightVector, rowCount, result);
+      default -> {
         for (int row = 0; row < rowCount; row++) {
           result[row] = Long.bitCount(left[row] & right[row]);
         }
@@ -57,10 +57,17 @@ default -> {
         : LongKernels.tightenBounds(new LongVector(result, nulls), rowCount);
   }
 
-/** The JIT vectorizes only a shift by a constant. */
-private static void shiftRight(long[] values, LongVector distances, int rowCount, long[] output) {
-if (distances.min() == distances.max()) {
-int distance = (int) distances.min();
-for (int row = 0; row < rowCount; row++) { output[row] = values[row] >> distance; }
-} else { for (int row = 0; row < rowCount; row++) { output[row] = values[row] >> distances.values()[row]; } } }
+  /** The JIT vectorizes only a shift by a constant. */
+  private static void shiftRight(long[] values, LongVector distances, int rowCount, long[] output) {
+    if (distances.min() == distances.max()) {
+      int distance = (int) distances.min();
+      for (int row = 0; row < rowCount; row++) {
+        output[row] = values[row] >> distance;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        output[row] = values[row] >> distances.values()[row];
+      }
+    }
+  }
 }

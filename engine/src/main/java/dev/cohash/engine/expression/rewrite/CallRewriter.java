@@ -85,7 +85,7 @@ public final class CallRewriter {
           rewriteComparison(call);
       case ADD, SUBTRACT, MODULO -> alignScales(call);
       case EQUAL_ANY -> rewriteEqualAny(call);
-case ILIKE -> rewriteCaseInsensitiveLike(call);
+      case ILIKE -> rewriteCaseInsensitiveLike(call);
       case GREATEST, LEAST -> rewriteExtreme(call);
       case IS_NOT_DISTINCT -> areCheap(arguments) ? rewriteNotDistinct(call) : call;
       case CAST, EXTRACT, DATE_TRUNC, TO_CHAR -> CalendarRewriter.rewriteCall(call);
@@ -190,10 +190,15 @@ case ILIKE -> rewriteCaseInsensitiveLike(call);
   }
 
   private static Expression rewriteCaseInsensitiveLike(Call call) {
-return new Call(BOOLEAN, ScalarFunction.LIKE, call.arguments().stream().map(text -> rewriteCall(createCall(DataType.TEXT, ScalarFunction.LOWER, text))).toList());
-}
+    return new Call(
+        BOOLEAN,
+        ScalarFunction.LIKE,
+        call.arguments().stream()
+            .map(text -> rewriteCall(createCall(DataType.TEXT, ScalarFunction.LOWER, text)))
+            .toList());
+  }
 
-private static Expression rewriteEqualAny(Call call) {
+  private static Expression rewriteEqualAny(Call call) {
     if (!(call.arguments().getLast() instanceof Literal(DataType type, List<?> elements))
         || elements.isEmpty()) {
       return call;

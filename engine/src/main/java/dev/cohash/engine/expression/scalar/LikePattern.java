@@ -87,7 +87,9 @@ public final class LikePattern {
         if (tokenIndex == tokens.length) {
           return true;
         }
-        retryTokenIndex = tokenIndex; retryIndex = findCandidate(bytes, index, end, tokenIndex); index = retryIndex;
+        retryTokenIndex = tokenIndex;
+        retryIndex = findCandidate(bytes, index, end, tokenIndex);
+        index = retryIndex;
       } else if (retryTokenIndex < 0) {
         return false;
       } else {

@@ -15,14 +15,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * LOWER or UPPER. It maps the ASCII letters of a whole dictionary, eight bytes at a time, and decodes only the rows with other characters.
+ * LOWER or UPPER. It maps the ASCII letters of a whole dictionary, eight bytes at a time, and
+ * decodes only the rows with other characters.
  */
 public final class LetterCaseNode extends CallNode {
   private static final int MAX_ENTRIES_PER_ROW = 8;
   private static final int LETTER_COUNT = 26;
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   public LetterCaseNode(NodeFactory factory, Call call) {
     super(factory, call);
@@ -37,16 +39,24 @@ public final class LetterCaseNode extends CallNode {
       return null;
     }
     int[] offsets = new int[entryCount + 1];
-    for (int code = 0; code <= entryCount; code++) { offsets[code] = source.getStart(code); }
+    for (int code = 0; code <= entryCount; code++) {
+      offsets[code] = source.getStart(code);
+    }
     buffers.reserveResultBytes(offsets[entryCount] + (long) entryCount * Integer.BYTES);
-    byte[] bytes = Arrays.copyOf(source.getBytes(), Math.ceilDiv(offsets[entryCount], Long.BYTES) * Long.BYTES);
+    byte[] bytes =
+        Arrays.copyOf(
+            source.getBytes(), Math.ceilDiv(offsets[entryCount], Long.BYTES) * Long.BYTES);
     boolean isAscii = mapAsciiLetters(bytes, call.function() == ScalarFunction.LOWER ? 'A' : 'a');
     return isAscii || mapOtherRows(input, rowCount, offsets, bytes)
-        ? new TextVector(input.codes(), input.nulls(), new TextDictionary(bytes, offsets, entryCount))
+        ? new TextVector(
+            input.codes(), input.nulls(), new TextDictionary(bytes, offsets, entryCount))
         : null;
   }
 
-  /** Changes the case of the letters from {@code firstLetter} on; returns whether all bytes are ASCII. */
+  /**
+   * Changes the case of the letters from {@code firstLetter} on; returns whether all bytes are
+   * ASCII.
+   */
   private static boolean mapAsciiLetters(byte[] bytes, char firstLetter) {
     long lowerAddend = (0x80 - firstLetter) * LOW_BITS;
     long upperAddend = lowerAddend - LETTER_COUNT * LOW_BITS;
