@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.RowHash;
@@ -13,7 +14,6 @@ import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyIndex;
 import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
@@ -167,7 +167,7 @@ public final class BatchRouter implements AutoCloseable {
         .ifPresent(
             key ->
                 rows.processPages(
-                    (page, _) -> KeyLocator.coverKeys(page.readColumns(key.columnIndexes())),
+                    (page, _) -> KeyRanges.coverKeys(page.readColumns(key.columnIndexes())),
                     pageRanges -> ranges[0] = ranges[0].computeUnion(pageRanges)));
     return ranges[0];
   }
@@ -235,7 +235,7 @@ public final class BatchRouter implements AutoCloseable {
       Batch keys = page.readKeys();
       int[] partitions = state.getLocator().locateKeys(table, keys);
       state.extendRouteDigest(RoutingState.hashRoutes(partitions));
-      state.addKeyRanges(table, KeyLocator.coverKeys(keys));
+      state.addKeyRanges(table, KeyRanges.coverKeys(keys));
       sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
       KeySplitter splitter = state.findSplitter(table);
       if (splitter != null) {

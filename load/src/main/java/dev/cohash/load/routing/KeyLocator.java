@@ -5,18 +5,17 @@ import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_IND
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
-import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyIndex;
 import dev.cohash.load.request.KeySearch;
 import dev.cohash.load.spool.RowGroups;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import java.util.ArrayList;
@@ -107,7 +106,7 @@ final class KeyLocator {
   /** Returns the indexes of those of {@code keys} that any batch may have written. */
   int[] selectWrittenKeys(Table table, Batch keys) {
     KeyRanges writtenKeys = context.metadata().getWrittenKeys(table.id());
-    long[] values = getRangeValues(keys);
+    long[] values = KeyRanges.getRangeValues(keys);
     int[] keyIndexes = new int[values.length];
     int selectedCount = 0;
     for (int keyIndex = 0; keyIndex < values.length; keyIndex++) {
@@ -116,21 +115,6 @@ final class KeyLocator {
       }
     }
     return Arrays.copyOf(keyIndexes, selectedCount);
-  }
-
-  /**
-   * Returns the ranges by which later and concurrent batches know that {@code keys} are written.
-   */
-  static KeyRanges coverKeys(Batch keys) {
-    return KeyRanges.coverValues(getRangeValues(keys));
-  }
-
-  /** Returns the value that represents each of {@code keys} in {@link KeyRanges}. */
-  static long[] getRangeValues(Batch keys) {
-    return keys.columns().getFirst() instanceof LongVector column
-            && keys.types().getFirst().kind().isInteger()
-        ? Arrays.copyOf(column.values(), keys.rowCount())
-        : RowHash.hashRows(keys, 0);
   }
 
   /** Returns the partition of each key, if the key determines it. */

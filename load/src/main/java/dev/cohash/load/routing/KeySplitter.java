@@ -8,12 +8,12 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -179,7 +179,7 @@ final class KeySplitter {
           Arrays.copyOfRange(partitions, start, Math.min(partitions.length, start + pageRowCount));
       sink.addRows(root.id(), role, row.selectRows(new int[pagePartitions.length]), pagePartitions);
     }
-    changedKeys = changedKeys.computeUnion(SPLIT_ROWS_LOCK).computeUnion(KeyLocator.coverKeys(key));
+    changedKeys = changedKeys.computeUnion(SPLIT_ROWS_LOCK).computeUnion(KeyRanges.coverKeys(key));
   }
 
   private Map<Object, List<@Nullable Object>> readStoredRows(List<Object> keys) {

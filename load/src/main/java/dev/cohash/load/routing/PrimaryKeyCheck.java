@@ -7,6 +7,7 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.key.KeyFingerprints;
 import dev.cohash.load.key.KeyIndex;
@@ -77,7 +78,7 @@ final class PrimaryKeyCheck {
         (page, firstRowNumber) -> {
           Batch keys = page.readColumns(table.primaryKey());
           indexNewKeys(new PageKeys(firstRowNumber, KeyFingerprints.hashKeys(keys)), index);
-          return KeyLocator.coverKeys(keys);
+          return KeyRanges.coverKeys(keys);
         },
         ranges -> state.addKeyRanges(table, ranges));
     if (mayHaveDuplicates) {

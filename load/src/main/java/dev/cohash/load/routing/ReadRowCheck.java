@@ -2,10 +2,10 @@ package dev.cohash.load.routing;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.Futures;
 import java.util.Map;
@@ -29,7 +29,7 @@ public record ReadRowCheck(LoadContext context) {
     Map<Integer, KeyRanges> keysByTableId = new TreeMap<>();
     for (DeletedKeys.Page page : contents.skippedKeys()) {
       keysByTableId.merge(
-          page.table().id(), KeyLocator.coverKeys(page.readKeys()), KeyRanges::computeUnion);
+          page.table().id(), KeyRanges.coverKeys(page.readKeys()), KeyRanges::computeUnion);
     }
     keysByTableId.forEach(
         (tableId, keys) ->

@@ -4,13 +4,13 @@ import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.ReferenceSearch;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.Arrays;
@@ -45,7 +45,7 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
   /** Checks the rows to which the deletion of {@code keys} cascades. */
   private void checkCascade(Table parent, Batch keys, long readVersion) {
     for (Table child : listCascadingChildren(parent)) {
-      long[] sortedValues = sortValues(KeyLocator.getRangeValues(keys));
+      long[] sortedValues = sortValues(KeyRanges.getRangeValues(keys));
       if (listWrites(child, readVersion).stream()
           .anyMatch(write -> overlapsWith(sortedValues, write.parentKeys()))) {
         throw createConflict(child);
@@ -109,7 +109,7 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
   }
 
   private static boolean containsWrittenKey(Batch keys, List<TableWrite> writes) {
-    long[] sortedValues = sortValues(KeyLocator.getRangeValues(keys));
+    long[] sortedValues = sortValues(KeyRanges.getRangeValues(keys));
     long[] sortedHashes = sortValues(RowHash.hashRows(keys, 0));
     return writes.stream()
         .anyMatch(

@@ -2,6 +2,7 @@ package dev.cohash.metadata.commit;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.load.KeyRanges;
 import java.util.Objects;
 
 /**

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.repair.CommitSubmitter;

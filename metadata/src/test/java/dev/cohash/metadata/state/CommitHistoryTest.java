@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.CommitResult;
-import dev.cohash.metadata.commit.KeyRanges;
 import dev.cohash.metadata.commit.PartitionDelta;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;

@@ -1,4 +1,4 @@
-package dev.cohash.metadata.commit;
+package dev.cohash.common.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

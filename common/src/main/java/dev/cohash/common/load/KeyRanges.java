@@ -1,5 +1,8 @@
-package dev.cohash.metadata.commit;
+package dev.cohash.common.load;
 
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.RowHash;
 import java.util.Arrays;
 
 /**
@@ -16,6 +19,21 @@ public record KeyRanges(long[] bounds) {
   static final int MAX_RANGE_COUNT = 8192;
 
   private static final int RETAINED_BIT_COUNT = 4;
+
+  /**
+   * Returns the ranges by which later and concurrent batches know that {@code keys} are written.
+   */
+  public static KeyRanges coverKeys(Batch keys) {
+    return coverValues(getRangeValues(keys));
+  }
+
+  /** Returns the value that represents each of {@code keys}. */
+  public static long[] getRangeValues(Batch keys) {
+    return keys.columns().getFirst() instanceof LongVector column
+            && keys.types().getFirst().kind().isInteger()
+        ? Arrays.copyOf(column.values(), keys.rowCount())
+        : RowHash.hashRows(keys, 0);
+  }
 
   /** Returns ranges that cover {@code values}, which may repeat and be in any order. */
   public static KeyRanges coverValues(long[] values) {
