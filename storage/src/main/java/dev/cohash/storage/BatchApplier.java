@@ -147,17 +147,17 @@ record BatchApplier(
     if (PartitionEntry.computeContentId(base.getContentId(), stagingId) != contentId) {
       return ApplyOutcome.BASE_MISMATCH;
     }
-    Optional<DeltaSet> deltas = batch.readDeltas(base.getPartitionIndex(), replicas.getContext());
-    if (deltas.isEmpty()) {
+    List<DeltaSet> steps = batch.readSteps(base.getPartitionIndex(), replicas.getContext());
+    if (steps.isEmpty()) {
       return ApplyOutcome.DELTA_MISSING;
     }
-    deltas.get().getTableIds().stream()
+    steps.stream().flatMap(step -> step.getTableIds().stream())
         .filter(isTableDropped::test)
         .forEach(replicas.getContext().droppedTableIds()::add);
     try (Scratch scratch = scratchFactory.get()) {
       ReplicaState state = new ReplicaState(contentId, loadVersion);
       basesByVersion.put(
-          new DeltaApplier(base, deltas.get(), scratch).writeVersion(state, writer), base);
+          DeltaApplier.applySteps(base, steps, state, scratch, writer), base);
       return ApplyOutcome.APPLIED;
     } catch (RuntimeException exception) {
       if (isDiskFailure(exception)) {

@@ -1,5 +1,10 @@
 package dev.cohash.storage;
 
+import dev.cohash.storage.file.DataFileWriter;
+import dev.cohash.storage.delta.DeltaApplier;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.cohash.common.manifest.PartitionEntry;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.error.SqlException;
@@ -48,6 +53,7 @@ public final class ReplicaStore implements AutoCloseable {
   private final ReplicaSet replicas;
   private final StagingArea stagingArea;
   private final Supplier<Scratch> scratchFactory;
+  private final PrivateVersions privateVersions = new PrivateVersions();
   private final Compactor compactor;
   private final Maintenance maintenance;
   private final DisputedPartitions disputedPartitions;
@@ -86,7 +92,7 @@ public final class ReplicaStore implements AutoCloseable {
    * after it was superseded and until a restart. Content id 0 always gives the empty partition.
    */
   public Optional<PartitionSnapshot> findSnapshot(int partitionIndex, long contentId) {
-    return replicas.findSnapshot(partitionIndex, contentId);
+    return replicas.findSnapshot(partitionIndex, contentId).or(() -> privateVersions.findSnapshot(partitionIndex, contentId));
   }
 
   /** Returns the partitions that queries must not read, although {@link #findSnapshot} has them. */
@@ -117,22 +123,83 @@ public final class ReplicaStore implements AutoCloseable {
    */
   public Map<Integer, PartitionStatistics> computeRemovedStatistics(
       long stagingId, Map<Integer, Long> contentIds) {
-    Map<Integer, PartitionStatistics> statistics = new TreeMap<>();
+    return inspectStep(
+        stagingId, contentIds, (base, step, scratch) -> new RowRemoval(base, step, scratch).computeStatistics());
+  }
+
+  /** Reads the staged deltas of one partition, together with the version to which they would apply. */
+  public interface StepInspector<T> {
+    T inspectStep(PartitionSnapshot base, DeltaSet step, Scratch scratch);
+  }
+
+  /**
+   * Returns the result of {@code inspector} for each partition of {@code contentIds} of which the
+   * store has both that version and the deltas. {@code stagingId} must have a single step.
+   */
+  public <T> Map<Integer, T> inspectStep(long stagingId, Map<Integer, Long> contentIds, StepInspector<T> inspector) {
+    Map<Integer, T> results = new TreeMap<>();
     try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
       contentIds.forEach(
           (partitionIndex, contentId) -> {
             Optional<PartitionSnapshot> base = findSnapshot(partitionIndex, contentId);
-            Optional<DeltaSet> deltas = batch.readDeltas(partitionIndex, replicas.getContext());
-            if (base.isPresent() && deltas.isPresent()) {
+            List<DeltaSet> steps = batch.readSteps(partitionIndex, replicas.getContext());
+            if (base.isPresent() && !steps.isEmpty()) {
               try (Scratch scratch = scratchFactory.get()) {
-                statistics.put(
-                    partitionIndex,
-                    new RowRemoval(base.get(), deltas.get(), scratch).computeStatistics());
+                results.put(partitionIndex, inspector.inspectStep(base.get(), Iterables.getOnlyElement(steps), scratch));
               }
             }
           });
     }
-    return statistics;
+    return results;
+  }
+
+  /**
+   * Applies an uncommitted step to the versions {@code contentIds}, and makes {@link #findSnapshot}
+   * return the results under {@link PartitionEntry#computePrivateContentId}. Idempotent. Skips
+   * partitions as {@link #inspectStep} does.
+   */
+  public void createPrivateVersions(long stagingId, Map<Integer, Long> contentIds) {
+    record Result(PartitionSnapshot base, PartitionVersion version, long byteCount) {}
+    Map<Integer, Long> missingIds =
+        Maps.filterEntries(
+            contentIds,
+            entry ->
+                privateVersions
+                    .findSnapshot(entry.getKey(), PartitionEntry.computePrivateContentId(entry.getValue(), stagingId))
+                    .isEmpty());
+    if (missingIds.isEmpty()) {
+      return;
+    }
+    try (Scratch files = scratchFactory.get();
+        DataFileWriter file = files.createDataFile()) {
+      Map<Integer, Result> results =
+          inspectStep(
+              stagingId,
+              missingIds,
+              (base, step, scratch) -> {
+                long offset = file.getByteCount();
+                ReplicaState state =
+                    new ReplicaState(
+                        PartitionEntry.computePrivateContentId(base.getContentId(), stagingId),
+                        base.getVersion().state().loadVersion());
+                PartitionVersion version = DeltaApplier.applySteps(base, List.of(step), state, scratch, file);
+                return new Result(base, version, file.getByteCount() - offset);
+              });
+      if (!results.isEmpty()) {
+        file.finishFile();
+      }
+      for (Result result : results.values()) {
+        privateVersions.addSnapshot(stagingId, result.base().openSuccessor(result.version()), result.byteCount());
+      }
+    }
+    if (!stagingArea.listStagingIds().contains(stagingId)) {
+      privateVersions.dropBatch(stagingId);
+    }
+  }
+
+  /** Returns off-heap memory that is backed by the store's disk. */
+  public Scratch openScratch() {
+    return scratchFactory.get();
   }
 
   /**
@@ -242,6 +309,7 @@ public final class ReplicaStore implements AutoCloseable {
     // Until its application is durable, the deltas are the only durable copy of a batch.
     replicas.saveManifest();
     stagingArea.dropBatch(stagingId);
+ privateVersions.dropBatch(stagingId);
   }
 
   /** Returns a partition with its recent versions, for another store's {@link #beginImport}. */

@@ -125,6 +125,20 @@ public record Table(
         .toList();
   }
 
+  /** Returns the columns by which a deletion names a row: the primary key, or else all columns. */
+  public List<Integer> listIdentityColumns() {
+    return primaryKey.isEmpty() ? IntStream.range(0, columns.size()).boxed().toList() : primaryKey;
+  }
+
+  /** Returns whether all rows that have one primary key belong in the same partition. */
+  public boolean hasColocatedKey() {
+    return switch (distribution) {
+      case Distribution.Replicated _ -> true;
+      case Distribution.Hashed hashed -> primaryKey.containsAll(hashed.columnIndexes());
+      case Distribution.Colocated(ForeignKey key) -> primaryKey.containsAll(key.columnIndexes());
+    };
+  }
+
   public OptionalInt findColumnIndex(String columnName) {
     return IntStream.range(0, columns.size())
         .filter(index -> columns.get(index).name().equals(columnName))

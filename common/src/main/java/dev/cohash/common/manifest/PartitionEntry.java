@@ -24,4 +24,9 @@ public record PartitionEntry(long contentId, PartitionStatistics statistics) {
         .hash()
         .asLong();
   }
+
+  /** Like {@link #computeContentId}, for a step that only its own transaction reads. */
+  public static long computePrivateContentId(long previousContentId, long stagingId) {
+    return computeContentId(previousContentId, ~stagingId);
+  }
 }

@@ -1,5 +1,8 @@
 package dev.cohash.storage.delta;
 
+import dev.cohash.storage.file.DataFile;
+import java.util.HashSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -31,7 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Turns the deltas of one batch into the next version of one partition, which has one more run. */
+/** Turns the deltas of one batch into the next version of one partition, which has one more run for each step. */
 public final class DeltaApplier {
   private final PartitionSnapshot base;
   private final DeltaSet deltas;
@@ -41,13 +44,38 @@ public final class DeltaApplier {
   /** The new rows of each table written so far, with their final ordinals. */
   private final Map<Integer, KeyJoin.Target> writtenTables = new HashMap<>();
 
-  public DeltaApplier(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
+  private DeltaApplier(PartitionSnapshot base, DeltaSet deltas, Scratch scratch) {
     this.base = base;
     this.deltas = deltas;
     this.scratch = scratch;
   }
 
-  public PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
+  /**
+   * Writes to {@code file} the version of {@code base} after all {@code steps}, of which there is at
+   * least one. A step reads the runs of its predecessors from temporary files.
+   */
+  public static PartitionVersion applySteps(
+      PartitionSnapshot base, List<DeltaSet> steps, ReplicaState state, Scratch scratch, DataFileWriter file) {
+    PartitionSnapshot snapshot = base;
+    Set<DataFile> temporaryFiles = new HashSet<>();
+    for (DeltaSet step : steps.subList(0, steps.size() - 1)) {
+      try (Scratch stepScratch = scratch.openNested();
+          DataFileWriter temporary = scratch.createDataFile()) {
+        PartitionVersion version = new DeltaApplier(snapshot, step, stepScratch).writeVersion(state, temporary);
+        temporaryFiles.add(temporary.finishFile());
+        snapshot = snapshot.openSuccessor(version);
+      }
+    }
+    return new DeltaApplier(snapshot, steps.getLast(), scratch)
+        .writeVersion(state, file)
+        .replaceExtents(
+            extent ->
+                temporaryFiles.contains(extent.file())
+                    ? file.writeExtent(output -> output.writeMemory(extent.getMemory()))
+                    : extent);
+  }
+
+  private PartitionVersion writeVersion(ReplicaState state, DataFileWriter file) {
     RootKeyUpdate keyUpdate = new RootKeyUpdate(base, deltas.findRootKeys(base));
     RowRemoval removal =
         new RowRemoval(base, deltas, keyUpdate.findNewlySplitRows(scratch), scratch);

@@ -80,7 +80,7 @@ public final class DeltaEncoder {
    *
    * @param upsertedTableIds the tables whose rows replace any row of an earlier batch that has the
    *     same primary key; the new row inherits its children, and must have the same parent
-   * @param deletedKeysByTableId the primary keys of rows of earlier batches to delete with all
+   * @param deletedKeysByTableId the {@link Table#listIdentityColumns} of rows of earlier batches to delete with all
    *     their descendants; absent keys are ignored, and no row of the batch may be a child of one
    */
   public Delta encodeDelta(
@@ -108,10 +108,7 @@ public final class DeltaEncoder {
             SplitChildren::rowIndexes);
     PartitionStatistics statistics =
         new DeltaFamilies(catalog, addedRows, spreadRows).computeStatistics();
-    output.flushBuffer();
-    bytes.reset();
-    FileFormat.DELTA.writeHeader(output);
-    RunWriter run = new RunWriter(output);
+    RunWriter run = beginDelta();
     addedRows.forEach(
         (tableId, rows) -> {
           SegmentKind kind =
@@ -120,9 +117,7 @@ public final class DeltaEncoder {
         });
     new TreeMap<>(deletedKeysByTableId)
         .forEach(
-            (tableId, keys) ->
-                writeSegment(
-                    run, SegmentKind.DELETED_KEYS, getLayout(tableId).selectPrimaryKey(), keys));
+            (tableId, keys) -> writeDeletions(run, catalog.getTable(tableId), keys));
     for (int tableId : new TreeSet<>(truncatedTableIds)) {
       writeSegment(
           run,
@@ -130,9 +125,40 @@ public final class DeltaEncoder {
           getLayout(tableId).selectNoColumns(),
           new Batch(List.of(), List.of(), 1));
     }
+    return finishDelta(run, collectRootKeys(splitChildren), statistics);
+  }
+
+  /** Returns the delta that separates two steps of a batch; see {@link SegmentKind#STEP_BOUNDARY}. */
+  public static byte[] encodeStepBoundary() {
+    DeltaEncoder encoder = new DeltaEncoder(new Catalog(1, List.of(), List.of()));
+    RunWriter run = encoder.beginDelta();
+    int none = TableLayout.NONE;
+    TableLayout layout =
+        new TableLayout(none, none, none, 0, List.of(), List.of(), List.of(), List.of(), Set.of());
+    writeSegment(run, SegmentKind.STEP_BOUNDARY, layout, new Batch(List.of(), List.of(), 1));
+    return encoder.finishDelta(run, RootKeys.EMPTY, PartitionStatistics.EMPTY).bytes();
+  }
+
+  private void writeDeletions(RunWriter run, Table table, Batch keys) {
+    TableLayout layout = getLayout(table.id());
+    if (table.primaryKey().isEmpty()) {
+      writeSegment(run, SegmentKind.DELETED_ROWS, layout.replaceKey(table.listColumnIndexes()), keys);
+    } else {
+      writeSegment(run, SegmentKind.DELETED_KEYS, layout.selectPrimaryKey(), keys);
+    }
+  }
+
+  private RunWriter beginDelta() {
+    output.flushBuffer();
+    bytes.reset();
+    FileFormat.DELTA.writeHeader(output);
+    return new RunWriter(output);
+  }
+
+  private Delta finishDelta(RunWriter run, RootKeys rootKeys, PartitionStatistics statistics) {
     run.finishRun();
     output.beginChecksum();
-    collectRootKeys(splitChildren).writeKeys(output);
+    rootKeys.writeKeys(output);
     StatisticsCodec.writeStatistics(output, statistics);
     output.finishFrame(FrameKind.ATTRIBUTE);
     output.flushBuffer();
@@ -184,7 +210,7 @@ public final class DeltaEncoder {
         rows.columns().size());
     checkArgument(
         kind == SegmentKind.INSERTED
-            || kind == SegmentKind.TRUNCATION
+            || layout.types().isEmpty()
             || !layout.primaryKey().isEmpty(),
         "table %s has no primary key",
         layout.tableId());

@@ -23,13 +23,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The verified deltas of one batch for one partition, readable as tables. */
+/** The verified deltas of one step of a batch for one partition, readable as tables. */
 public final class DeltaSet {
   private final SharedDictionaries dictionaries;
   private final Map<Integer, List<Segment>> segmentsByTableId = new TreeMap<>();
   private PartitionStatistics statistics = PartitionStatistics.EMPTY;
   private RootKeys rootKeys = RootKeys.EMPTY;
   private boolean lacksRootKeys;
+  private boolean hasBoundary;
 
   public DeltaSet(SharedDictionaries dictionaries) {
     this.dictionaries = dictionaries;
@@ -60,7 +61,7 @@ public final class DeltaSet {
     Run run = new Run(memory, source, dictionaries, _ -> {});
     run.verifyChecksums();
     for (Segment segment : run.getSegments()) {
-      segmentsByTableId.computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>()).add(segment);
+      if (segment.getKind() == SegmentKind.STEP_BOUNDARY) { hasBoundary = true; } else { segmentsByTableId.computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>()).add(segment); }
     }
   }
 
@@ -84,6 +85,11 @@ public final class DeltaSet {
     return segmentsByTableId.keySet();
   }
 
+  /** Returns whether the last delta was a {@link SegmentKind#STEP_BOUNDARY}. */
+  public boolean hasBoundary() {
+    return hasBoundary;
+  }
+
   boolean removesRows() {
     return segmentsByTableId.values().stream()
         .flatMap(List::stream)
@@ -91,7 +97,7 @@ public final class DeltaSet {
   }
 
   /** Returns the rows of one table in the segments of some kinds. */
-  TableSnapshot selectRows(int tableId, SegmentKind... kinds) {
+  public TableSnapshot selectRows(int tableId, SegmentKind... kinds) {
     List<Segment> segments = new ArrayList<>(segmentsByTableId.getOrDefault(tableId, List.of()));
     segments.removeIf(segment -> !List.of(kinds).contains(segment.getKind()));
     return new TableSnapshot(segments, Bitmap.EMPTY, null);

@@ -1,5 +1,6 @@
 package dev.cohash.storage.delta;
 
+import dev.cohash.storage.key.RowIndex;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import com.google.common.collect.ImmutableMap;
@@ -143,10 +144,11 @@ public final class RowRemoval {
       TableLayout layout, TableSnapshot table, DeltaSet deltas, Bitmap movedRows) {
     TableSnapshot deletedKeys = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_KEYS);
     TableSnapshot upsertedRows = deltas.selectRows(layout.tableId(), SegmentKind.UPSERTED);
-    TableRemoval parent = tables.get(layout.parentTableId());
+    TableSnapshot deletedRows = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_ROWS);
+TableRemoval parent = tables.get(layout.parentTableId());
     if (parent == null
         && movedRows.findSetBit(0) < 0
-        && deletedKeys.getOrdinalCount() == 0
+        && deletedKeys.getOrdinalCount() == 0 && deletedRows.getOrdinalCount() == 0
         && upsertedRows.getOrdinalCount() == 0) {
       return;
     }
@@ -154,6 +156,9 @@ public final class RowRemoval {
     Bitmap replaced = uniteBitmaps(table);
     Bitmap displaced = uniteBitmaps(table);
     markKeys(table, deletedKeys, Bitmap.EMPTY, deleted);
+    if (deletedRows.getOrdinalCount() > 0) {
+      RowIndex.indexRows(deletedRows, scratch).findMatches(table, (_, ordinal) -> deleted.setBit(ordinal));
+    }
     if (parent != null) {
       markChildren(table, parent.deleted, Bitmap.EMPTY, deleted);
     }

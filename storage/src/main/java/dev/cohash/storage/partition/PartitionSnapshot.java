@@ -82,6 +82,11 @@ public final class PartitionSnapshot {
         null);
   }
 
+  /** Opens {@code successor}, a version that was derived from this one. */
+  public PartitionSnapshot openSuccessor(PartitionVersion successor) {
+    return new PartitionSnapshot(successor, context, this);
+  }
+
   public int getPartitionIndex() {
     return version.partitionIndex();
   }

@@ -130,6 +130,12 @@ public record TableLayout(
         Set.of());
   }
 
+  /** Returns the layout of a segment of rows that are identified by {@code columnIndexes}. */
+  public TableLayout replaceKey(List<Integer> columnIndexes) {
+    return new TableLayout(
+        tableId, NONE, NONE, depth, types, columnIndexes, List.of(), List.of(), Set.of());
+  }
+
   public TableLayout selectNoColumns() {
     return new TableLayout(
         tableId, NONE, NONE, depth, List.of(), List.of(), List.of(), List.of(), Set.of());

@@ -177,21 +177,24 @@ public final class StagingArea {
       }
     }
 
-    /** Returns the verified deltas of a partition, unless they are absent or corrupt. */
-    public Optional<DeltaSet> readDeltas(int partitionIndex, SnapshotContext context) {
+    /** Returns the verified steps of a partition, in order; none if a delta is absent or corrupt. */
+    public List<DeltaSet> readSteps(int partitionIndex, SnapshotContext context) {
       List<MemorySegment> deltas = getDeltas(partitionIndex);
-      DeltaSet deltaSet =
-          new DeltaSet(
-              deltas.size() > MAX_DICTIONARY_DELTA_COUNT
-                  ? new SharedDictionaries(0)
-                  : context.dictionaries());
+      SharedDictionaries dictionaries =
+          deltas.size() > MAX_DICTIONARY_DELTA_COUNT ? new SharedDictionaries(0) : context.dictionaries();
+      List<DeltaSet> steps = new ArrayList<>();
       try {
-        deltas.forEach(delta -> deltaSet.addDelta(delta, "a staged delta"));
+        for (MemorySegment delta : deltas) {
+          if (steps.isEmpty() || steps.getLast().hasBoundary()) {
+            steps.add(new DeltaSet(dictionaries));
+          }
+          steps.getLast().addDelta(delta, "a staged delta");
+        }
       } catch (CorruptDataException exception) {
         discardDeltas(partitionIndex, exception);
-        return Optional.empty();
+        steps.clear();
       }
-      return deltas.isEmpty() ? Optional.empty() : Optional.of(deltaSet);
+      return steps;
     }
 
     /** Returns a verified copy of one delta, unless it is absent or corrupt. */
