@@ -1,5 +1,6 @@
 package dev.cohash.node;
 
+import dev.cohash.node.load.WriteJobService;
 import com.google.common.io.Closer;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
@@ -98,6 +99,10 @@ public final class DataNode implements AutoCloseable {
     resources.register(transport::close);
     QueryService queries = new QueryService(transport, backend, random, config.faultInjection());
     new RangeService(transport, exchanges, queries, backend);
+    resources.register(new WriteJobService(config.id(), transport, store, staging, replication::awaitVersion)::close);
+resources.register(transport::close);
+    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    new QueryService(transport, backend, random, config.faultInjection());
     if (config.faultInjection()) {
       transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
     }

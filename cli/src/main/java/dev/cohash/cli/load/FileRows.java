@@ -6,7 +6,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.type.DataType;
 import dev.cohash.load.copy.FileHeader;
-import dev.cohash.load.copy.RowLocation;
+import dev.cohash.common.load.RowLocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

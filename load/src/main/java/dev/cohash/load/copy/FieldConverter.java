@@ -1,5 +1,6 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.ColumnParser;

@@ -1,5 +1,6 @@
 package dev.cohash.load.routing;
 
+import dev.cohash.common.load.KeyViolations;
 import static dev.cohash.load.key.KeyIndex.ABSENT;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -94,12 +95,7 @@ final class ForeignKeyResolver {
     for (int position = 0; position < partitions.length; position++) {
       partitions[position] = keyPartitions[distinct.keyIndexes()[position]];
       if (partitions[position] == ABSENT) {
-        throw rows.createViolation(
-            SqlState.FOREIGN_KEY_VIOLATION,
-            group.rowNumbers()[position],
-            foreignKey.columnIndexes(),
-            "the key violates a foreign key constraint: it is not present in table \"%s\""
-                .formatted(referenced.name()));
+        throw KeyViolations.createMissingReference(referenced, rows.describeRow(group.rowNumbers()[position], foreignKey.columnIndexes()));
       }
     }
     return partitions;

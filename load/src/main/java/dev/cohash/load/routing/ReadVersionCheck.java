@@ -1,5 +1,6 @@
 package dev.cohash.load.routing;
 
+import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -34,7 +35,7 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
     if (!laterWrites.isEmpty()
         && Stream.concat(streamDeletedKeys(table), streamWrittenKeys(table))
             .anyMatch(keys -> containsWrittenKey(keys, laterWrites))) {
-      throw createConflict(table);
+      throw KeyViolations.createConcurrentWriteError(table);
     }
     if (hasWrittenDescendants(table, readVersion)) {
       streamDeletedKeys(table).forEach(keys -> checkCascade(table, keys, readVersion));
@@ -48,7 +49,7 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
       long[] sortedValues = sortValues(KeyRanges.getRangeValues(keys));
       if (listWrites(child, readVersion).stream()
           .anyMatch(write -> overlapsWith(sortedValues, write.parentKeys()))) {
-        throw createConflict(child);
+        throw KeyViolations.createConcurrentWriteError(child);
       }
       if (hasWrittenDescendants(child, readVersion)) {
         findChildKeys(child, keys, childKeys -> checkCascade(child, childKeys, readVersion));
@@ -67,7 +68,7 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
           .findPages(parentKeys, consumer);
     } catch (SqlException e) {
       // Without a concurrent write, a retry needs no search.
-      throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED ? createConflict(child) : e;
+      throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED ? KeyViolations.createConcurrentWriteError(child) : e;
     }
   }
 
@@ -135,9 +136,5 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
     return false;
   }
 
-  private static SqlException createConflict(Table table) {
-    return LoadContext.createRetryableError(
-        "could not serialize access: a concurrent batch may have written rows of table \"%s\" after this transaction had updated or deleted them"
-            .formatted(table.name()));
-  }
+  
 }

@@ -1,5 +1,6 @@
 package dev.cohash.load.routing;
 
+import dev.cohash.common.load.KeyViolations;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
@@ -59,12 +60,7 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
     int rowIndex =
         Booleans.indexOf(deletedKeys.markRemovedRows(referencing, result.outputs()), false);
     if (rowIndex >= 0) {
-      throw new SqlException(
-          SqlState.FOREIGN_KEY_VIOLATION,
-          "delete on table \"%s\" violates a foreign key constraint: key %s is still referenced from table \"%s\""
-              .formatted(
-                  table.name(), keys.getRow(result.keyIndexes()[rowIndex]), referencing.name()),
-          "Delete the referencing rows first. To change a row, update it: it keeps the rows that reference it.");
+      throw KeyViolations.createRestrictedDeletion(table, "key " + keys.getRow(result.keyIndexes()[rowIndex]), referencing);
     }
   }
 }

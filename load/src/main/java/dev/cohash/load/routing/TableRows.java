@@ -73,9 +73,8 @@ final class TableRows {
     return pages.get(findPageIndex(rowNumber)).getOnConflict();
   }
 
-  SqlException createViolation(
-      SqlState sqlState, long rowNumber, List<Integer> columnIndexes, String problem) {
-    return readRow(rowNumber).createViolation(sqlState, 0, columnIndexes, problem);
+  String describeRow(long rowNumber, List<Integer> columnIndexes) {
+    return readRow(rowNumber).describeRow(0, columnIndexes);
   }
 
   SqlException createKeyConflict(long rowNumber, String reason) {

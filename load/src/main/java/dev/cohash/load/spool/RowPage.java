@@ -1,5 +1,6 @@
 package dev.cohash.load.spool;
 
+import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -8,7 +9,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.load.copy.RowLocation;
+import dev.cohash.common.load.RowLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,11 +60,7 @@ public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[]
               && rowIndex < rows.rowCount();
           rowIndex++) {
         if (nulls[rowIndex]) {
-          throw createViolation(
-              SqlState.NOT_NULL_VIOLATION,
-              rowIndex,
-              List.of(columnIndex),
-              "null value violates not-null constraint");
+          throw new SqlException(SqlState.NOT_NULL_VIOLATION, describeRow(rowIndex, List.of(columnIndex)) + ": null value violates not-null constraint");
         }
       }
     }
@@ -71,35 +68,10 @@ public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[]
 
   /** Returns the error for a row whose primary key is taken, for {@code reason}. */
   public SqlException createKeyConflict(int rowIndex, String reason) {
-    return switch (onConflict) {
-      case REPLACE ->
-          createViolation(
-              SqlState.CARDINALITY_VIOLATION,
-              rowIndex,
-              table.primaryKey(),
-              "the batch cannot update this row a second time: " + reason);
-      case ERROR ->
-          createViolation(
-              SqlState.UNIQUE_VIOLATION,
-              rowIndex,
-              table.primaryKey(),
-              "duplicate key value violates unique constraint \"%s_pkey\": %s"
-                  .formatted(table.name(), reason));
-      case IGNORE ->
-          createViolation(
-              SqlState.SERIALIZATION_FAILURE,
-              rowIndex,
-              table.primaryKey(),
-              "could not serialize access: a concurrent batch inserted the key after ON CONFLICT DO NOTHING had counted the row; nothing was loaded");
-    };
+    return KeyViolations.createKeyConflict(table, onConflict, describeRow(rowIndex, table.primaryKey()), reason);
   }
 
-  public SqlException createViolation(
-      SqlState sqlState, int rowIndex, List<Integer> columnIndexes, String problem) {
-    return new SqlException(
-        sqlState,
-        RowLocation.describeRow(table, lineNumbers[rowIndex], columnIndexes, rows, rowIndex)
-            + ": "
-            + problem);
+  public String describeRow(int rowIndex, List<Integer> columnIndexes) {
+    return RowLocation.describeRow(table, lineNumbers[rowIndex], columnIndexes, rows, rowIndex);
   }
 }

@@ -1,5 +1,9 @@
 package dev.cohash.node.load;
 
+import java.util.BitSet;
+import dev.cohash.rpc.load.FindRows;
+import dev.cohash.storage.key.RowIndex;
+import dev.cohash.storage.file.Scratch;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.FindKeys;
@@ -45,6 +49,12 @@ public final class KeyLookupService {
           awaitVersion.apply(request.loadVersion()).join();
           return store.readSnapshots(() -> measureRemovals(store, request));
         });
+    transport.registerBlockingHandler(
+        FindRows.class,
+        request -> {
+          awaitVersion.apply(request.loadVersion()).join();
+          return store.readSnapshots(() -> findRows(store, request));
+        });
     long processId = new SecureRandom().nextLong();
     transport.registerBlockingHandler(
         ScanRows.class,
@@ -52,6 +62,23 @@ public final class KeyLookupService {
           awaitVersion.apply(request.loadVersion()).join();
           return store.readSnapshots(() -> scanRows(store, request, processId));
         });
+  }
+
+  private static FindRows.Response findRows(ReplicaStore store, FindRows request) {
+    Map<Integer, int[]> rowIndexes = new HashMap<>();
+    try (Scratch scratch = store.openScratch()) {
+      RowIndex index = RowIndex.indexRows(request.rows(), request.columnIndexes(), scratch);
+      for (PartitionContent partition : request.partitions()) {
+        store.findSnapshot(partition.partitionIndex(), partition.contentId())
+            .ifPresent(
+                snapshot -> {
+                  BitSet matches = new BitSet();
+                  index.findMatches(snapshot.getTable(request.tableId()), (rowIndex, _) -> matches.set(rowIndex));
+                  rowIndexes.put(partition.partitionIndex(), matches.stream().toArray());
+                });
+      }
+    }
+    return new FindRows.Response(rowIndexes);
   }
 
   private static ScanRows.Response scanRows(ReplicaStore store, ScanRows request, long processId) {

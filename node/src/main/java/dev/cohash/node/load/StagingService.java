@@ -1,5 +1,6 @@
 package dev.cohash.node.load;
 
+import dev.cohash.storage.delta.DeltaEncoder;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -94,17 +95,27 @@ public final class StagingService {
     transfers.cleanUp();
   }
 
-  private Acknowledgement stagePiece(StageDeltas piece) {
-    if (piece.nodeId() != nodeId) {
+  /** Fails unless this node is {@code intendedNodeId}, and is registered. */
+  void checkRecipient(int intendedNodeId) {
+    if (intendedNodeId != nodeId) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "node %d received deltas for node %d".formatted(nodeId, piece.nodeId()));
+          "node %d received deltas for node %d".formatted(nodeId, intendedNodeId));
     }
     if (!isRegistered.getAsBoolean()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "no coordinator has accepted node %d since it started".formatted(nodeId));
     }
+  }
+
+  /** Deletes the unfinished file of a transfer, if there is one. Blocks. */
+  void discardTransfer(long transferId) {
+    transfers.invalidate(transferId);
+  }
+
+  private Acknowledgement stagePiece(StageDeltas piece) {
+    checkRecipient(piece.nodeId());
     Transfer transfer =
         piece.pieceIndex() == 0
             ? transfers
@@ -173,6 +184,12 @@ public final class StagingService {
       closed =
           true; // Until the piece is whole, so that a duplicate cannot continue a failed write.
       piece.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
+      for (StageDeltas.Copy copy : Objects.requireNonNullElse(piece.copies(), List.<StageDeltas.Copy>of())) {
+        if (copy.startsStep()) {
+          writer.appendDelta(copy.deltas().partitionIndex(), DeltaEncoder.encodeStepBoundary());
+        }
+        new DeltaCopier(store, transport).copyDeltas(copy.deltas(), writer);
+      }
       if (piece.relay() != null) {
         copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);
       }

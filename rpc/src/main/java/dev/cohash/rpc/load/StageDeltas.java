@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param transferId random, and the same for all pieces
  * @param pieceIndex counts from 0; a piece is sent after the previous one is acknowledged
  * @param relay if not null, it has further deltas of the transfer
+ * @param copies if not null, further deltas of this piece
  */
 public record StageDeltas(
     int nodeId,
@@ -23,8 +24,11 @@ public record StageDeltas(
     int pieceIndex,
     boolean last,
     List<PartitionBytes> deltas,
-    @Nullable Relay relay)
-    implements Request<Acknowledgement>, Bulk {
+    @Nullable Relay relay, @Nullable List<Copy> copies) implements Request<Acknowledgement>, Bulk {
+  /** Deltas that are staged already. If {@code startsStep}, they apply to the result of the earlier ones. */
+  public record Copy(DeltaRange deltas, boolean startsStep) {}
+
+
   /** A node that has staged the {@code deltaCount} deltas of the replicated tables. */
   public record Relay(Address address, int deltaCount) {}
 

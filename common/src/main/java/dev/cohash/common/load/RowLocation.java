@@ -1,4 +1,4 @@
-package dev.cohash.load.copy;
+package dev.cohash.common.load;
 
 import static java.util.stream.Collectors.joining;
 
@@ -11,6 +11,9 @@ import java.util.List;
 
 /** Names the table, line, column and value of a rejected row. */
 public final class RowLocation {
+  /** The line number of a row that a node computed, which has no position in any input. */
+  public static final long NO_LINE = 0;
+
   private static final int MAX_VALUE_LENGTH = 200;
 
   private RowLocation() {}
@@ -38,10 +41,7 @@ public final class RowLocation {
         columnIndexes.stream()
             .map(index -> '"' + table.columns().get(index).name() + '"')
             .collect(joining(", "));
-    return "table \"%s\", line %d, %s %s, value (%s)"
-        .formatted(
-            table.name(),
-            lineNumber,
+    return "table \"%s\", %s%s %s, value (%s)".formatted(table.name(), lineNumber == NO_LINE ? "" : "line %d, ".formatted(lineNumber),
             columnIndexes.size() == 1 ? "column" : "columns",
             columnNames,
             Ascii.truncate(value, MAX_VALUE_LENGTH, "..."));

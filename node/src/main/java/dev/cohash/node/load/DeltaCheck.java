@@ -1,0 +1,123 @@
+package dev.cohash.node.load;
+
+import java.util.Arrays;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.type.DataType;
+import dev.cohash.storage.delta.DeltaSet;
+import dev.cohash.storage.file.IntArray;
+import java.util.stream.IntStream;
+import dev.cohash.storage.key.KeyJoin;
+import dev.cohash.common.load.KeyRanges;
+import dev.cohash.storage.key.KeySet;
+import dev.cohash.common.load.KeyViolations;
+import java.util.List;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.storage.table.RowChunks;
+import dev.cohash.common.load.RowLocation;
+import dev.cohash.storage.delta.RowRemoval;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.TableSnapshot;
+import dev.cohash.common.vector.Vector;
+import dev.cohash.rpc.load.WriteTask;
+
+/** Runs a {@link WriteTask.CheckDeltas} on the deltas {@code step} of the partition {@code base}. */
+record DeltaCheck(
+    WriteTask.CheckDeltas task, PartitionSnapshot replicated, PartitionSnapshot base, DeltaSet step, Scratch scratch) {
+  /** Fails on a violation, and otherwise returns the negated statistics of the removed rows. */
+  PartitionStatistics checkDeltas() {
+    TableSnapshot newRows = selectRows(SegmentKind.INSERTED, SegmentKind.UPSERTED);
+    if (!task.table().primaryKey().isEmpty()) {
+      checkConflicts(selectRows(SegmentKind.UPSERTED));
+      checkConflicts(selectRows(SegmentKind.DELETED_KEYS));
+      if (task.mayRepeatKeys()) {
+        checkDistinctKeys(newRows);
+      }
+      checkNewKeys(selectRows(SegmentKind.INSERTED));
+    }
+    task.references().forEach(reference -> checkReferences(newRows, reference));
+    return new RowRemoval(base, step, scratch).computeStatistics();
+  }
+
+  private void checkConflicts(TableSnapshot rows) {
+    if (rows.getOrdinalCount() == 0 || task.conflictingKeys().isEmpty()) {
+      return;
+    }
+    TableLayout layout = rows.readLayout();
+    RowChunks.scanLiveRows(
+        rows, layout.types(), layout.primaryKey(),
+        (keys, _) -> {
+          long[] values = KeyRanges.getRangeValues(keys);
+          if (task.conflictingKeys().stream().anyMatch(ranges -> Arrays.stream(values).anyMatch(ranges::containsValue))) {
+            throw KeyViolations.createConcurrentWriteError(task.table());
+          }
+        });
+  }
+
+  private void checkDistinctKeys(TableSnapshot rows) {
+    List<Integer> key = task.table().primaryKey();
+    int ordinal = findRow(rows, key, rows, (row, match) -> match >= 0 && match != row);
+    if (ordinal >= 0) {
+      boolean isUpsert = selectRows(SegmentKind.UPSERTED).getOrdinalCount() > 0;
+      throw KeyViolations.createKeyConflict(
+          task.table(), isUpsert ? ConflictAction.REPLACE : ConflictAction.ERROR,
+          describeRow(rows, ordinal, key), "it occurs earlier in this batch");
+    }
+  }
+
+  private void checkNewKeys(TableSnapshot rows) {
+    List<Integer> key = task.table().primaryKey();
+    int ordinal = findRow(rows, key, base.getTable(task.table().id()), (_, match) -> match >= 0);
+    if (ordinal >= 0) {
+      throw KeyViolations.createKeyConflict(task.table(), ConflictAction.ERROR, describeRow(rows, ordinal, key), "it already exists");
+    }
+  }
+
+  private void checkReferences(TableSnapshot rows, WriteTask.Reference reference) {
+    Table referenced = reference.referencedTable();
+    List<Integer> key = reference.key().columnIndexes();
+    TableSnapshot target = (referenced.isReplicated() ? replicated : base).getTable(referenced.id());
+    int ordinal = findRow(rows, key, target, (_, match) -> match == KeySet.ABSENT);
+    if (ordinal >= 0) {
+      throw KeyViolations.createMissingReference(referenced, describeRow(rows, ordinal, key));
+    }
+  }
+
+  private interface MatchPredicate {
+    /** {@code match} is a result of {@link KeyJoin#findOrdinals} for the row {@code ordinal}. */
+    boolean isViolation(int ordinal, int match);
+  }
+
+  /** Joins {@code rows} to the primary key of {@code target}; returns the first violation, or -1. */
+  private int findRow(TableSnapshot rows, List<Integer> key, TableSnapshot target, MatchPredicate predicate) {
+    if (rows.getOrdinalCount() == 0) {
+      return -1;
+    }
+    try (Scratch joinScratch = scratch.openNested()) {
+      IntArray matches =
+          KeyJoin.findOrdinals(rows, key, List.of(new KeyJoin.Target(target, ordinal -> ordinal)), joinScratch);
+      return IntStream.range(0, matches.getLength())
+          .filter(ordinal -> predicate.isViolation(ordinal, matches.getValue(ordinal)))
+          .findFirst()
+          .orElse(-1);
+    }
+  }
+
+  private TableSnapshot selectRows(SegmentKind... kinds) {
+    return step.selectRows(task.table().id(), kinds);
+  }
+
+  private String describeRow(TableSnapshot rows, int ordinal, List<Integer> columnIndexes) {
+    List<DataType> types = task.table().getColumnTypes();
+    List<Vector> columns =
+        IntStream.range(0, types.size())
+            .mapToObj(index -> new ColumnReader(index, types.get(index)).readRange(rows, ordinal, 1))
+            .toList();
+    return RowLocation.describeRow(task.table(), RowLocation.NO_LINE, columnIndexes, new Batch(types, columns, 1), 0);
+  }
+}

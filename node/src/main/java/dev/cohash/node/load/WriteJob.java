@@ -1,0 +1,95 @@
+package dev.cohash.node.load;
+
+import java.util.ArrayList;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.cohash.rpc.load.RunWriteJob;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+
+/** The state of one {@link RunWriteJob}, shared by its workers and the requests that poll it. */
+final class WriteJob {
+  /** Workers wait while the coordinator has yet to receive this many bytes. */
+  private static final long MAX_BUFFERED_BYTES = 4 << 20;
+
+  private static final Duration WAIT_INTERVAL = Duration.ofMillis(250);
+
+  private final Monitor monitor = new Monitor();
+  private final List<RunWriteJob.ReturnedPage> pages = new ArrayList<>();
+  private final LongAdder rowCount = new LongAdder();
+  private long bufferedByteCount;
+  private long sentPageCount;
+  private RunWriteJob.@Nullable Result result;
+  private volatile @Nullable SqlException failure;
+  private final Monitor.Guard hasRoom = monitor.newGuard(() -> bufferedByteCount < MAX_BUFFERED_BYTES || failure != null);
+  private final Monitor.Guard hasProgress = monitor.newGuard(() -> !pages.isEmpty() || result != null || failure != null);
+
+  void addRows(long addedCount) {
+    rowCount.add(addedCount);
+  }
+
+  /** Queues {@code page} for the coordinator, once there is room for it. */
+  void returnPage(RunWriteJob.ReturnedPage page) {
+    monitor.enterWhenUninterruptibly(hasRoom);
+    try {
+      checkNotFailed();
+      pages.add(page);
+      bufferedByteCount += page.rows().estimateHeapBytes();
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  /** Waits briefly for pages or the end. Fails the job if an earlier response was lost. */
+  RunWriteJob.Progress awaitProgress(long receivedPageCount) {
+    monitor.enter();
+    try {
+      var _ = monitor.waitForUninterruptibly(hasProgress, WAIT_INTERVAL);
+      if (receivedPageCount != sentPageCount) {
+        failJob(new SqlException(SqlState.CONNECTION_FAILURE,
+            "the coordinator received %d of %d pages".formatted(receivedPageCount, sentPageCount)));
+      }
+      checkNotFailed();
+      RunWriteJob.Progress progress = new RunWriteJob.Progress(rowCount.sum(), List.copyOf(pages), result);
+      sentPageCount += pages.size();
+      pages.clear();
+      bufferedByteCount = 0;
+      return progress;
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  void completeJob(RunWriteJob.Result jobResult) {
+    monitor.enter();
+    try {
+      result = jobResult;
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  /** Stops the workers. Polls report the first {@code cause}. */
+  void failJob(SqlException cause) {
+    monitor.enter();
+    try {
+      failure = Objects.requireNonNullElse(failure, cause);
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  void checkNotFailed() {
+    SqlException cause = failure;
+    if (cause != null) {
+      throw cause;
+    }
+  }
+}
