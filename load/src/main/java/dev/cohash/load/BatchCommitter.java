@@ -1,22 +1,22 @@
 package dev.cohash.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;
-import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.digest.BatchDigest;
 import dev.cohash.load.digest.ContentDigest;
-import dev.cohash.load.request.RemovalMeasurement;
 import dev.cohash.load.request.ReplicaRefusalException;
-import dev.cohash.load.routing.BatchRouter;
-import dev.cohash.load.routing.ReadRowCheck;
-import dev.cohash.load.spool.SpoolFile;
-import dev.cohash.load.spool.SpooledPage;
-import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
+import dev.cohash.load.staging.StagedDeltas;
+import dev.cohash.load.step.CheckedStep;
+import dev.cohash.load.step.StepChain;
 import dev.cohash.metadata.VersionLeaseSender;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
@@ -25,22 +25,23 @@ import dev.cohash.metadata.commit.BatchIdentity;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.state.CatalogOverlay;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes spooled rows through routing, staging and the Raft commit. If a concurrent batch may have
- * written the same keys, it checks them again at the new version, and stages again only if a row's
- * partition changed.
+ * Commits the steps of a batch in one log entry. If a concurrent batch may have written the same
+ * keys, it checks them again at the new version.
  */
 final class BatchCommitter {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCommitter.class);
@@ -50,37 +51,32 @@ final class BatchCommitter {
   /** A batch claims priority after this many attempts. */
   private static final int UNCLAIMED_ATTEMPT_COUNT = 3;
 
-  private record StagedBatch(
-      long stagingId,
-      ClusterState state,
-      BatchRouter.Routing routing,
-      DeltaStager stager,
-      Set<Integer> removingPartitions) {}
+  /**
+   * The deltas of {@code sources}, each a partition index and a staging id, copied under one
+   * staging id.
+   */
+  private record Concatenation(
+      long stagingId, List<Map.Entry<Integer, Long>> sources, DeltaStager stager) {}
 
   private final LoadContext context;
-  private final BatchContents contents;
+  private final StepChain steps;
   private final CatalogOverlay overlay;
   private final CommitRequest request;
   private final ContentDigest digest;
   private final CommitPriority priority;
-  private @Nullable Long openStagingId;
-
-  /** Stays open until the batch ends, for deltas that lose a copy before the commit. */
-  private @Nullable SpoolFile openSpool;
+  private @Nullable Concatenation concatenation;
 
   /** Of the state that was read last. */
   private VersionLeaseSender.@Nullable Registration lease;
 
-  private boolean countsStoredRows = true;
-
   BatchCommitter(
       LoadContext context,
-      BatchContents contents,
+      StepChain steps,
       CatalogOverlay overlay,
       CommitRequest request,
       ContentDigest digest) {
     this.context = context;
-    this.contents = contents;
+    this.steps = steps;
     this.overlay = overlay;
     this.request = request;
     this.digest = digest;
@@ -89,9 +85,7 @@ final class BatchCommitter {
 
   /** Starts over while replicas refuse, since they may have a later version or take new deltas. */
   LoadResult commitBatch() {
-    if (!request.isResend()) {
-      new ReadRowCheck(context).confirmSkippedKeys(contents);
-    }
+
     Stopwatch sinceRefusal = Stopwatch.createUnstarted();
     while (true) {
       try {
@@ -108,7 +102,7 @@ final class BatchCommitter {
 
   private LoadResult stageAndCommit() {
     try {
-      StagedBatch staged = null;
+
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
         Stopwatch attemptStopwatch = Stopwatch.createStarted();
         // The state is read first: a batch with this id that it contains is then found below.
@@ -125,39 +119,14 @@ final class BatchCommitter {
           }
           continue;
         }
-        ClusterState state = applyOverlay(committedState);
-        if (staged != null && lostSplitRace(staged, state)) {
-          countsStoredRows = false;
-          staged = null;
-        }
-        BatchRouter.Routing routing = staged == null ? null : routeRows(state, (_, _, _, _) -> {});
-        if (staged == null
-            || routing == null
-            || routing.routeDigest() != staged.routing().routeDigest()) {
-          staged = stageRows(state);
-          routing = staged.routing();
-        }
-        List<PartitionDelta> deltas =
-            new RemovalMeasurement(context, state, staged.stagingId())
-                .subtractRemovedRows(staged.stager().stageDeltas(), staged.removingPartitions());
+        ClusterState state = overlay.applyChanges(committedState);
+        BatchCommit commit = createCommit(steps.checkSteps(committedState), state);
         attemptStopwatch.stop();
-        priority.awaitEarlierClaims(routing.tableWrites(), state.catalog());
+        priority.awaitEarlierClaims(commit.tableWrites(), state.catalog());
         context.checkCancellation();
         long commitStartNanos = System.nanoTime();
-        switch (context
-            .metadata()
-            .commitBatch(
-                new BatchCommit(
-                    staged.stagingId(),
-                    createIdentity(),
-                    state.getLoadVersion(),
-                    routing.tableWrites(),
-                    deltas,
-                    staged.stager().getStagedRevision(),
-                    routing.splitRows(),
-                    request.changes()))) {
+        switch (context.metadata().commitBatch(commit)) {
           case CommitResult.Committed(long loadVersion) -> {
-            openStagingId = null;
             LOG.info(
                 "Committed load version {}: log and nodes {} ms",
                 loadVersion,
@@ -169,8 +138,8 @@ final class BatchCommitter {
           }
           case CommitResult.Conflict _ -> {
             if (attemptIndex + 1 >= UNCLAIMED_ATTEMPT_COUNT) {
-              priority.claimAfterConflict(routing.tableWrites(), state, attemptStopwatch.elapsed());
-              priority.awaitEarlierClaims(routing.tableWrites(), state.catalog());
+              priority.claimAfterConflict(commit.tableWrites(), state, attemptStopwatch.elapsed());
+              priority.awaitEarlierClaims(commit.tableWrites(), state.catalog());
             }
           }
           case CommitResult.CopiesLost() ->
@@ -187,26 +156,81 @@ final class BatchCommitter {
     }
   }
 
-  void checkKeys() {
+  /** Checks the keys of {@code contents}, which follow the steps. */
+  void checkKeys(BatchContents contents) {
     try {
-      var _ = routeRows(applyOverlay(readState()), (_, _, _, _) -> {});
+      steps.checkKeys(contents, overlay, readState());
     } finally {
       releaseLease();
     }
   }
 
+  /** Merges {@code checked}, without the tables that the transaction has dropped since. */
+  private BatchCommit createCommit(List<CheckedStep> checked, ClusterState state) {
+    Set<Integer> tableIds =
+        state.catalog().tables().stream().map(Table::id).collect(Collectors.toSet());
+    Map<Integer, TableWrite> tableWrites = new TreeMap<>();
+    Map<Integer, Batch> splitRows = new TreeMap<>();
+    for (CheckedStep step : checked) {
+      step.tableWrites()
+          .forEach(write -> tableWrites.merge(write.tableId(), write, TableWrite::computeUnion));
+      splitRows.putAll(step.splitRows());
+    }
+    tableWrites.keySet().retainAll(tableIds);
+    splitRows.keySet().retainAll(tableIds);
+    List<StagedDeltas> staged = checked.stream().flatMap(step -> step.deltas().stream()).toList();
+    long stagingId = checked.getLast().stagingId();
+    long stagedRevision = checked.getLast().stagedRevision();
+    List<PartitionDelta> deltas = staged.stream().map(StagedDeltas::toPartitionDelta).toList();
+    if (staged.stream()
+        .anyMatch(partition -> partition.stagingId() != checked.getLast().stagingId())) {
+      deltas = concatenateDeltas(staged);
+      stagingId = requireNonNull(concatenation).stagingId();
+      stagedRevision = concatenation.stager().getStagedRevision();
+    }
+    return new BatchCommit(
+            stagingId,
+            createIdentity(),
+            state.getLoadVersion(),
+            List.copyOf(tableWrites.values()),
+            deltas,
+            stagedRevision,
+            splitRows,
+            request.changes())
+        .retainStatistics(tableIds);
+  }
+
   /**
-   * Returns whether the batch changes split keys that a concurrent batch has changed first. It then
-   * splits only the keys that its own rows make heavy, and leaves the others to a later batch; else
-   * only one of many concurrent batches would commit in each round of staging.
+   * A log entry names one staging id, so the nodes copy all steps of each partition to a new one.
    */
-  @SuppressWarnings("ReferenceEquality") // A manifest shares the unchanged rows of its predecessor.
-  private static boolean lostSplitRace(StagedBatch staged, ClusterState state) {
-    return staged.routing().splitRows().keySet().stream()
-        .anyMatch(
-            tableId ->
-                state.manifest().splitRows().get(tableId)
-                    != staged.state().manifest().splitRows().get(tableId));
+  private List<PartitionDelta> concatenateDeltas(List<StagedDeltas> staged) {
+    List<Map.Entry<Integer, Long>> sources =
+        staged.stream()
+            .map(deltas -> Map.entry(deltas.partitionIndex(), deltas.stagingId()))
+            .toList();
+    if (concatenation == null || !concatenation.sources().equals(sources)) {
+      abortStaging();
+      long stagingId = context.metadata().beginBatch();
+      concatenation =
+          new Concatenation(
+              stagingId, sources, DeltaStager.concatenateSteps(context, stagingId, staged));
+    }
+    // The same deltas may remove other rows at a later version.
+    Map<Integer, PartitionStatistics> statistics =
+        staged.stream()
+            .collect(
+                Collectors.toMap(
+                    StagedDeltas::partitionIndex,
+                    StagedDeltas::statistics,
+                    PartitionStatistics::merge));
+    return concatenation.stager().stageDeltas().stream()
+        .map(
+            held ->
+                new PartitionDelta(
+                    held.partitionIndex(),
+                    requireNonNull(statistics.get(held.partitionIndex())),
+                    held.holderNodeIds()))
+        .toList();
   }
 
   private ClusterState readState() {
@@ -222,57 +246,6 @@ final class BatchCommitter {
     if (lease != null) {
       lease.close();
       lease = null;
-    }
-  }
-
-  private ClusterState applyOverlay(ClusterState committedState) {
-    ClusterState state = overlay.applyChanges(committedState);
-    Stream.concat(
-            contents.deletions().stream().map(DeletedKeys.Page::table),
-            contents.pages().stream().map(SpooledPage::getTable))
-        .distinct()
-        .forEach(table -> LoadContext.checkTableUnchanged(table, state.catalog()));
-    return state;
-  }
-
-  private StagedBatch stageRows(ClusterState state) {
-    abortStaging();
-    long startNanos = System.nanoTime();
-    SpoolFile deltaSpool = new SpoolFile(context.spoolDirectory());
-    openSpool = deltaSpool;
-    BatchRouter.Routing routing;
-    SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
-    long routedNanos;
-    try (DeltaBuilder builder =
-        new DeltaBuilder(context, state.catalog(), contents.estimateByteCount())) {
-      routing = routeRows(state, builder);
-      routedNanos = System.nanoTime();
-      deltas = builder.encodeDeltas(deltaSpool);
-    }
-    long encodedNanos = System.nanoTime();
-    long stagingId = context.metadata().beginBatch();
-    openStagingId = stagingId;
-    DeltaStager stager = new DeltaStager(context, stagingId, deltas, deltaSpool);
-    List<PartitionDelta> staged = stager.stageDeltas();
-    LOG.info(
-        "Staged {} rows as {} bytes for {} partitions: routing {} ms, encoding {} ms, staging {} ms",
-        contents.getRowCount(),
-        deltaSpool.getSize(),
-        staged.size(),
-        (routedNanos - startNanos) / 1_000_000,
-        (encodedNanos - routedNanos) / 1_000_000,
-        (System.nanoTime() - encodedNanos) / 1_000_000);
-    return new StagedBatch(
-        stagingId,
-        state,
-        routing,
-        stager,
-        Set.copyOf(Maps.filterValues(deltas, DeltaBuilder.PartitionDeltas::removesRows).keySet()));
-  }
-
-  private BatchRouter.Routing routeRows(ClusterState state, BatchRouter.RowSink sink) {
-    try (BatchRouter router = new BatchRouter(context, state, contents, sink)) {
-      return router.routeBatch(countsStoredRows);
     }
   }
 
@@ -341,13 +314,9 @@ final class BatchCommitter {
   }
 
   private void abortStaging() {
-    if (openSpool != null) {
-      openSpool.close();
-      openSpool = null;
-    }
-    if (openStagingId != null) {
-      context.metadata().abortBatch(openStagingId);
-      openStagingId = null;
+    if (concatenation != null) {
+      context.metadata().abortBatch(concatenation.stagingId());
+      concatenation = null;
     }
   }
 }

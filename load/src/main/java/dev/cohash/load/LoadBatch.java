@@ -1,10 +1,11 @@
 package dev.cohash.load;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Multimaps;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -12,11 +13,15 @@ import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.load.RowChange;
+import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.BatchRows;
+import dev.cohash.load.batch.DeletedKeys;
+import dev.cohash.load.batch.SpooledChanges;
 import dev.cohash.load.batch.WriteOverlay;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.TaskWindow;
@@ -26,11 +31,15 @@ import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.digest.FirstAttempt;
 import dev.cohash.load.digest.StatementOrder;
 import dev.cohash.load.digest.StatementText;
+import dev.cohash.load.routing.ReadRowCheck;
 import dev.cohash.load.routing.StatementKeyCheck;
 import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.spool.SpooledPage;
+import dev.cohash.load.step.NodeWrite;
+import dev.cohash.load.step.StepChain;
+import dev.cohash.load.step.WriteSet;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.commit.WrittenTable;
 import dev.cohash.metadata.state.CatalogOverlay;
@@ -47,19 +56,29 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one transaction, spooled to the coordinator's disk until it commits. Types and NOT
- * NULL are checked as rows arrive; keys are checked at the commit, so tables may come in any order.
- * Not thread-safe.
+ * The writes of one transaction. Rows are spooled to the coordinator's disk until it commits. Types
+ * and NOT NULL are checked as they arrive; keys are checked at the commit, so tables may come in
+ * any order. A large statement runs on the nodes, and becomes a step of a {@link StepChain}, as do
+ * the spooled rows once such a statement depends on them or a query cannot carry them. Not
+ * thread-safe.
  */
 public final class LoadBatch implements AutoCloseable {
   private final LoadContext context;
   private final SpoolFile spool;
-  private final BatchRows rows;
-  private final StatementKeyCheck keyCheck;
+  private final StepChain steps;
+
+  /** The rows of {@code steps}, which may have to be routed again. */
+  private final List<BatchRows> stagedRows = new ArrayList<>();
+
+  /** The writes that follow {@code steps}, or commute with them. */
+  private BatchRows rows;
+
+  private StatementKeyCheck keyCheck;
   private final ContentDigest digest = new ContentDigest(this::listTableKeys);
   private final Map<Integer, Long> readVersions = new HashMap<>();
   private final Map<Integer, WrittenTable> writtenTablesById = new TreeMap<>();
@@ -70,8 +89,8 @@ public final class LoadBatch implements AutoCloseable {
   LoadBatch(LoadContext context) {
     this.context = context;
     spool = new SpoolFile(context.spoolDirectory());
-    rows = new BatchRows(spool);
-    keyCheck = new StatementKeyCheck(context, rows, this::getLastKnownState, digest.getOrder());
+    steps = new StepChain(context);
+    beginRows();
   }
 
   /** Declares the batch a resend. Precedes its statements. */
@@ -97,6 +116,7 @@ public final class LoadBatch implements AutoCloseable {
   /** Discards the writes to a table that the transaction drops. */
   public void dropTable(Table table) {
     rows.dropTable(table);
+    steps.dropTable(table.id());
     if (writtenTablesById.remove(table.id()) != null) {
       getStatementOrder().endSegment();
     }
@@ -152,15 +172,7 @@ public final class LoadBatch implements AutoCloseable {
       tasks.finishTasks();
     }
     getStatementOrder().endStatement();
-    keyCheck.beginInsertion(table);
-    if (skipsConflicts(table, onConflict)) {
-      return appendNewRows(table, pages);
-    }
-    for (SpooledPage page : pages) {
-      rows.addPage(page);
-      keyCheck.recordRows(table, () -> page.readColumns(table.primaryKey()));
-    }
-    return pages.stream().mapToLong(SpooledPage::getRowCount).sum();
+    return appendPages(table, onConflict, pages);
   }
 
   /**
@@ -176,7 +188,7 @@ public final class LoadBatch implements AutoCloseable {
 
   /**
    * Adds to the digest a statement that reads stored rows, since a resend finds other rows.
-   * Precedes {@link #insertQueryResult} or {@link #deleteRows}.
+   * Precedes {@link #applyChanges} or {@link #writeOnNodes}.
    *
    * @param table null if the statement's table does not exist
    * @param query null if the statement cannot be bound
@@ -227,35 +239,80 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   /**
-   * Like {@link #insertRows}, for rows that a query computed from the stored rows of {@code
-   * readVersion}. If they are upserts, the commit fails with SQLSTATE 40001 if a later batch may
-   * have written the same keys.
+   * Applies the {@code changes} of {@code result}, which a query computed from the stored rows of
+   * {@code readVersion}. The commit fails with SQLSTATE 40001 if a later batch may have written a
+   * row that they replace or delete.
    */
-  public long insertQueryResult(
-      Table table,
-      Batch newRows,
-      ColumnDefaults defaults,
-      ConflictAction onConflict,
-      long readVersion) {
-    RowPage page = RowPage.numberRows(table, onConflict, newRows).fillDefaults(defaults);
-    if (onConflict == ConflictAction.REPLACE) {
-      readVersions.merge(table.id(), readVersion, Math::min);
+  public long applyChanges(Table table, List<RowChange> changes, Batch result, long readVersion) {
+    if (RowChange.deletesByValue(table, changes)) {
+      SpooledChanges spooled = new SpooledChanges();
+      changes.forEach(
+          change ->
+              spooled.spoolRows(table, change.kind(), change.selectRows(result), List.of(), spool));
+      return result.rowCount() - appendChanges(table, changes, spooled, readVersion);
     }
-    return appendRows(page);
+    if (changes.stream().anyMatch(change -> change.kind() == RowChange.Kind.DELETE)
+        && result.rowCount() > 0) {
+      stageReferencingRows(table);
+    }
+    long rowCount = 0;
+    recordRead(table, changes, readVersion);
+    for (RowChange change : changes) {
+      Batch changed = change.selectRows(result);
+      if (change.kind() == RowChange.Kind.DELETE) {
+        prepareDeletion(table, changed);
+        rows.addDeletedKeys(table, changed);
+        rowCount += changed.rowCount();
+      } else {
+        rowCount +=
+            appendRows(RowPage.numberRows(table, change.kind().toConflictAction(), changed));
+      }
+    }
+    return rowCount;
   }
 
   /**
-   * Deletes the rows with the primary keys {@code keys}, and the descendants to which that
-   * cascades; {@code readVersion} is as in {@link #insertQueryResult}.
+   * Precedes the planning of a {@link NodeWrite}, and stages the spooled rows that it depends on.
+   * Rows that still lack a parent stay in the spool, and all rows of the statement then join them.
    */
-  public void deleteRows(Table table, Batch keys, long readVersion) {
-    if (keys.rowCount() > 0) {
-      checkReferencingTablesUnwritten(table);
+  public void prepareNodeWrite(Table table) {
+    try {
+      stageRelatedRows(table);
+    } catch (SqlException e) {
+      if (e.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
+        throw e;
+      }
     }
-    readVersions.merge(table.id(), readVersion, Math::min);
-    supersedeRows(table, keys, false);
-    recordTable(table);
-    rows.addDeletedKeys(table, keys);
+  }
+
+  /**
+   * Like {@link #applyChanges}, for a statement of any size. Returns its row count.
+   *
+   * @param manifest a result of {@link #applySteps} for the tables that it reads and writes
+   */
+  public long writeOnNodes(NodeWrite write, Manifest manifest, LongConsumer progressListener) {
+    Table table = write.table();
+    ClusterState state = getLastKnownState().replaceManifest(manifest);
+    LoadContext.checkTableUnchanged(table, state.catalog());
+    StepChain.WriteResult result =
+        steps.writeOnNodes(write, !hasRelatedRows(table), overlay, state, spool, progressListener);
+    return result.rowCount()
+        - appendChanges(table, write.changes(), result.routedChanges(), state.getLoadVersion());
+  }
+
+  /**
+   * Returns {@code manifest} with the steps that a statement must see which reads or writes {@code
+   * tableIds}. First stages the spooled rows, if {@link #applyWrites} cannot carry them.
+   */
+  public Manifest applySteps(Set<Integer> tableIds, Manifest manifest) {
+    if (firstAttempt == null
+        && !WriteOverlay.canOverlay(rows, tableIds, getLastKnownState().catalog())) {
+      stageRows();
+    }
+    return steps
+        .applySteps(
+            tableIds, overlay, context.metadata().getLastKnownState().replaceManifest(manifest))
+        .manifest();
   }
 
   /** Deletes all rows of {@code table}. The caller truncates the tables that reference it too. */
@@ -290,8 +347,15 @@ public final class LoadBatch implements AutoCloseable {
             request.changes().withWrittenTables(List.copyOf(writtenTablesById.values())),
             request.exclusion(),
             request.statements());
+    if (!request.isResend()) {
+      new ReadRowCheck(context).confirmSkippedKeys(getContents());
+    }
+    if (steps.isEmpty() || !rows.listTableIds().isEmpty()) {
+      steps.appendRows(getContents(), overlay);
+      finishRows();
+    }
     return runKeyCheck(
-        new BatchCommitter(context, getContents(), overlay, completeRequest, digest)::commitBatch);
+        new BatchCommitter(context, steps, overlay, completeRequest, digest)::commitBatch);
   }
 
   /** Commits the rows alone, for the bootstrap role. {@code batchId} may be null. */
@@ -311,32 +375,147 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Fails as {@link #commitTransaction} would on a key violation, and stores nothing. */
   public void checkKeys(CommitRequest request) {
-    new BatchCommitter(context, getContents(), overlay, request, digest).checkKeys();
+    new BatchCommitter(context, steps, overlay, request, digest).checkKeys(getContents());
   }
 
   public boolean hasRows(int tableId) {
-    return rows.countRows(tableId) > 0;
+    return rows.countRows(tableId) > 0 || steps.hasRows(tableId);
   }
 
   /** Returns the number of rows added so far. */
   public long getRowCount() {
-    return rows.countRows();
+    return rows.countRows() + steps.countRows();
   }
 
   /** Returns whether a commit would neither store nor check anything. */
   public boolean isEmpty() {
-    return rows.getTruncatedTableIds().isEmpty()
-        && rows.getDeletions().isEmpty()
-        && rows.getSkippedKeys().isEmpty()
-        && rows.countRows() == 0;
+    return rows.listTableIds().isEmpty() && steps.isEmpty();
   }
 
   @Override
   public void close() {
     writeReleasesByTableId.values().forEach(Runnable::run);
+    steps.close();
     keyCheck.close();
     rows.close();
+    stagedRows.forEach(BatchRows::close);
     spool.close();
+  }
+
+  private void beginRows() {
+    rows = new BatchRows(spool);
+    keyCheck =
+        new StatementKeyCheck(
+            context,
+            rows,
+            table ->
+                overlay.applyChanges(
+                    steps.applySteps(
+                        Set.of(table.id()), overlay, context.metadata().getLastKnownState())),
+            digest.getOrder());
+  }
+
+  /** Follows the addition of the spooled rows to {@code steps}. */
+  private void finishRows() {
+    stagedRows.add(rows);
+    keyCheck.close();
+    readVersions.clear();
+    beginRows();
+  }
+
+  private void stageRows() {
+    new ReadRowCheck(context).confirmSkippedKeys(getContents());
+    stageContents(getContents());
+    finishRows();
+  }
+
+  private void stageContents(BatchContents contents) {
+    var _ =
+        runKeyCheck(
+            () -> {
+              steps.stageRows(contents, overlay, context.metadata().getLastKnownState());
+              return true;
+            });
+  }
+
+  private void stageRelatedRows(Table table) {
+    if (hasRelatedRows(table)) {
+      stageRows();
+    }
+  }
+
+  private boolean hasRelatedRows(Table table) {
+    return new WriteSet(rows.listTableIds(), false)
+        .isRelatedTo(Set.of(table.id()), getLastKnownState().catalog());
+  }
+
+  /** Adds the rows that the coordinator routes, and returns the count of those that it skips. */
+  private long appendChanges(
+      Table table, List<RowChange> changes, SpooledChanges spooled, long readVersion) {
+    recordTable(table);
+    if (table.primaryKey().isEmpty() && !spooled.deletions().isEmpty()) {
+      // It deletes all equal rows, so no other statement may share its step.
+      stageRelatedRows(table);
+      stageContents(
+          new BatchContents(
+              Set.of(),
+              spooled.deletions(),
+              List.of(),
+              ImmutableSetMultimap.of(),
+              spooled.pages(),
+              Map.of(table.id(), readVersion)));
+      return 0;
+    }
+    if (!spooled.deletions().isEmpty()) {
+      stageReferencingRows(table);
+    }
+    if (!spooled.isEmpty() && !table.primaryKey().isEmpty()) {
+      recordRead(table, changes, readVersion);
+    }
+    for (DeletedKeys.Page page : spooled.deletions()) {
+      prepareDeletion(table, page.readKeys());
+      rows.getDeletions().add(page);
+    }
+    ListMultimap<ConflictAction, SpooledPage> pages =
+        Multimaps.index(spooled.pages(), SpooledPage::getOnConflict);
+    if (rows.countRows(table.id()) > 0) {
+      pages
+          .get(ConflictAction.REPLACE)
+          .forEach(page -> supersedeRows(table, page.readColumns(table.primaryKey()), true));
+    }
+    long skippedCount = spooled.pages().stream().mapToLong(SpooledPage::getRowCount).sum();
+    for (ConflictAction onConflict : pages.keySet()) {
+      skippedCount -= appendPages(table, onConflict, pages.get(onConflict));
+    }
+    return skippedCount;
+  }
+
+  private void recordRead(Table table, List<RowChange> changes, long readVersion) {
+    if (changes.stream()
+        .anyMatch(
+            change ->
+                change.kind() == RowChange.Kind.DELETE || change.kind() == RowChange.Kind.UPSERT)) {
+      readVersions.merge(table.id(), readVersion, Math::min);
+    }
+  }
+
+  private void prepareDeletion(Table table, Batch keys) {
+
+    supersedeRows(table, keys, false);
+    recordTable(table);
+  }
+
+  /** Returns the count of the rows that it does not skip. */
+  private long appendPages(Table table, ConflictAction onConflict, List<SpooledPage> pages) {
+    keyCheck.beginInsertion(table);
+    if (skipsConflicts(table, onConflict)) {
+      return appendNewRows(table, pages);
+    }
+    for (SpooledPage page : pages) {
+      rows.addPage(page);
+      keyCheck.recordRows(table, () -> page.readColumns(table.primaryKey()));
+    }
+    return pages.stream().mapToLong(SpooledPage::getRowCount).sum();
   }
 
   private ClusterState getLastKnownState() {
@@ -375,7 +554,7 @@ public final class LoadBatch implements AutoCloseable {
         rows.getSkippedKeys(),
         rows.getSkippedPartitions(),
         rows.flushPages(),
-        readVersions);
+        Map.copyOf(readVersions));
   }
 
   private void recordTable(Table table) {
@@ -449,25 +628,14 @@ public final class LoadBatch implements AutoCloseable {
     return onConflict == ConflictAction.IGNORE && !table.primaryKey().isEmpty();
   }
 
-  /** The commit applies all deletions first, so they would miss the references in earlier rows. */
-  private void checkReferencingTablesUnwritten(Table table) {
-    Set<Integer> affectedTableIds = Sets.newHashSet(table.id());
-    for (Table other : getLastKnownState().catalog().tables()) {
-      for (ForeignKey key : other.foreignKeys()) {
-        if (!affectedTableIds.contains(key.referencedTableId())) {
-          continue;
-        }
-        if (rows.countRows(other.id()) > 0) {
-          throw new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "DELETE from table \"%s\" is not supported after its transaction has written rows of table \"%s\", which depends on it"
-                  .formatted(table.name(), other.name()),
-              "Put the DELETE first, or commit the other writes before it.");
-        }
-        if (other.cascadesDeletes(key)) {
-          affectedTableIds.add(other.id());
-        }
-      }
+  /** A step applies its deletions first, so they would miss the references in its earlier rows. */
+  private void stageReferencingRows(Table table) {
+    Catalog catalog = getLastKnownState().catalog();
+    Set<Integer> deletedIds = catalog.listCascadingTableIds(table);
+    if (firstAttempt == null
+        && catalog.tables().stream()
+            .anyMatch(other -> other.referencesAny(deletedIds) && rows.countRows(other.id()) > 0)) {
+      stageRows();
     }
   }
 

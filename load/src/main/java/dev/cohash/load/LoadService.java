@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -158,7 +159,8 @@ public final class LoadService implements AutoCloseable {
         parallelism,
         transferKibibytes,
         AVAILABILITY_TIMEOUT,
-        isCancelled);
+        isCancelled,
+        new ConcurrentHashMap<>());
   }
 
   @Override

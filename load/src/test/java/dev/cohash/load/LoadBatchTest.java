@@ -21,6 +21,7 @@ import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.load.RowChange;
 import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -564,7 +565,12 @@ class LoadBatchTest {
 
   private static void deleteRow(LoadBatch batch, Table table, long id) {
     Batch keys = Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(id)));
-    batch.deleteRows(table, keys, cluster.getMetadata().getLastKnownState().getLoadVersion());
+    var _ =
+        batch.applyChanges(
+            table,
+            List.of(RowChange.fromRange(RowChange.Kind.DELETE, 0, 1)),
+            keys,
+            cluster.getMetadata().getLastKnownState().getLoadVersion());
   }
 
   private static void commitBatch(Consumer<LoadBatch> statements) {

@@ -13,6 +13,7 @@ import dev.cohash.rpc.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +44,8 @@ class LoadWarmUpTest {
               2,
               new Semaphore(0),
               Duration.ZERO,
-              () -> false));
+              () -> false,
+              Map.of()));
 
       assertThat(metadata.getLastKnownState().getLoadVersion()).isZero();
       assertThat(spoolDirectory).isEmptyDirectory();

@@ -1,6 +1,5 @@
 package dev.cohash.node;
 
-import dev.cohash.node.load.WriteJobService;
 import com.google.common.io.Closer;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
@@ -9,6 +8,7 @@ import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.node.backup.MaintenanceService;
 import dev.cohash.node.load.KeyLookupService;
 import dev.cohash.node.load.StagingService;
+import dev.cohash.node.load.WriteJobService;
 import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.NodeWarmUp;
 import dev.cohash.node.query.RangeService;
@@ -96,13 +96,12 @@ public final class DataNode implements AutoCloseable {
             random.split());
     EngineBackend backend = new EngineBackend(store, replication::awaitVersion, exchanges);
     resources.register(backend::close);
+    resources.register(
+        new WriteJobService(config.id(), transport, store, staging, replication::awaitVersion)
+            ::close);
     resources.register(transport::close);
     QueryService queries = new QueryService(transport, backend, random, config.faultInjection());
     new RangeService(transport, exchanges, queries, backend);
-    resources.register(new WriteJobService(config.id(), transport, store, staging, replication::awaitVersion)::close);
-resources.register(transport::close);
-    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    new QueryService(transport, backend, random, config.faultInjection());
     if (config.faultInjection()) {
       transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
     }

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -151,13 +150,13 @@ record BatchApplier(
     if (steps.isEmpty()) {
       return ApplyOutcome.DELTA_MISSING;
     }
-    steps.stream().flatMap(step -> step.getTableIds().stream())
+    steps.stream()
+        .flatMap(step -> step.getTableIds().stream())
         .filter(isTableDropped::test)
         .forEach(replicas.getContext().droppedTableIds()::add);
     try (Scratch scratch = scratchFactory.get()) {
       ReplicaState state = new ReplicaState(contentId, loadVersion);
-      basesByVersion.put(
-          DeltaApplier.applySteps(base, steps, state, scratch, writer), base);
+      basesByVersion.put(DeltaApplier.applySteps(base, steps, state, scratch, writer), base);
       return ApplyOutcome.APPLIED;
     } catch (RuntimeException exception) {
       if (isDiskFailure(exception)) {

@@ -1,19 +1,19 @@
 package dev.cohash.storage;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
 import com.google.common.collect.Iterables;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.cohash.storage.partition.PartitionSnapshot;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The versions of partitions that include uncommitted steps of a batch. Only the transaction of that
- * batch knows their content ids. They are in unlinked files, and last until the staged deltas are
- * dropped or the process ends. Thread-safe.
+ * The versions of partitions that include uncommitted steps of a batch. Only the transaction of
+ * that batch knows their content ids. They are in unlinked files, and last until the staged deltas
+ * are dropped or the process ends. Thread-safe.
  */
 final class PrivateVersions {
   /** A transaction alternates between the visible version and the latest one. */
@@ -37,7 +37,9 @@ final class PrivateVersions {
     return Optional.ofNullable(snapshots.get(new VersionKey(partitionIndex, contentId)));
   }
 
-  /** Adds the result of applying {@code stagingId}, whose new extents have {@code byteCount} bytes. */
+  /**
+   * Adds the result of applying {@code stagingId}, whose new extents have {@code byteCount} bytes.
+   */
   synchronized void addSnapshot(long stagingId, PartitionSnapshot snapshot, long byteCount) {
     VersionKey key = new VersionKey(snapshot.getPartitionIndex(), snapshot.getContentId());
     if (snapshots.putIfAbsent(key, snapshot) == null) {

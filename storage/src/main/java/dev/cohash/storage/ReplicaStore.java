@@ -1,18 +1,19 @@
 package dev.cohash.storage;
 
-import dev.cohash.storage.file.DataFileWriter;
-import dev.cohash.storage.delta.DeltaApplier;
+import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
-import dev.cohash.common.manifest.PartitionEntry;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.compaction.Compactor;
+import dev.cohash.storage.delta.DeltaApplier;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.delta.RowRemoval;
+import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.partition.BucketPolicy;
@@ -92,7 +93,9 @@ public final class ReplicaStore implements AutoCloseable {
    * after it was superseded and until a restart. Content id 0 always gives the empty partition.
    */
   public Optional<PartitionSnapshot> findSnapshot(int partitionIndex, long contentId) {
-    return replicas.findSnapshot(partitionIndex, contentId).or(() -> privateVersions.findSnapshot(partitionIndex, contentId));
+    return replicas
+        .findSnapshot(partitionIndex, contentId)
+        .or(() -> privateVersions.findSnapshot(partitionIndex, contentId));
   }
 
   /** Returns the partitions that queries must not read, although {@link #findSnapshot} has them. */
@@ -124,10 +127,14 @@ public final class ReplicaStore implements AutoCloseable {
   public Map<Integer, PartitionStatistics> computeRemovedStatistics(
       long stagingId, Map<Integer, Long> contentIds) {
     return inspectStep(
-        stagingId, contentIds, (base, step, scratch) -> new RowRemoval(base, step, scratch).computeStatistics());
+        stagingId,
+        contentIds,
+        (base, step, scratch) -> new RowRemoval(base, step, scratch).computeStatistics());
   }
 
-  /** Reads the staged deltas of one partition, together with the version to which they would apply. */
+  /**
+   * Reads the staged deltas of one partition, together with the version to which they would apply.
+   */
   public interface StepInspector<T> {
     T inspectStep(PartitionSnapshot base, DeltaSet step, Scratch scratch);
   }
@@ -136,16 +143,19 @@ public final class ReplicaStore implements AutoCloseable {
    * Returns the result of {@code inspector} for each partition of {@code contentIds} of which the
    * store has both that version and the deltas. {@code stagingId} must have a single step.
    */
-  public <T> Map<Integer, T> inspectStep(long stagingId, Map<Integer, Long> contentIds, StepInspector<T> inspector) {
+  public <T> Map<Integer, T> inspectStep(
+      long stagingId, Map<Integer, Long> contentIds, StepInspector<T> inspector) {
     Map<Integer, T> results = new TreeMap<>();
     try (StagingArea.BatchReader batch = stagingArea.openBatch(stagingId)) {
       contentIds.forEach(
           (partitionIndex, contentId) -> {
             Optional<PartitionSnapshot> base = findSnapshot(partitionIndex, contentId);
             List<DeltaSet> steps = batch.readSteps(partitionIndex, replicas.getContext());
-            if (base.isPresent() && !steps.isEmpty()) {
+            if (base.isPresent() && !steps.isEmpty()) { checkState(steps.size() == 1, "staging id %s has %s steps", stagingId, steps.size());
               try (Scratch scratch = scratchFactory.get()) {
-                results.put(partitionIndex, inspector.inspectStep(base.get(), Iterables.getOnlyElement(steps), scratch));
+                results.put(
+                    partitionIndex,
+                    inspector.inspectStep(base.get(), steps.getFirst(), scratch));
               }
             }
           });
@@ -165,7 +175,9 @@ public final class ReplicaStore implements AutoCloseable {
             contentIds,
             entry ->
                 privateVersions
-                    .findSnapshot(entry.getKey(), PartitionEntry.computePrivateContentId(entry.getValue(), stagingId))
+                    .findSnapshot(
+                        entry.getKey(),
+                        PartitionEntry.computePrivateContentId(entry.getValue(), stagingId))
                     .isEmpty());
     if (missingIds.isEmpty()) {
       return;
@@ -182,14 +194,16 @@ public final class ReplicaStore implements AutoCloseable {
                     new ReplicaState(
                         PartitionEntry.computePrivateContentId(base.getContentId(), stagingId),
                         base.getVersion().state().loadVersion());
-                PartitionVersion version = DeltaApplier.applySteps(base, List.of(step), state, scratch, file);
+                PartitionVersion version =
+                    DeltaApplier.applySteps(base, List.of(step), state, scratch, file);
                 return new Result(base, version, file.getByteCount() - offset);
               });
       if (!results.isEmpty()) {
         file.finishFile();
       }
       for (Result result : results.values()) {
-        privateVersions.addSnapshot(stagingId, result.base().openSuccessor(result.version()), result.byteCount());
+        privateVersions.addSnapshot(
+            stagingId, result.base().openSuccessor(result.version()), result.byteCount());
       }
     }
     if (!stagingArea.listStagingIds().contains(stagingId)) {
@@ -309,7 +323,7 @@ public final class ReplicaStore implements AutoCloseable {
     // Until its application is durable, the deltas are the only durable copy of a batch.
     replicas.saveManifest();
     stagingArea.dropBatch(stagingId);
- privateVersions.dropBatch(stagingId);
+    privateVersions.dropBatch(stagingId);
   }
 
   /** Returns a partition with its recent versions, for another store's {@link #beginImport}. */

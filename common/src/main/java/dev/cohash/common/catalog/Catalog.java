@@ -1,5 +1,7 @@
 package dev.cohash.common.catalog;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -66,6 +68,30 @@ public record Catalog(
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */
   public RoleGraph createRoleGraph() {
     return new RoleGraph(roles);
+  }
+
+  /** Returns {@code table}, its parent, and so on to the root. */
+  public List<Table> listLineage(Table table) {
+    List<Table> lineage = new ArrayList<>(List.of(table));
+    while (lineage.getLast().distribution()
+        instanceof Distribution.Colocated(ForeignKey parentKey)) {
+      lineage.add(getTable(parentKey.referencedTableId()));
+    }
+    return lineage;
+  }
+
+  /** Returns the ids of {@code table} and of the tables to which its deletions cascade. */
+  public Set<Integer> listCascadingTableIds(Table table) {
+    Set<Integer> tableIds = Sets.newHashSet(table.id());
+    for (Table other : tables) {
+      if (other
+          .findParentKey()
+          .filter(key -> other.cascadesDeletes(key) && tableIds.contains(key.referencedTableId()))
+          .isPresent()) {
+        tableIds.add(other.id());
+      }
+    }
+    return tableIds;
   }
 
   public Table getTable(int tableId) {

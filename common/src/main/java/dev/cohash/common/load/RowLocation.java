@@ -41,7 +41,10 @@ public final class RowLocation {
         columnIndexes.stream()
             .map(index -> '"' + table.columns().get(index).name() + '"')
             .collect(joining(", "));
-    return "table \"%s\", %s%s %s, value (%s)".formatted(table.name(), lineNumber == NO_LINE ? "" : "line %d, ".formatted(lineNumber),
+    return "table \"%s\", %s%s %s, value (%s)"
+        .formatted(
+            table.name(),
+            lineNumber == NO_LINE ? "" : "line %d, ".formatted(lineNumber),
             columnIndexes.size() == 1 ? "column" : "columns",
             columnNames,
             Ascii.truncate(value, MAX_VALUE_LENGTH, "..."));

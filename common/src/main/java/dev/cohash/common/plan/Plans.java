@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -238,11 +239,18 @@ public final class Plans {
 
   /** Returns a form of {@code plan} that is equal for plans that differ only in their variables. */
   public static PlanNode renumberVariables(PlanNode plan) {
+    AtomicInteger variableCount = new AtomicInteger();
+    return renameVariables(
+        plan,
+        variable ->
+            new Variable(variableCount.getAndIncrement(), variable.name(), variable.type()));
+  }
+
+  /** Replaces each variable that {@code plan} defines by one result of {@code replacement}. */
+  public static PlanNode renameVariables(PlanNode plan, UnaryOperator<Variable> replacement) {
     Map<Variable, Variable> renumbered = new HashMap<>();
     UnaryOperator<Variable> renumber =
-        variable ->
-            renumbered.computeIfAbsent(
-                variable, _ -> new Variable(renumbered.size(), variable.name(), variable.type()));
+        variable -> renumbered.computeIfAbsent(variable, replacement);
     return transformBottomUp(
         plan,
         node ->

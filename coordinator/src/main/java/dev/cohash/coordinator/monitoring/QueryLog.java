@@ -7,15 +7,21 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.Answer;
+import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.context.SystemTable;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The running and the most recent queries of one coordinator. Thread-safe. */
@@ -24,7 +30,12 @@ public final class QueryLog {
   private static final int MAX_TEXT_CHARS = 4000;
 
   record RunningQuery(
-      long queryId, Instant startedAt, long receiptNanos, String user, String sql) {}
+      long queryId,
+      Instant startedAt,
+      long receiptNanos,
+      String user,
+      String sql,
+      AtomicReference<@Nullable Long> writtenRowCount) {}
 
   private final QueryTotals totals;
   private final Metrics metrics;
@@ -42,15 +53,42 @@ public final class QueryLog {
   /** Runs {@code execution}, and records its outcome unless its answer has no label. */
   public Answer recordQuery(
       String user, String sql, long receiptNanos, Supplier<Answer> execution) {
-    RunningQuery query = startQuery(user, truncateText(sql), receiptNanos);
+    return runQuery(
+        startQuery(user, truncateText(sql), receiptNanos),
+        execution,
+        (query, answer) -> {
+          totals.recordAnswer(answer);
+          return Optional.ofNullable(answer.label())
+              .map(label -> QueryRecord.fromAnswer(query, answer, label));
+        });
+  }
+
+  /**
+   * Runs and records {@code write}, which reads {@code state}, reports its progress and returns its
+   * row count.
+   */
+  public long recordWrite(
+      String user,
+      String sql,
+      long receiptNanos,
+      ClusterState state,
+      ToLongFunction<LongConsumer> write) {
+    RunningQuery running = startQuery(user, truncateText(sql), receiptNanos);
+    return runQuery(
+        running,
+        () -> write.applyAsLong(running.writtenRowCount()::set),
+        (query, rowCount) -> Optional.of(QueryRecord.fromWrite(query, state, rowCount)));
+  }
+
+  private <T> T runQuery(
+      RunningQuery query,
+      Supplier<T> execution,
+      BiFunction<RunningQuery, T, Optional<QueryRecord>> recorder) {
     QueryRecord record = null;
     try {
-      Answer answer = execution.get();
-      totals.recordAnswer(answer);
-      if (answer.label() != null) {
-        record = QueryRecord.fromAnswer(query, answer, answer.label());
-      }
-      return answer;
+      T result = execution.get();
+      record = recorder.apply(query, result).orElse(null);
+      return result;
     } catch (RuntimeException e) {
       record =
           QueryRecord.fromFailure(
@@ -109,7 +147,13 @@ public final class QueryLog {
 
   private synchronized RunningQuery startQuery(String user, String sql, long receiptNanos) {
     RunningQuery query =
-        new RunningQuery(++lastQueryId, ViewRows.getInstant(receiptNanos), receiptNanos, user, sql);
+        new RunningQuery(
+            ++lastQueryId,
+            ViewRows.getInstant(receiptNanos),
+            receiptNanos,
+            user,
+            sql,
+            new AtomicReference<>());
     runningQueries.add(query);
     metrics.setRunningQueryCount(runningQueries.size());
     return query;

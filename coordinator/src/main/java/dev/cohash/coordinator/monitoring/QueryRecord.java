@@ -3,6 +3,7 @@ package dev.cohash.coordinator.monitoring;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,23 @@ record QueryRecord(
         query.sql());
   }
 
+  static QueryRecord fromWrite(QueryLog.RunningQuery query, ClusterState state, long rowCount) {
+    long partitionCount = state.catalog().partitionCount();
+    return new QueryRecord(
+        query.queryId(),
+        query.startedAt(),
+        query.user(),
+        "exact",
+        ViewRows.getElapsedMillis(query.receiptNanos()),
+        partitionCount,
+        partitionCount,
+        state.getLoadVersion(),
+        rowCount,
+        null,
+        null,
+        query.sql());
+  }
+
   private static QueryRecord createUnanswered(
       QueryLog.RunningQuery query,
       String state,
@@ -65,7 +83,7 @@ record QueryRecord(
         null,
         null,
         null,
-        null,
+        query.writtenRowCount().get(),
         sqlstate,
         detail,
         query.sql());

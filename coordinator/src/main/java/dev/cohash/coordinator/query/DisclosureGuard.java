@@ -6,7 +6,6 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.QueryPlan;
-import dev.cohash.estimation.Answer;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.util.function.Supplier;
 
@@ -45,7 +44,7 @@ record DisclosureGuard(QueryPlan plan) {
   }
 
   /** Runs {@code execution}. The caller logs the outcome, which the role can read, afterward. */
-  Answer runQuery(Supplier<Answer> execution) {
+  <T> T runQuery(Supplier<T> execution) {
     try {
       return execution.get();
     } catch (SqlException e) {

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.query;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
@@ -37,9 +38,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +52,16 @@ public final class QueryRunner {
   public interface WriteOverlayFunction {
     /** {@code latestVersion} is the load version that {@code query} reads unless one is pinned. */
     QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion);
+
+    /**
+     * Returns {@code state} with the staged writes that affect {@code tableIds}, which may take
+     * long.
+     */
+    ClusterState applyStagedWrites(Supplier<Set<Integer>> tableIds, ClusterState state);
   }
+
+  /** The plan of an exact query, and what it reads. */
+  public record PlannedQuery(QueryPlan plan, StateRead read, long deadlineNanos) {}
 
   /** A write waits this long for a quorum. */
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(10);
@@ -115,23 +128,50 @@ public final class QueryRunner {
 
   /** Answers an analyst's query. */
   public Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
-    StateRead pinned = pinVersion(read);
+    TimedRead pinned = openRead(query, Set.of(), read, receiptNanos);
     return executeWithSettings(
-        planQuery(query, read, pinned.state(), getDeadlineNanos(receiptNanos)),
-        pinned,
-        receiptNanos);
+        planQuery(query, read, pinned.read().state(), getDeadlineNanos(pinned.startNanos())),
+        pinned.read(),
+        pinned.startNanos());
   }
 
   /** Computes the rows that a write stores, which must be exact. */
   public Answer runExactQuery(QueryPlan query, StateRead read) {
-    StateRead pinned = pinVersion(read);
-    long deadlineNanos = System.nanoTime() + settings.getMaxDeadline().toNanos();
-    return executePlan(
-        planQuery(query, read, pinned.state(), deadlineNanos),
-        pinned,
-        AnswerMode.EXACT,
-        100,
-        deadlineNanos);
+    return executeExactQuery(planExactQuery(query, Set.of(), read));
+  }
+
+  /** {@code writtenIds} are the tables in which the nodes will store the rows of {@code query}. */
+  public PlannedQuery planExactQuery(QueryPlan query, Set<Integer> writtenIds, StateRead read) {
+    TimedRead pinned = openRead(query, writtenIds, read, System.nanoTime());
+    long deadlineNanos = pinned.startNanos() + settings.getMaxDeadline().toNanos();
+    return new PlannedQuery(
+        planQuery(query, read, pinned.read().state(), deadlineNanos), pinned.read(), deadlineNanos);
+  }
+
+  public Answer executeExactQuery(PlannedQuery query) {
+    return executePlan(query.plan(), query.read(), AnswerMode.EXACT, 100, query.deadlineNanos());
+  }
+
+  public double estimateRowCount(PlannedQuery query) {
+    ClusterState state = query.read().state();
+    return Planner.estimateRowCount(
+        query.plan(), state.catalog(), state.manifest(), this::checkCancellation);
+  }
+
+  /**
+   * Runs and logs {@code write}, which executes {@code query} on the nodes and reports its row
+   * count so far.
+   */
+  public long runNodeWrite(PlannedQuery query, ToLongFunction<LongConsumer> write) {
+    return monitoring
+        .getQueryLog()
+        .recordWrite(
+            user,
+            statementSql,
+            statementReceiptNanos,
+            query.read().state(),
+            progress ->
+                new DisclosureGuard(query.plan()).runQuery(() -> write.applyAsLong(progress)));
   }
 
   /**
@@ -141,7 +181,7 @@ public final class QueryRunner {
   public QueryEvaluator createEvaluator(StateRead read, long receiptNanos, boolean isQuery) {
     long deadlineNanos = getDeadlineNanos(receiptNanos, isQuery);
     return step -> {
-      StateRead pinned = pinVersion(read);
+      StateRead pinned = openRead(step, Set.of(), read, receiptNanos).read();
       checkPlanning(deadlineNanos);
       QueryPlan plan = planQuery(step, read, pinned.state(), deadlineNanos);
       Catalog catalog = pinned.state().catalog();
@@ -160,8 +200,10 @@ public final class QueryRunner {
   }
 
   public List<String> explainQuery(
-      QueryPlan query, StateRead read, boolean analyze, long receiptNanos) {
-    StateRead pinned = pinVersion(read);
+      QueryPlan query, StateRead read, boolean analyze, long statementNanos) {
+    TimedRead timedRead = openRead(query, Set.of(), read, statementNanos);
+    StateRead pinned = timedRead.read();
+    long receiptNanos = timedRead.startNanos();
     ClusterState state = pinned.state();
     QueryPlan plan = planQuery(query, read, state, getDeadlineNanos(receiptNanos));
     new DisclosureGuard(plan).checkExplain(state);
@@ -237,6 +279,29 @@ public final class QueryRunner {
     if (query != null) {
       query.cancelQuery();
     }
+  }
+
+  /**
+   * {@code startNanos} is the start of the deadline, which excludes applying the transaction's own
+   * writes.
+   */
+  private record TimedRead(StateRead read, long startNanos) {}
+
+  private TimedRead openRead(
+      QueryPlan query, Set<Integer> writtenIds, StateRead read, long receiptNanos) {
+    StateRead pinned = pinVersion(read);
+    long pinnedNanos = System.nanoTime();
+    ClusterState state =
+        writeOverlay.applyStagedWrites(
+            () ->
+                Sets.union(
+                    writtenIds,
+                    runPlanningStep(
+                        this::checkCancellation, () -> ScannedTables.listTableIds(query.root()))),
+            pinned.state());
+    return new TimedRead(
+        new StateRead(state, pinned.linearizable(), pinned.incompletePartitionCount()),
+        receiptNanos + System.nanoTime() - pinnedNanos);
   }
 
   private StateRead pinVersion(StateRead read) {

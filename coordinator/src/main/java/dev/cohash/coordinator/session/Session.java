@@ -137,7 +137,7 @@ public final class Session implements ClientSession {
             settings,
             user,
             client.memory(),
-            this::applyWrites,
+            new OwnWrites(),
             this::applySchemaChanges,
             current -> resolveCurrentRole(current).role());
     transaction =
@@ -238,8 +238,16 @@ public final class Session implements ClientSession {
     temporaryTables.close();
   }
 
-  private QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
-    return transaction.applyWrites(query, catalog, latestVersion);
+  private final class OwnWrites implements QueryRunner.WriteOverlayFunction {
+    @Override
+    public QueryPlan applyWrites(QueryPlan query, Catalog catalog, long latestVersion) {
+      return transaction.applyWrites(query, catalog, latestVersion);
+    }
+
+    @Override
+    public ClusterState applyStagedWrites(Supplier<Set<Integer>> tableIds, ClusterState state) {
+      return transaction.applyStagedWrites(tableIds, state);
+    }
   }
 
   private ClusterState applySchemaChanges(ClusterState committed) {

@@ -25,7 +25,6 @@ import dev.cohash.estimation.AnswerMode;
 import dev.cohash.execution.QueryExecutor;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.load.LoadService;
-import dev.cohash.load.ValueLengthCheck;
 import dev.cohash.load.copy.CopyFormatter;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
@@ -328,16 +327,17 @@ final class StatementExecutor {
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
     beginWrite("INSERT", execution);
-    return new Command("INSERT 0 " + writeRows(insert, execution));
+    return new Command("INSERT 0 " + createWriter(execution).insertRows(insert));
   }
 
   private StatementResult updateRows(Statement.Update update, Execution execution) {
     beginWrite("UPDATE", execution);
     checkPinnedTarget(update.table(), execution);
-    Statement.Insert upsert =
-        new Statement.Insert(
-            update.table(), update.source(), ColumnDefaults.NONE, ConflictAction.REPLACE);
-    return new Command("UPDATE " + writeRows(upsert, execution));
+    var _ = transaction.getBatchFor(update.table(), ConflictAction.REPLACE);
+    return new Command(
+        "UPDATE "
+            + createWriter(execution)
+                .modifyRows(update.table(), update.source(), update.listChanges()));
   }
 
   /** At a pinned version, an UPDATE or DELETE would skip the rows that were committed since. */
@@ -381,70 +381,24 @@ final class StatementExecutor {
     }
     return new Command(
         "SELECT "
-            + writeRows(
-                new Statement.Insert(
-                    table, create.source(), ColumnDefaults.NONE, ConflictAction.ERROR),
-                execution));
+            + createWriter(execution)
+                .insertRows(
+                    new Statement.Insert(
+                        table, create.source(), ColumnDefaults.NONE, ConflictAction.ERROR)));
   }
 
-  private long writeRows(Statement.Insert insert, Execution execution) {
-    LoadBatch batch = transaction.getBatchFor(insert.table(), insert.onConflict());
-    if (insert.source().readsUserTable()) {
-      digestQuery(insert, execution);
-    }
-    Answer source = queryRunner.runExactQuery(insert.source(), execution.read());
-    // The first attempt of a resend may have been stored by a release without this limit.
-    if (transaction.getAttempt().findFirstAttempt().isEmpty()) {
-      ValueLengthCheck.checkRows(insert.table(), insert.source().root(), source.rows());
-    }
-    return insert.source().readsUserTable()
-        ? batch.insertQueryResult(
-            insert.table(),
-            source.rows(),
-            insert.defaults(),
-            insert.onConflict(),
-            getReadVersion(source, execution))
-        : batch.insertRows(insert.table(), source.rows(), insert.defaults(), insert.onConflict());
-  }
-
-  private void digestQuery(Statement.Insert insert, Execution execution) {
-    Statement.WholeRowUpsert earlier = insert.earlierBinding();
-    StatementText text = transaction.getAttempt().addNameContext(execution.text().get());
-    if (!insert.readsOnlyReplacedRows()) {
-      transaction.getBatch().digestStatement(insert.table(), text, insert.source());
-    } else if (earlier == null || transaction.getAttempt().findFirstAttempt().isEmpty()) {
-      transaction.getBatch().digestUpsert(insert.table(), text, insert.source());
-    } else {
-      transaction
-          .getBatch()
-          .digestUpsert(
-              insert.table(),
-              text,
-              insert.source(),
-              earlier.columnCount(),
-              queryRunner.runExactQuery(earlier.source(), execution.read()).rows(),
-              earlier.defaults());
-    }
+  private WriteExecutor createWriter(Execution execution) {
+    return new WriteExecutor(transaction, queryRunner, execution);
   }
 
   private StatementResult deleteRows(Statement.Delete delete, Execution execution) {
     beginWrite("DELETE", execution);
     checkPinnedTarget(delete.table(), execution);
     transaction.checkDeletion(delete.table(), execution.read().state().catalog());
-    LoadBatch batch = transaction.getBatch();
-    batch.digestStatement(
-        delete.table(),
-        transaction.getAttempt().addNameContext(execution.text().get()),
-        delete.keys());
-    Answer keys = queryRunner.runExactQuery(delete.keys(), execution.read());
-    batch.deleteRows(delete.table(), keys.rows(), getReadVersion(keys, execution));
-    return new Command("DELETE " + keys.rows().rowCount());
-  }
-
-  private static long getReadVersion(Answer answer, Execution execution) {
-    return answer.label() == null
-        ? execution.read().state().getLoadVersion()
-        : answer.label().loadVersion();
+    return new Command(
+        "DELETE "
+            + createWriter(execution)
+                .modifyRows(delete.table(), delete.keys(), delete.listChanges()));
   }
 
   private StatementResult runMaintenance(

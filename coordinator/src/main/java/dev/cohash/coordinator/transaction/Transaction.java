@@ -283,6 +283,13 @@ public final class Transaction {
     return batch == null ? query : batch.applyWrites(query, catalog);
   }
 
+  /** Returns {@code state} with the staged writes that a statement on {@code tableIds} must see. */
+  public ClusterState applyStagedWrites(Supplier<Set<Integer>> tableIds, ClusterState state) {
+    return batch == null || batch.isEmpty()
+        ? state
+        : state.replaceManifest(batch.applySteps(tableIds.get(), state.manifest()));
+  }
+
   /** Makes the commit wait until the tables' rows at {@code loadVersion} are on two nodes. */
   public void requireDurability(Set<Integer> tableIds, long loadVersion) {
     readTableIds.addAll(tableIds);

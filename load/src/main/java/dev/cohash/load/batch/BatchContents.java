@@ -1,10 +1,13 @@
 package dev.cohash.load.batch;
 
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Iterables;
+import dev.cohash.common.load.ConflictAction;
 import dev.cohash.load.spool.SpooledPage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The spooled statements of a batch.
@@ -27,5 +30,20 @@ public record BatchContents(
 
   public long getRowCount() {
     return pages.stream().mapToLong(SpooledPage::getRowCount).sum();
+  }
+
+  /** Returns the ids of the tables that are written, or whose keys were skipped. */
+  public Set<Integer> listTableIds() {
+    Set<Integer> tableIds = new TreeSet<>(truncatedTableIds);
+    Iterables.concat(deletions, skippedKeys).forEach(page -> tableIds.add(page.table().id()));
+    pages.forEach(page -> tableIds.add(page.getTable().id()));
+    return tableIds;
+  }
+
+  /** Returns whether no row is deleted or replaced. */
+  public boolean isAppendOnly() {
+    return truncatedTableIds.isEmpty()
+        && deletions.isEmpty()
+        && pages.stream().noneMatch(page -> page.getOnConflict() == ConflictAction.REPLACE);
   }
 }

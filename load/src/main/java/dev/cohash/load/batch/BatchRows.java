@@ -2,6 +2,7 @@ package dev.cohash.load.batch;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
@@ -171,6 +172,14 @@ public final class BatchRows implements AutoCloseable {
     deletions.removeIf(page -> page.table().id() == table.id());
     skippedKeys.removeIf(page -> page.table().id() == table.id());
     truncatedTableIds.remove(table.id());
+  }
+
+  /** Returns the ids of the tables for which a commit would store or check anything. */
+  public Set<Integer> listTableIds() {
+    Set<Integer> tableIds = new HashSet<>(truncatedTableIds);
+    Iterables.concat(deletions, skippedKeys).forEach(page -> tableIds.add(page.table().id()));
+    tableIds.addAll(Sets.union(pagesByTableId.keySet(), buffersByTableId.keySet()));
+    return tableIds;
   }
 
   public Set<Integer> getTruncatedTableIds() {

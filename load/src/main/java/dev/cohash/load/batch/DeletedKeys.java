@@ -1,8 +1,6 @@
 package dev.cohash.load.batch;
 
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Distribution;
-import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.key.KeyFingerprintSet;
@@ -71,7 +69,7 @@ public final class DeletedKeys {
   /** Returns whether rows of {@code table} may be deleted whose keys the batch does not list. */
   public boolean deletesUnlistedKeys(Table table) {
     return isTruncated(table)
-        || listLineage(table).stream()
+        || catalog.listLineage(table).stream()
             .limit(countCascadingLevels(table))
             .skip(1)
             .anyMatch(member -> deletedKeys.containsKey(member.id()));
@@ -85,7 +83,7 @@ public final class DeletedKeys {
 
   /** Returns the outputs that {@link #markRemovedRows} needs of rows of {@code table}. */
   public List<FindKeys.Output> listKeyOutputs(Table table) {
-    return listLineage(table).stream()
+    return catalog.listLineage(table).stream()
         .map(member -> createOutput(member, member.primaryKey()))
         .toList();
   }
@@ -117,7 +115,7 @@ public final class DeletedKeys {
   private List<List<KeyFingerprintSet>> listRemovedKeys(Table table) {
     int cascadingLevelCount = countCascadingLevels(table);
     List<List<KeyFingerprintSet>> levels = new ArrayList<>();
-    for (Table member : listLineage(table)) {
+    for (Table member : catalog.listLineage(table)) {
       levels.add(
           Stream.concat(
                   Stream.ofNullable(
@@ -136,15 +134,5 @@ public final class DeletedKeys {
             .filter(table::cascadesDeletes)
             .map(key -> countCascadingLevels(catalog.getTable(key.referencedTableId())))
             .orElse(0);
-  }
-
-  /** Returns {@code table}, its parent, and so on to the root. */
-  private List<Table> listLineage(Table table) {
-    List<Table> lineage = new ArrayList<>(List.of(table));
-    while (lineage.getLast().distribution()
-        instanceof Distribution.Colocated(ForeignKey parentKey)) {
-      lineage.add(catalog.getTable(parentKey.referencedTableId()));
-    }
-    return lineage;
   }
 }

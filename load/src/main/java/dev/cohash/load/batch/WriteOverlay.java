@@ -23,6 +23,7 @@ import dev.cohash.load.spool.RowPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +41,19 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
         batchRows.listDeletions(table).stream().mapToLong(DeletedKeys.Page::keyCount).sum();
     return batchRows.countRows(table.id()) + deletedCount <= MAX_ROW_COUNT
         && batchRows.estimateByteCount(table) <= MAX_BYTE_COUNT;
+  }
+
+  /** Returns whether a plan that scans {@code tableIds} can carry the writes that affect them. */
+  public static boolean canOverlay(BatchRows batchRows, Set<Integer> tableIds, Catalog catalog) {
+    return catalog.tables().stream()
+        .filter(table -> tableIds.contains(table.id()))
+        .allMatch(
+            table ->
+                isWithinLimits(batchRows, table)
+                    && table.findParentKey().filter(table::cascadesDeletes).stream()
+                        .allMatch(
+                            key ->
+                                canOverlay(batchRows, Set.of(key.referencedTableId()), catalog)));
   }
 
   public PlanNode rewritePlan(PlanNode plan) {

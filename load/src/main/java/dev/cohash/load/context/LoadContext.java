@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,6 +30,7 @@ import java.util.function.BooleanSupplier;
  * @param cpuExecutor runs tasks that never wait for a node; shared by all batches
  * @param transferKibibytes bounds the deltas that all batches have in flight
  * @param availabilityTimeout how long a batch waits for the nodes that it needs
+ * @param stagedKeys by table id, covers the primary keys in the batch's own steps; a concurrent map
  */
 public record LoadContext(
     MetadataService metadata,
@@ -38,7 +41,8 @@ public record LoadContext(
     int parallelism,
     Semaphore transferKibibytes,
     Duration availabilityTimeout,
-    BooleanSupplier isCancelled) {
+    BooleanSupplier isCancelled,
+    Map<Integer, KeyRanges> stagedKeys) {
   public static final int MAX_TRANSFER_KIBIBYTES = 64 << 10;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -53,6 +57,16 @@ public record LoadContext(
   /** Returns how many tasks a batch submits ahead, so that no thread waits for its consumer. */
   public int getWindowSize() {
     return 2 * parallelism;
+  }
+
+  /**
+   * Returns ranges that cover the keys of a table in any committed batch, or any step of this one.
+   */
+  public KeyRanges getWrittenKeys(int tableId) {
+    KeyRanges staged = stagedKeys.get(tableId);
+    return staged == null
+        ? metadata.getWrittenKeys(tableId)
+        : metadata.getWrittenKeys(tableId).computeUnion(staged);
   }
 
   public void checkCancellation() {

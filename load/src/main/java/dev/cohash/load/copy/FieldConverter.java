@@ -1,10 +1,10 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.ColumnParser;
 import dev.cohash.common.format.DateOrder;
+import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.vector.Batch;
 import java.time.ZoneId;
 import java.util.Arrays;

@@ -51,9 +51,7 @@ public final class RemovalMeasurement
     return new MeasureRemovals(
         stagingId,
         state.getLoadVersion(),
-        partitionIndexes.stream()
-            .map(index -> new PartitionContent(index, state.manifest().getEntry(index).contentId()))
-            .toList());
+        PartitionContent.listContents(state.manifest(), partitionIndexes));
   }
 
   @Override

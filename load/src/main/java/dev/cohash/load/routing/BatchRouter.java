@@ -1,8 +1,10 @@
 package dev.cohash.load.routing;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
@@ -13,6 +15,7 @@ import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.key.KeyIndex;
+import dev.cohash.load.request.RowSearch;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -23,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -87,7 +91,7 @@ public final class BatchRouter implements AutoCloseable {
         copySplitRows(table, splitter);
       }
       if (deletedKeys.deletesUnlistedKeys(table)) {
-        state.addKeyRanges(table, context.metadata().getWrittenKeys(table.id()));
+        state.addKeyRanges(table, context.getWrittenKeys(table.id()));
       }
       if (rows.getRowCount() > 0
           || skippingTableIds.contains(table.id())
@@ -233,6 +237,10 @@ public final class BatchRouter implements AutoCloseable {
     for (DeletedKeys.Page page : deletions) {
       Table table = page.table();
       Batch keys = page.readKeys();
+      if (table.primaryKey().isEmpty()) {
+        routeDeletedRows(table, keys);
+        continue;
+      }
       int[] partitions = state.getLocator().locateKeys(table, keys);
       state.extendRouteDigest(RoutingState.hashRoutes(partitions));
       state.addKeyRanges(table, KeyRanges.coverKeys(keys));
@@ -245,5 +253,37 @@ public final class BatchRouter implements AutoCloseable {
     deletions.forEach(page -> state.getDeletedKeys().addDeletedKeys(page.table(), page.readKeys()));
     ReferenceCheck check = new ReferenceCheck(context, clusterState, state.getDeletedKeys());
     deletions.forEach(page -> check.checkReferences(page.table(), page.readKeys()));
+  }
+
+  /**
+   * Sends the {@code rows} of a table without a primary key to each partition that may have equal
+   * ones.
+   */
+  private void routeDeletedRows(Table table, Batch rows) {
+    ObjIntConsumer<Batch> sendRows =
+        (selected, partitionIndex) -> {
+          int[] partitions = new int[selected.rowCount()];
+          Arrays.fill(partitions, partitionIndex);
+          sink.addRows(table.id(), RowRole.DELETED_KEY, selected, partitions);
+        };
+    switch (table.distribution()) {
+      case Distribution.Replicated _ ->
+          sendRows.accept(rows, PartitionEntry.REPLICATED_PARTITION_INDEX);
+      case Distribution.Hashed(List<Integer> columnIndexes) ->
+          sink.addRows(
+              table.id(),
+              RowRole.DELETED_KEY,
+              rows,
+              state.computePartitions(rows.selectColumns(columnIndexes)));
+      case Distribution.Colocated _ ->
+          Maps.filterValues(
+                  new RowSearch(context, clusterState, table, rows).searchPartitions(),
+                  indexes -> indexes.length > 0)
+              .forEach(
+                  (partitionIndex, rowIndexes) -> {
+                    state.extendRouteDigest(RoutingState.hashRoutes(rowIndexes) + partitionIndex);
+                    sendRows.accept(rows.selectRows(rowIndexes), partitionIndex);
+                  });
+    }
   }
 }

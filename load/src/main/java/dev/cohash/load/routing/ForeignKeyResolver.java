@@ -1,12 +1,11 @@
 package dev.cohash.load.routing;
 
-import dev.cohash.common.load.KeyViolations;
 import static dev.cohash.load.key.KeyIndex.ABSENT;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.key.DistinctKeys;
 import dev.cohash.load.routing.KeyGroups.NumberedKeys;
@@ -95,7 +94,8 @@ final class ForeignKeyResolver {
     for (int position = 0; position < partitions.length; position++) {
       partitions[position] = keyPartitions[distinct.keyIndexes()[position]];
       if (partitions[position] == ABSENT) {
-        throw KeyViolations.createMissingReference(referenced, rows.describeRow(group.rowNumbers()[position], foreignKey.columnIndexes()));
+        throw KeyViolations.createMissingReference(
+            referenced, rows.describeRow(group.rowNumbers()[position], foreignKey.columnIndexes()));
       }
     }
     return partitions;

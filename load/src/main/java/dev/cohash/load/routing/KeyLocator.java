@@ -105,7 +105,7 @@ final class KeyLocator {
 
   /** Returns the indexes of those of {@code keys} that any batch may have written. */
   int[] selectWrittenKeys(Table table, Batch keys) {
-    KeyRanges writtenKeys = context.metadata().getWrittenKeys(table.id());
+    KeyRanges writtenKeys = context.getWrittenKeys(table.id());
     long[] values = KeyRanges.getRangeValues(keys);
     int[] keyIndexes = new int[values.length];
     int selectedCount = 0;

@@ -1,11 +1,11 @@
 package dev.cohash.load.routing;
 
-import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchContents;
@@ -32,6 +32,9 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
       return readVersion;
     }
     List<TableWrite> laterWrites = listWrites(table, readVersion);
+    if (table.primaryKey().isEmpty() && laterWrites.stream().anyMatch(TableWrite::removesRows)) {
+      throw KeyViolations.createConcurrentWriteError(table);
+    }
     if (!laterWrites.isEmpty()
         && Stream.concat(streamDeletedKeys(table), streamWrittenKeys(table))
             .anyMatch(keys -> containsWrittenKey(keys, laterWrites))) {
@@ -68,7 +71,9 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
           .findPages(parentKeys, consumer);
     } catch (SqlException e) {
       // Without a concurrent write, a retry needs no search.
-      throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED ? KeyViolations.createConcurrentWriteError(child) : e;
+      throw e.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+          ? KeyViolations.createConcurrentWriteError(child)
+          : e;
     }
   }
 
@@ -135,6 +140,4 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
     }
     return false;
   }
-
-  
 }

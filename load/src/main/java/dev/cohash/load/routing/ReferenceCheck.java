@@ -1,11 +1,9 @@
 package dev.cohash.load.routing;
 
-import dev.cohash.common.load.KeyViolations;
 import com.google.common.primitives.Booleans;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
@@ -60,7 +58,8 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
     int rowIndex =
         Booleans.indexOf(deletedKeys.markRemovedRows(referencing, result.outputs()), false);
     if (rowIndex >= 0) {
-      throw KeyViolations.createRestrictedDeletion(table, "key " + keys.getRow(result.keyIndexes()[rowIndex]), referencing);
+      throw KeyViolations.createRestrictedDeletion(
+          table, "key " + keys.getRow(result.keyIndexes()[rowIndex]), referencing);
     }
   }
 }

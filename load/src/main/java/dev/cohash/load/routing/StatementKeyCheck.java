@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,7 +61,7 @@ public final class StatementKeyCheck implements AutoCloseable {
 
   private final LoadContext context;
   private final BatchRows batchRows;
-  private final Supplier<ClusterState> stateSupplier;
+  private final Function<Table, ClusterState> stateSupplier;
   private final RepeatedKeyDetector repeatedKeys;
 
   /** Holds the indexes below, and is replaced with them. */
@@ -75,13 +76,14 @@ public final class StatementKeyCheck implements AutoCloseable {
   private boolean isResend;
 
   /**
-   * {@code stateSupplier} returns the last known state, with the transaction's own catalog. {@code
-   * order} is notified if one of its segments inserts a key twice.
+   * {@code stateSupplier} returns the last known state, with the transaction's own catalog and its
+   * steps that affect a table. {@code order} is notified if one of its segments inserts a key
+   * twice.
    */
   public StatementKeyCheck(
       LoadContext context,
       BatchRows batchRows,
-      Supplier<ClusterState> stateSupplier,
+      Function<Table, ClusterState> stateSupplier,
       StatementOrder order) {
     repeatedKeys = new RepeatedKeyDetector(order, context.spoolDirectory());
     this.stateSupplier = stateSupplier;
@@ -116,7 +118,7 @@ public final class StatementKeyCheck implements AutoCloseable {
       return 0;
     }
     KeyFingerprintSet writtenKeys = getWrittenKeys(table);
-    ClusterState state = stateSupplier.get();
+    ClusterState state = stateSupplier.apply(table);
     KeyLocator locator = createLocator(table, state);
     LongAdder appendedCount = new LongAdder();
     try (var _ = context.metadata().leaseVersion(state);
@@ -166,7 +168,7 @@ public final class StatementKeyCheck implements AutoCloseable {
       return OptionalLong.empty();
     }
     repeatedKeys.recordKeyConflict(table.id());
-    ClusterState state = stateSupplier.get();
+    ClusterState state = stateSupplier.apply(table);
     boolean supersedesInsertion = false;
     List<RowPage> keptPages = new ArrayList<>();
     try (var _ = context.metadata().leaseVersion(state);

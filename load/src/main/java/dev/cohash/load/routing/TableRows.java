@@ -3,7 +3,6 @@ package dev.cohash.load.routing;
 import com.google.common.collect.Streams;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.context.TaskWindow;

@@ -1,15 +1,15 @@
 package dev.cohash.load.spool;
 
-import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.KeyViolations;
+import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
-import dev.cohash.common.load.RowLocation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +60,10 @@ public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[]
               && rowIndex < rows.rowCount();
           rowIndex++) {
         if (nulls[rowIndex]) {
-          throw new SqlException(SqlState.NOT_NULL_VIOLATION, describeRow(rowIndex, List.of(columnIndex)) + ": null value violates not-null constraint");
+          throw new SqlException(
+              SqlState.NOT_NULL_VIOLATION,
+              describeRow(rowIndex, List.of(columnIndex))
+                  + ": null value violates not-null constraint");
         }
       }
     }
@@ -68,7 +71,8 @@ public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[]
 
   /** Returns the error for a row whose primary key is taken, for {@code reason}. */
   public SqlException createKeyConflict(int rowIndex, String reason) {
-    return KeyViolations.createKeyConflict(table, onConflict, describeRow(rowIndex, table.primaryKey()), reason);
+    return KeyViolations.createKeyConflict(
+        table, onConflict, describeRow(rowIndex, table.primaryKey()), reason);
   }
 
   public String describeRow(int rowIndex, List<Integer> columnIndexes) {

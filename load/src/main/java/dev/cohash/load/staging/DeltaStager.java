@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.StragglerDetector;
 import dev.cohash.load.spool.SpoolFile;
@@ -17,6 +18,7 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,8 +51,8 @@ public final class DeltaStager {
 
   private final LoadContext context;
   private final long stagingId;
-  private final SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas;
-  private final SpoolFile spool;
+  private final SortedMap<Integer, List<TransferItem>> deltas = new TreeMap<>();
+  private final Map<Integer, PartitionStatistics> statisticsByPartition = new HashMap<>();
   private final Map<Integer, List<Integer>> holdersByPartition = new HashMap<>();
   private final Set<DeltaTransfer> transfers = new HashSet<>();
   private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
@@ -67,14 +69,58 @@ public final class DeltaStager {
       long stagingId,
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas,
       SpoolFile spool) {
+    this(context, stagingId);
+    deltas.forEach(
+        (index, partition) ->
+            addDeltas(
+                index,
+                Lists.transform(
+                    partition.extents(), extent -> new TransferItem.Spooled(index, spool, extent)),
+                partition.statistics()));
+  }
+
+  private DeltaStager(LoadContext context, long stagingId) {
     this.context = context;
-    readState();
     this.stagingId = stagingId;
-    this.deltas = deltas;
-    this.spool = spool;
-    deltas
-        .keySet()
-        .forEach(partitionIndex -> holdersByPartition.put(partitionIndex, new ArrayList<>()));
+    readState();
+  }
+
+  /**
+   * Returns a stager that adds the missing copies of {@code deltas}, which have {@code stagingId}.
+   *
+   * @param stagedRevision as in {@link #getStagedRevision}, for their current holders
+   */
+  public static DeltaStager completeCopies(
+      LoadContext context, long stagingId, Collection<StagedDeltas> deltas, long stagedRevision) {
+    DeltaStager stager = concatenateSteps(context, stagingId, deltas);
+    deltas.forEach(
+        staged -> stager.getHolders(staged.partitionIndex()).addAll(staged.holderNodeIds()));
+    stager.stagedRevision = stagedRevision;
+    return stager;
+  }
+
+  /**
+   * Returns a stager that has nodes copy the {@code steps} of each partition, in order, to {@code
+   * stagingId}.
+   */
+  public static DeltaStager concatenateSteps(
+      LoadContext context, long stagingId, Collection<StagedDeltas> steps) {
+    DeltaStager stager = new DeltaStager(context, stagingId);
+    for (StagedDeltas step : steps) {
+      int index = step.partitionIndex();
+      stager.addDeltas(
+          index,
+          TransferItem.Staged.divideDeltas(step, stager.deltas.containsKey(index)),
+          step.statistics());
+    }
+    return stager;
+  }
+
+  private void addDeltas(
+      int partitionIndex, List<TransferItem> items, PartitionStatistics statistics) {
+    deltas.computeIfAbsent(partitionIndex, _ -> new ArrayList<>()).addAll(items);
+    statisticsByPartition.merge(partitionIndex, statistics, PartitionStatistics::merge);
+    holdersByPartition.putIfAbsent(partitionIndex, new ArrayList<>());
   }
 
   /** Returns the revision that proves the latest result of {@link #stageDeltas} at the commit. */
@@ -114,13 +160,13 @@ public final class DeltaStager {
       transfers.forEach(DeltaTransfer::abandonTransfer);
       transfers.clear();
     }
-    return deltas.entrySet().stream()
+    return deltas.keySet().stream()
         .map(
-            entry ->
+            index ->
                 new PartitionDelta(
-                    entry.getKey(),
-                    entry.getValue().statistics(),
-                    List.copyOf(getHolders(entry.getKey()))))
+                    index,
+                    requireNonNull(statisticsByPartition.get(index)),
+                    List.copyOf(getHolders(index))))
         .toList();
   }
 
@@ -236,7 +282,7 @@ public final class DeltaStager {
   }
 
   private void startTransfers(Map<Integer, List<Integer>> nodesByPartition) {
-    Map<Integer, Map<Integer, DeltaBuilder.PartitionDeltas>> deltasByNode = new HashMap<>();
+    Map<Integer, Map<Integer, List<TransferItem>>> deltasByNode = new HashMap<>();
     nodesByPartition.forEach(
         (partitionIndex, nodeIds) ->
             nodeIds.forEach(
@@ -261,7 +307,6 @@ public final class DeltaStager {
                     stagingId,
                     nodeId,
                     Maps.toMap(partitionIndexes, index -> requireNonNull(nodeDeltas.get(index))),
-                    spool,
                     relaysByGroup.get(group));
             if (group != null) {
               relaysByGroup.putIfAbsent(group, transfer);
@@ -278,11 +323,12 @@ public final class DeltaStager {
    * replicated tables. Empty if sending them to all of {@code nodeIds} is cheap.
    */
   private Map<Integer, Integer> findRelayGroups(List<Integer> nodeIds) {
-    DeltaBuilder.PartitionDeltas replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
+    List<TransferItem> replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
     Map<Integer, Integer> groups = new HashMap<>();
     if (replicated != null
+        && replicated.getFirst() instanceof TransferItem.Spooled
         && nodeIds.size() > 2
-        && nodeIds.size() * replicated.extents().stream().mapToLong(SpoolFile.Extent::length).sum()
+        && nodeIds.size() * replicated.stream().mapToLong(TransferItem::getByteCount).sum()
             >= MIN_RELAYED_BYTES) {
       for (List<Integer> cell : state.placement().cells()) {
         for (List<Integer> group : Lists.partition(cell, DeltaTransfer.RELAY_GROUP_SIZE)) {
@@ -294,12 +340,11 @@ public final class DeltaStager {
   }
 
   /** A transfer waits for each piece, so several are needed to keep a node and its link busy. */
-  private static List<List<Integer>> dividePartitions(
-      Map<Integer, DeltaBuilder.PartitionDeltas> nodeDeltas) {
+  private static List<List<Integer>> dividePartitions(Map<Integer, List<TransferItem>> nodeDeltas) {
     long byteCount =
         nodeDeltas.values().stream()
-            .flatMap(partition -> partition.extents().stream())
-            .mapToLong(SpoolFile.Extent::length)
+            .flatMap(List::stream)
+            .mapToLong(TransferItem::getByteCount)
             .sum();
     int transferCount = Math.clamp(byteCount / MIN_TRANSFER_BYTES, 1, MAX_TRANSFERS_PER_NODE);
     return Lists.partition(

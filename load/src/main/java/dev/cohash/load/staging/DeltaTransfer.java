@@ -5,7 +5,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.StragglerDetector;
-import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.load.StageDeltas;
 import java.time.Duration;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the deltas of some partitions to one node, piece by piece, on a virtual thread. */
 final class DeltaTransfer {
-  private static final int PIECE_BYTES = 2 << 20;
+  static final int PIECE_BYTES = 2 << 20;
 
   /**
    * A transfer is slow if a piece takes this long, plus its time at {@link #MIN_BYTES_PER_SECOND}.
@@ -38,8 +37,8 @@ final class DeltaTransfer {
   private final long stagingId;
 
   private final int nodeId;
-  private final Map<Integer, DeltaBuilder.PartitionDeltas> deltas;
-  private final SpoolFile spool;
+  private final Map<Integer, List<TransferItem>> deltas;
+
   private final @Nullable DeltaTransfer relay;
   private final CompletableFuture<Void> completion;
 
@@ -60,15 +59,14 @@ final class DeltaTransfer {
       LoadContext context,
       long stagingId,
       int nodeId,
-      Map<Integer, DeltaBuilder.PartitionDeltas> deltas,
-      SpoolFile spool,
+      Map<Integer, List<TransferItem>> deltas,
       @Nullable DeltaTransfer relay) {
     this.relay = relay;
     this.context = context;
     this.stagingId = stagingId;
     this.nodeId = nodeId;
     this.deltas = deltas;
-    this.spool = spool;
+
     this.completion = CompletableFuture.runAsync(this::sendDeltas, Thread::startVirtualThread);
     var _ = completion.whenComplete((_, failure) -> isTimely.complete(failure == null));
   }
@@ -110,11 +108,11 @@ final class DeltaTransfer {
   }
 
   private void sendDeltas() {
-    DeltaBuilder.PartitionDeltas replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
+    List<TransferItem> replicated = deltas.get(PartitionEntry.REPLICATED_PARTITION_INDEX);
     if (relay != null && replicated != null && relay.isTimely.join()) {
       Address address = context.metadata().getLastKnownState().getNode(relay.nodeId).getAddress();
       try {
-        sendPieces(new StageDeltas.Relay(address, replicated.extents().size()));
+        sendPieces(new StageDeltas.Relay(address, replicated.size()));
         return;
       } catch (CompletionException _) {
         // The node has discarded the transfer, and the relay may be the cause.
@@ -126,32 +124,29 @@ final class DeltaTransfer {
   private void sendPieces(StageDeltas.@Nullable Relay source) {
     transferId = ThreadLocalRandom.current().nextLong();
     pieceIndex = 0;
-    List<Map.Entry<Integer, SpoolFile.Extent>> piece = new ArrayList<>();
+    List<TransferItem> piece = new ArrayList<>();
     int pieceBytes = 0;
-    for (Map.Entry<Integer, DeltaBuilder.PartitionDeltas> partition : deltas.entrySet()) {
-      for (SpoolFile.Extent extent : partition.getValue().extents()) {
+    for (Map.Entry<Integer, List<TransferItem>> partition : deltas.entrySet()) {
+      for (TransferItem item : partition.getValue()) {
         if (source != null && partition.getKey() == PartitionEntry.REPLICATED_PARTITION_INDEX) {
           // The relay serves its whole group at once.
-          sentBytes += (long) RELAY_GROUP_SIZE * extent.length();
+          sentBytes += (long) RELAY_GROUP_SIZE * item.getByteCount();
           continue;
         }
-        if (pieceBytes > 0 && pieceBytes + extent.length() > PIECE_BYTES) {
+        if (pieceBytes > 0 && pieceBytes + item.getByteCount() > PIECE_BYTES) {
           sendPiece(piece, pieceBytes, false, null);
           piece.clear();
           pieceBytes = 0;
         }
-        piece.add(Map.entry(partition.getKey(), extent));
-        pieceBytes += extent.length();
+        piece.add(item);
+        pieceBytes += item.getByteCount();
       }
     }
     sendPiece(piece, pieceBytes, true, source);
   }
 
   private void sendPiece(
-      List<Map.Entry<Integer, SpoolFile.Extent>> piece,
-      int pieceBytes,
-      boolean last,
-      StageDeltas.@Nullable Relay source) {
+      List<TransferItem> piece, int pieceBytes, boolean last, StageDeltas.@Nullable Relay source) {
     int kibibytes = Math.min(Math.ceilDiv(pieceBytes, 1024), LoadContext.MAX_TRANSFER_KIBIBYTES);
     context.transferKibibytes().acquireUninterruptibly(kibibytes);
     CompletableFuture<?> response;
@@ -160,13 +155,23 @@ final class DeltaTransfer {
         throw new SqlException(
             SqlState.QUERY_CANCELED, "the transfer to node %d was abandoned".formatted(nodeId));
       }
-      List<StageDeltas.PartitionBytes> bytes =
-          piece.stream()
-              .map(
-                  entry ->
-                      new StageDeltas.PartitionBytes(
-                          entry.getKey(), spool.readBytes(entry.getValue())))
-              .toList();
+      List<StageDeltas.PartitionBytes> bytes = new ArrayList<>();
+      List<StageDeltas.Copy> copies = new ArrayList<>();
+      for (TransferItem item : piece) {
+        switch (item) {
+          case TransferItem.Spooled spooled ->
+              bytes.add(
+                  new StageDeltas.PartitionBytes(
+                      spooled.partitionIndex(), spooled.spool().readBytes(spooled.extent())));
+          case TransferItem.Staged staged ->
+              copies.add(
+                  new StageDeltas.Copy(
+                      staged
+                          .source()
+                          .selectRange(staged.firstDeltaIndex(), staged.deltaCount(), context),
+                      staged.startsStep()));
+        }
+      }
       sentBytes += pieceBytes;
       // The last piece also waits for the fsync of all earlier ones.
       long timeoutNanos =
@@ -179,7 +184,15 @@ final class DeltaTransfer {
       response =
           context.sendRequest(
               nodeId,
-              new StageDeltas(nodeId, stagingId, transferId, pieceIndex++, last, bytes, source));
+              new StageDeltas(
+                  nodeId,
+                  stagingId,
+                  transferId,
+                  pieceIndex++,
+                  last,
+                  bytes,
+                  source,
+                  copies.isEmpty() ? null : copies));
       sentPiece = new Piece(response, startNanos, timeoutNanos);
       // A stalled node must not keep the budget from its substitutes.
       if (!response

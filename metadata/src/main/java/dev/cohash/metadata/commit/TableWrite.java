@@ -52,6 +52,18 @@ public record TableWrite(
         isTruncation);
   }
 
+  /** Returns a write that covers this one and {@code other}, which is of the same table. */
+  public TableWrite computeUnion(TableWrite other) {
+    return new TableWrite(
+        tableId,
+        keys.computeUnion(other.keys),
+        removesRows || other.removesRows,
+        Math.min(readVersion, other.readVersion),
+        parentKeys.computeUnion(other.parentKeys),
+        keyHashes.computeUnion(other.keyHashes),
+        isTruncation || other.isTruncation);
+  }
+
   public boolean overlapsWith(TableWrite other) {
     return tableId == other.tableId && keys.overlapsWith(other.keys);
   }

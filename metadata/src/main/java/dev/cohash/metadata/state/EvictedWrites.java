@@ -30,23 +30,12 @@ final class EvictedWrites {
   void addWrites(long loadVersion, List<TableWrite> writes) {
     for (TableWrite write : writes) {
       if (write.tableId() == tableId && loadVersion > afterVersion) {
-        union = union == null ? write : computeUnion(union, write);
+        union = union == null ? write : union.computeUnion(write);
       }
     }
   }
 
   Stream<TableWrite> streamWrites() {
     return Stream.ofNullable(union);
-  }
-
-  private static TableWrite computeUnion(TableWrite first, TableWrite second) {
-    return new TableWrite(
-        first.tableId(),
-        first.keys().computeUnion(second.keys()),
-        first.removesRows() || second.removesRows(),
-        TableWrite.NO_READ_VERSION,
-        first.parentKeys().computeUnion(second.parentKeys()),
-        first.keyHashes().computeUnion(second.keyHashes()),
-        first.isTruncation() || second.isTruncation());
   }
 }

@@ -1,34 +1,40 @@
 package dev.cohash.node.load;
 
-import java.util.Arrays;
-import dev.cohash.common.vector.Batch;
-import dev.cohash.storage.table.ColumnReader;
-import dev.cohash.common.load.ConflictAction;
-import dev.cohash.common.type.DataType;
-import dev.cohash.storage.delta.DeltaSet;
-import dev.cohash.storage.file.IntArray;
-import java.util.stream.IntStream;
-import dev.cohash.storage.key.KeyJoin;
-import dev.cohash.common.load.KeyRanges;
-import dev.cohash.storage.key.KeySet;
-import dev.cohash.common.load.KeyViolations;
-import java.util.List;
-import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.storage.table.RowChunks;
-import dev.cohash.common.load.RowLocation;
-import dev.cohash.storage.delta.RowRemoval;
-import dev.cohash.storage.file.Scratch;
-import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.storage.segment.TableLayout;
-import dev.cohash.storage.table.TableSnapshot;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.load.KeyViolations;
+import dev.cohash.common.load.RowLocation;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.rpc.load.WriteTask;
+import dev.cohash.storage.delta.DeltaSet;
+import dev.cohash.storage.delta.RowRemoval;
+import dev.cohash.storage.file.IntArray;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.key.KeyJoin;
+import dev.cohash.storage.key.KeySet;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.RowChunks;
+import dev.cohash.storage.table.TableSnapshot;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
-/** Runs a {@link WriteTask.CheckDeltas} on the deltas {@code step} of the partition {@code base}. */
+/**
+ * Runs a {@link WriteTask.CheckDeltas} on the deltas {@code step} of the partition {@code base}.
+ */
 record DeltaCheck(
-    WriteTask.CheckDeltas task, PartitionSnapshot replicated, PartitionSnapshot base, DeltaSet step, Scratch scratch) {
+    WriteTask.CheckDeltas task,
+    PartitionSnapshot replicated,
+    PartitionSnapshot base,
+    DeltaSet step,
+    Scratch scratch) {
   /** Fails on a violation, and otherwise returns the negated statistics of the removed rows. */
   PartitionStatistics checkDeltas() {
     TableSnapshot newRows = selectRows(SegmentKind.INSERTED, SegmentKind.UPSERTED);
@@ -50,10 +56,13 @@ record DeltaCheck(
     }
     TableLayout layout = rows.readLayout();
     RowChunks.scanLiveRows(
-        rows, layout.types(), layout.primaryKey(),
+        rows,
+        layout.types(),
+        layout.primaryKey(),
         (keys, _) -> {
           long[] values = KeyRanges.getRangeValues(keys);
-          if (task.conflictingKeys().stream().anyMatch(ranges -> Arrays.stream(values).anyMatch(ranges::containsValue))) {
+          if (task.conflictingKeys().stream()
+              .anyMatch(ranges -> Arrays.stream(values).anyMatch(ranges::containsValue))) {
             throw KeyViolations.createConcurrentWriteError(task.table());
           }
         });
@@ -65,8 +74,10 @@ record DeltaCheck(
     if (ordinal >= 0) {
       boolean isUpsert = selectRows(SegmentKind.UPSERTED).getOrdinalCount() > 0;
       throw KeyViolations.createKeyConflict(
-          task.table(), isUpsert ? ConflictAction.REPLACE : ConflictAction.ERROR,
-          describeRow(rows, ordinal, key), "it occurs earlier in this batch");
+          task.table(),
+          isUpsert ? ConflictAction.REPLACE : ConflictAction.ERROR,
+          describeRow(rows, ordinal, key),
+          "it occurs earlier in this batch");
     }
   }
 
@@ -74,14 +85,16 @@ record DeltaCheck(
     List<Integer> key = task.table().primaryKey();
     int ordinal = findRow(rows, key, base.getTable(task.table().id()), (_, match) -> match >= 0);
     if (ordinal >= 0) {
-      throw KeyViolations.createKeyConflict(task.table(), ConflictAction.ERROR, describeRow(rows, ordinal, key), "it already exists");
+      throw KeyViolations.createKeyConflict(
+          task.table(), ConflictAction.ERROR, describeRow(rows, ordinal, key), "it already exists");
     }
   }
 
   private void checkReferences(TableSnapshot rows, WriteTask.Reference reference) {
     Table referenced = reference.referencedTable();
     List<Integer> key = reference.key().columnIndexes();
-    TableSnapshot target = (referenced.isReplicated() ? replicated : base).getTable(referenced.id());
+    TableSnapshot target =
+        (referenced.isReplicated() ? replicated : base).getTable(referenced.id());
     int ordinal = findRow(rows, key, target, (_, match) -> match == KeySet.ABSENT);
     if (ordinal >= 0) {
       throw KeyViolations.createMissingReference(referenced, describeRow(rows, ordinal, key));
@@ -93,14 +106,18 @@ record DeltaCheck(
     boolean isViolation(int ordinal, int match);
   }
 
-  /** Joins {@code rows} to the primary key of {@code target}; returns the first violation, or -1. */
-  private int findRow(TableSnapshot rows, List<Integer> key, TableSnapshot target, MatchPredicate predicate) {
+  /**
+   * Joins {@code rows} to the primary key of {@code target}; returns the first violation, or -1.
+   */
+  private int findRow(
+      TableSnapshot rows, List<Integer> key, TableSnapshot target, MatchPredicate predicate) {
     if (rows.getOrdinalCount() == 0) {
       return -1;
     }
     try (Scratch joinScratch = scratch.openNested()) {
       IntArray matches =
-          KeyJoin.findOrdinals(rows, key, List.of(new KeyJoin.Target(target, ordinal -> ordinal)), joinScratch);
+          KeyJoin.findOrdinals(
+              rows, key, List.of(new KeyJoin.Target(target, ordinal -> ordinal)), joinScratch);
       return IntStream.range(0, matches.getLength())
           .filter(ordinal -> predicate.isViolation(ordinal, matches.getValue(ordinal)))
           .findFirst()
@@ -116,8 +133,10 @@ record DeltaCheck(
     List<DataType> types = task.table().getColumnTypes();
     List<Vector> columns =
         IntStream.range(0, types.size())
-            .mapToObj(index -> new ColumnReader(index, types.get(index)).readRange(rows, ordinal, 1))
+            .mapToObj(
+                index -> new ColumnReader(index, types.get(index)).readRange(rows, ordinal, 1))
             .toList();
-    return RowLocation.describeRow(task.table(), RowLocation.NO_LINE, columnIndexes, new Batch(types, columns, 1), 0);
+    return RowLocation.describeRow(
+        task.table(), RowLocation.NO_LINE, columnIndexes, new Batch(types, columns, 1), 0);
   }
 }

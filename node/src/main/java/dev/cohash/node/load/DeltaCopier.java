@@ -1,19 +1,20 @@
 package dev.cohash.node.load;
 
-import dev.cohash.rpc.Address;
-import java.util.ArrayDeque;
-import dev.cohash.rpc.load.DeltaRange;
-import java.time.Duration;
-import dev.cohash.rpc.Futures;
 import com.google.common.collect.Iterables;
-import java.util.List;
-import java.util.Queue;
-import dev.cohash.rpc.replication.ReadDeltas;
-import dev.cohash.storage.ReplicaStore;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.storage.staging.StagingWriter;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.DeltaRange;
+import dev.cohash.rpc.replication.ReadDeltas;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.staging.StagingWriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Collectors;
 
 /** Reads staged deltas from this node if it has them, and otherwise from their sources. */
 record DeltaCopier(ReplicaStore store, Transport transport) {
@@ -36,25 +37,32 @@ record DeltaCopier(ReplicaStore store, Transport transport) {
     }
   }
 
-  /** Stages those of {@code ranges}, all deltas of partitions of one staging id, that this node lacks. */
+  /**
+   * Stages those of {@code ranges}, which each have all deltas of a partition, that this node
+   * lacks.
+   */
   void fetchMissingDeltas(List<DeltaRange> ranges) {
-    List<DeltaRange> missing =
-        ranges.stream().filter(range -> store.getDeltaCount(range.stagingId(), range.partitionIndex()) == 0).toList();
-    if (!missing.isEmpty()) {
-      try (StagingWriter writer = store.beginStaging(missing.getFirst().stagingId())) {
-        missing.forEach(range -> copyDeltas(range, writer));
-        writer.finishStaging();
-      }
-    }
+    ranges.stream()
+        .filter(range -> store.getDeltaCount(range.stagingId(), range.partitionIndex()) == 0)
+        .collect(Collectors.groupingBy(DeltaRange::stagingId))
+        .forEach(
+            (stagingId, missing) -> {
+              try (StagingWriter writer = store.beginStaging(stagingId)) {
+                missing.forEach(range -> copyDeltas(range, writer));
+                writer.finishStaging();
+              }
+            });
   }
 
   /** Returns at least one delta, and removes the {@code sources} that fail. */
   private List<byte[]> fetchPage(DeltaRange range, int deltaIndex, Queue<Address> sources) {
-    ReadDeltas request = new ReadDeltas(range.stagingId(), List.of(range.partitionIndex()), deltaIndex);
+    ReadDeltas request =
+        new ReadDeltas(range.stagingId(), List.of(range.partitionIndex()), deltaIndex);
     String failure = "no node has them";
     for (; !sources.isEmpty(); sources.remove()) {
       try {
-        ReadDeltas.Page page = Futures.awaitResult(transport.sendRequest(sources.element(), request, PAGE_TIMEOUT));
+        ReadDeltas.Page page =
+            Futures.awaitResult(transport.sendRequest(sources.element(), request, PAGE_TIMEOUT));
         if (!page.deltas().isEmpty()) {
           return page.deltas().stream().map(ReadDeltas.Delta::bytes).toList();
         }

@@ -1,23 +1,23 @@
 package dev.cohash.node.load;
 
-import java.util.BitSet;
-import dev.cohash.rpc.load.FindRows;
-import dev.cohash.storage.key.RowIndex;
-import dev.cohash.storage.file.Scratch;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.FindKeys;
+import dev.cohash.rpc.load.FindRows;
 import dev.cohash.rpc.load.MeasureRemovals;
 import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.load.ScanRows;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyLookup;
+import dev.cohash.storage.key.RowIndex;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.ParentReader;
 import dev.cohash.storage.table.TableSnapshot;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,11 +69,13 @@ public final class KeyLookupService {
     try (Scratch scratch = store.openScratch()) {
       RowIndex index = RowIndex.indexRows(request.rows(), request.columnIndexes(), scratch);
       for (PartitionContent partition : request.partitions()) {
-        store.findSnapshot(partition.partitionIndex(), partition.contentId())
+        store
+            .findSnapshot(partition.partitionIndex(), partition.contentId())
             .ifPresent(
                 snapshot -> {
                   BitSet matches = new BitSet();
-                  index.findMatches(snapshot.getTable(request.tableId()), (rowIndex, _) -> matches.set(rowIndex));
+                  index.findMatches(
+                      snapshot.getTable(request.tableId()), (rowIndex, _) -> matches.set(rowIndex));
                   rowIndexes.put(partition.partitionIndex(), matches.stream().toArray());
                 });
       }

@@ -1,24 +1,25 @@
 package dev.cohash.node.load;
 
-import dev.cohash.rpc.Acknowledgement;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.cohash.storage.ReplicaStore;
-import java.util.Set;
-import dev.cohash.rpc.load.StageDeltas;
-import dev.cohash.storage.staging.StagingWriter;
-import dev.cohash.rpc.Transport;
-import java.util.TreeMap;
-import dev.cohash.rpc.load.WriteTask;
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.rpc.Acknowledgement;
+import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.StageDeltas;
+import dev.cohash.rpc.load.WriteTask;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.staging.StagingWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Stages the deltas of one job on this node, and streams them to the other replicas meanwhile. A peer
- * that fails or is slow is left out, and the coordinator arranges its copy later. Thread-safe.
+ * Stages the deltas of one job on this node, and streams them to the other replicas meanwhile. A
+ * peer that fails or is slow is left out, and the coordinator arranges its copy later. Thread-safe.
  */
 final class ReplicatedDeltaWriter implements AutoCloseable {
   private static final int PIECE_BYTES = 2 << 20;
@@ -41,12 +42,17 @@ final class ReplicatedDeltaWriter implements AutoCloseable {
   private long byteCount;
   private long sentByteCount;
 
-  ReplicatedDeltaWriter(ReplicaStore store, Transport transport, WriteTask.WriteRows task, long transferId) {
+  ReplicatedDeltaWriter(
+      ReplicaStore store, Transport transport, WriteTask.WriteRows task, long transferId) {
     this.store = store;
     this.transport = transport;
     this.task = task;
     this.transferId = transferId;
-    task.peers().keySet().forEach(nodeId -> responses.put(nodeId, CompletableFuture.completedFuture(new Acknowledgement())));
+    task.peers()
+        .keySet()
+        .forEach(
+            nodeId ->
+                responses.put(nodeId, CompletableFuture.completedFuture(new Acknowledgement())));
   }
 
   synchronized void appendDelta(int partitionIndex, byte[] delta) {
@@ -85,7 +91,8 @@ final class ReplicatedDeltaWriter implements AutoCloseable {
         (nodeId, _) ->
             transport.sendRequest(
                 requireNonNull(task.peers().get(nodeId)),
-                new StageDeltas(nodeId, task.stagingId(), transferId, pieceIndex, isLast, deltas, null, null),
+                new StageDeltas(
+                    nodeId, task.stagingId(), transferId, pieceIndex, isLast, deltas, null, null),
                 timeout));
     pieceIndex++;
     piece.clear();
@@ -93,6 +100,8 @@ final class ReplicatedDeltaWriter implements AutoCloseable {
   }
 
   private void awaitResponses() {
-    responses.values().removeIf(response -> response.handle((_, failure) -> failure != null).join());
+    responses
+        .values()
+        .removeIf(response -> response.handle((_, failure) -> failure != null).join());
   }
 }

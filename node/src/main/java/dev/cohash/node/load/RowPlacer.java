@@ -1,25 +1,25 @@
 package dev.cohash.node.load;
 
-import java.util.Arrays;
-import dev.cohash.common.vector.Batch;
-import java.util.BitSet;
-import dev.cohash.storage.table.ColumnReader;
+import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import dev.cohash.storage.key.KeyLookup;
-import java.util.List;
-import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.PartitionHash;
-import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.common.load.RowChange;
-import dev.cohash.storage.table.RowChunks;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.RowChange;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.rpc.load.WriteTask;
+import dev.cohash.storage.key.KeyLookup;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.table.ColumnReader;
+import dev.cohash.storage.table.RowChunks;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Decides which rows of a write the partition that computed them can store, and check, by itself.
@@ -31,7 +31,10 @@ final class RowPlacer {
   private final Table table;
   private final PartitionSnapshot partition;
 
-  /** The columns of the table that hold a root key which may be split; none below the children of the root. */
+  /**
+   * The columns of the table that hold a root key which may be split; none below the children of
+   * the root.
+   */
   private final List<Integer> rootKey;
 
   private final long[] splitHashes;
@@ -46,7 +49,8 @@ final class RowPlacer {
       splitHashes = new long[0];
     } else {
       rootKey = table.findParentKey().map(ForeignKey::columnIndexes).orElse(table.primaryKey());
-      splitHashes = PartitionHash.hashKeys(splitRows.selectColumns(target.lineage().getLast().primaryKey()));
+      splitHashes =
+          PartitionHash.hashKeys(splitRows.selectColumns(target.lineage().getLast().primaryKey()));
       Arrays.sort(splitHashes);
     }
   }
@@ -64,7 +68,9 @@ final class RowPlacer {
       return all;
     }
     Function<List<Integer>, Batch> columns =
-        indexes -> rows.selectColumns(isDeletion ? Lists.transform(indexes, table.primaryKey()::indexOf) : indexes);
+        indexes ->
+            rows.selectColumns(
+                isDeletion ? Lists.transform(indexes, table.primaryKey()::indexOf) : indexes);
     BitSet local =
         kind == RowChange.Kind.INSERT || table.hasColocatedKey()
             ? selectByDistribution(columns)
@@ -80,7 +86,8 @@ final class RowPlacer {
     switch (table.distribution()) {
       case Distribution.Replicated _ -> {}
       case Distribution.Hashed(List<Integer> columnIndexes) -> {
-        int[] partitions = PartitionHash.computePartitions(columns.apply(columnIndexes), target.partitionCount());
+        int[] partitions =
+            PartitionHash.computePartitions(columns.apply(columnIndexes), target.partitionCount());
         local.set(0, partitions.length);
         for (int rowIndex = 0; rowIndex < partitions.length; rowIndex++) {
           if (partitions[rowIndex] != partition.getPartitionIndex()) {
@@ -89,7 +96,9 @@ final class RowPlacer {
         }
       }
       case Distribution.Colocated(ForeignKey parentKey) ->
-          Arrays.stream(findRows(target.lineage().get(1), columns.apply(parentKey.columnIndexes())).keyRowIndexes())
+          Arrays.stream(
+                  findRows(target.lineage().get(1), columns.apply(parentKey.columnIndexes()))
+                      .keyRowIndexes())
               .forEach(local::set);
     }
     if (!rootKey.isEmpty()) {
@@ -103,7 +112,10 @@ final class RowPlacer {
     return local;
   }
 
-  /** Selects the rows whose primary key is stored here, with the same parent unless they are deleted. */
+  /**
+   * Selects the rows whose primary key is stored here, with the same parent unless they are
+   * deleted.
+   */
   private BitSet selectStoredRows(Function<List<Integer>, Batch> columns, boolean isDeletion) {
     KeyLookup.Matches matches = findRows(table, columns.apply(table.primaryKey()));
     BitSet local = new BitSet();
@@ -115,7 +127,9 @@ final class RowPlacer {
     Batch newKeys = columns.apply(parentKey);
     RowChunks.gatherChunks(
         partition.getTable(table.id()),
-        parentKey.stream().map(index -> new ColumnReader(index, table.columns().get(index).type())).toList(),
+        parentKey.stream()
+            .map(index -> new ColumnReader(index, table.columns().get(index).type()))
+            .toList(),
         matches.ordinals(),
         matches.ordinals().length,
         (vectors, start, rowCount) -> {
@@ -129,7 +143,8 @@ final class RowPlacer {
   }
 
   private KeyLookup.Matches findRows(Table searched, Batch keys) {
-    return new KeyLookup(keys).findRows(partition.getTable(searched.id()), searched.primaryKey(), Integer.MAX_VALUE);
+    return new KeyLookup(keys)
+        .findRows(partition.getTable(searched.id()), searched.primaryKey(), Integer.MAX_VALUE);
   }
 
   /** Clears the rows that violate NOT NULL, or have a value that may be too long. */
@@ -143,7 +158,10 @@ final class RowPlacer {
           && dictionary.getBytes().length > target.maxTextBytes()) {
         IntStream.range(0, rows.rowCount())
             .filter(index -> !column.isNull(index))
-            .filter(index -> dictionary.getEnd(codes[index]) - dictionary.getStart(codes[index]) > target.maxTextBytes())
+            .filter(
+                index ->
+                    dictionary.getEnd(codes[index]) - dictionary.getStart(codes[index])
+                        > target.maxTextBytes())
             .forEach(local::clear);
       }
     }

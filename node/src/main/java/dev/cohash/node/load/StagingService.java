@@ -1,6 +1,5 @@
 package dev.cohash.node.load;
 
-import dev.cohash.storage.delta.DeltaEncoder;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -15,6 +14,7 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.StageDeltas;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.staging.StagingWriter;
 import java.time.Duration;
 import java.util.List;
@@ -184,7 +184,8 @@ public final class StagingService {
       closed =
           true; // Until the piece is whole, so that a duplicate cannot continue a failed write.
       piece.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
-      for (StageDeltas.Copy copy : Objects.requireNonNullElse(piece.copies(), List.<StageDeltas.Copy>of())) {
+      for (StageDeltas.Copy copy :
+          Objects.requireNonNullElse(piece.copies(), List.<StageDeltas.Copy>of())) {
         if (copy.startsStep()) {
           writer.appendDelta(copy.deltas().partitionIndex(), DeltaEncoder.encodeStepBoundary());
         }

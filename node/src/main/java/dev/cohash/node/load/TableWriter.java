@@ -1,39 +1,39 @@
 package dev.cohash.node.load;
 
-import dev.cohash.common.vector.Batch;
-import java.util.BitSet;
+import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.type.DataType;
-import dev.cohash.storage.delta.Delta;
-import dev.cohash.storage.delta.DeltaEncoder;
-import dev.cohash.engine.Engine;
-import dev.cohash.engine.ExecutionContext;
-import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
-import java.util.List;
-import java.util.Map;
+import dev.cohash.common.load.RowChange;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
-import dev.cohash.engine.OptimizedFragment;
-import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.engine.PreparedFragment;
 import dev.cohash.common.memory.QueryComputation;
-import dev.cohash.engine.column.RowAppender;
-import dev.cohash.common.load.RowChange;
-import dev.cohash.rpc.load.RunWriteJob;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import dev.cohash.common.catalog.Table;
-import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.engine.Engine;
+import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.OptimizedFragment;
+import dev.cohash.engine.PreparedFragment;
+import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.column.RowAppender;
+import dev.cohash.engine.operator.UnitSource;
+import dev.cohash.rpc.load.RunWriteJob;
 import dev.cohash.rpc.load.WriteTask;
+import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Runs a {@link WriteTask.WriteRows}. Each worker turns one page of a fragment's rows at a time into
- * deltas, so memory does not grow with the rows. Thread-safe.
+ * Runs a {@link WriteTask.WriteRows}. Each worker turns one page of a fragment's rows at a time
+ * into deltas, so memory does not grow with the rows. Thread-safe.
  */
 final class TableWriter implements AutoCloseable {
   /** A page ends once its arrays, which grow by doubling, have this many bytes. */
@@ -51,26 +51,38 @@ final class TableWriter implements AutoCloseable {
   private KeyRanges parentKeys = KeyRanges.EMPTY;
 
   /** Takes ownership of {@code deltas}. */
-  TableWriter(WriteJob job, WriteTask.WriteRows task, PartitionSnapshot replicated, ReplicatedDeltaWriter deltas) {
+  TableWriter(
+      WriteJob job,
+      WriteTask.WriteRows task,
+      PartitionSnapshot replicated,
+      ReplicatedDeltaWriter deltas) {
     this.job = job;
     this.deltas = deltas;
     target = task.target();
     fragment =
         Suppliers.memoize(
-            () -> Engine.prepareFragment(
-                OptimizedFragment.fromBytes(task.fragment()), replicated, ExecutionContext.createSerial(job::hasFailed, memory)));
+            () ->
+                Engine.prepareFragment(
+                    OptimizedFragment.fromBytes(task.fragment()),
+                    replicated,
+                    ExecutionContext.createSerial(job::hasFailed, memory)));
   }
 
   RunWriteJob.Receipt writePartition(PartitionSnapshot partition) {
     try (MemoryAccount workerMemory = memory.openChild()) {
-      workerMemory.reserveBytes(Math.min(WORKER_BYTES, memory.getPool().getCapacityBytes() / 4), job::checkNotFailed);
-      return QueryComputation.runComputation(memory, () -> new PartitionWriter(partition, workerMemory).writeRows());
+      workerMemory.reserveBytes(
+          Math.min(WORKER_BYTES, memory.getPool().getCapacityBytes() / 4), job::checkNotFailed);
+      return QueryComputation.runComputation(
+          memory, () -> new PartitionWriter(partition, workerMemory).writeRows());
     }
   }
 
-  /** Makes the deltas of {@code receipts} durable on this node, {@code nodeId}, and on its peers. */
+  /**
+   * Makes the deltas of {@code receipts} durable on this node, {@code nodeId}, and on its peers.
+   */
   synchronized RunWriteJob.Result finishJob(int nodeId, List<RunWriteJob.Receipt> receipts) {
-    List<Integer> holderNodeIds = Stream.concat(Stream.of(nodeId), deltas.finishStaging().stream()).toList();
+    List<Integer> holderNodeIds =
+        Stream.concat(Stream.of(nodeId), deltas.finishStaging().stream()).toList();
     return new RunWriteJob.Result(receipts, holderNodeIds, keys, parentKeys);
   }
 
@@ -91,7 +103,8 @@ final class TableWriter implements AutoCloseable {
     private final MemoryAccount workerMemory;
     private final RowPlacer placer;
     private final DeltaEncoder encoder;
-    private final List<DataType> types = fragment.get().getOutputs().stream().map(Variable::type).toList();
+    private final List<DataType> types =
+        fragment.get().getOutputs().stream().map(Variable::type).toList();
     private RunWriteJob.Receipt receipt;
     private MemoryAccount pageMemory;
     private RowAppender page;
@@ -105,20 +118,23 @@ final class TableWriter implements AutoCloseable {
           new DeltaEncoder(
               new Catalog(target.partitionCount(), target.lineage().reversed(), List.of()),
               splitRows == null ? Map.of() : Map.of(target.lineage().getLast().id(), splitRows));
-      receipt = RunWriteJob.Receipt.createEmpty(partition.getPartitionIndex(), PartitionStatistics.EMPTY);
+      receipt =
+          RunWriteJob.Receipt.createEmpty(partition.getPartitionIndex(), PartitionStatistics.EMPTY);
       beginPage();
     }
 
     RunWriteJob.Receipt writeRows() {
-      fragment.get().streamRows(
-          UnitSource.readWholePartitions(List.of(partition)),
-          (columns, rowCount) -> {
-            page.appendRows(columns, rowCount);
-            if (pageMemory.getReservedBytes() >= PAGE_BYTES) {
-              finishPage();
-              beginPage();
-            }
-          });
+      fragment
+          .get()
+          .streamRows(
+              UnitSource.readWholePartitions(List.of(partition)),
+              (columns, rowCount) -> {
+                page.appendRows(columns, rowCount);
+                if (pageMemory.getReservedBytes() >= PAGE_BYTES) {
+                  finishPage();
+                  beginPage();
+                }
+              });
       finishPage();
       return receipt;
     }
@@ -156,7 +172,10 @@ final class TableWriter implements AutoCloseable {
       Delta delta =
           isDeletion
               ? encoder.encodeDelta(Map.of(), Set.of(), rowsByTableId)
-              : encoder.encodeDelta(rowsByTableId, kind == RowChange.Kind.UPSERT ? Set.of(table.id()) : Set.of(), Map.of());
+              : encoder.encodeDelta(
+                  rowsByTableId,
+                  kind == RowChange.Kind.UPSERT ? Set.of(table.id()) : Set.of(),
+                  Map.of());
       deltas.appendDelta(receipt.partitionIndex(), delta.bytes());
       receipt =
           new RunWriteJob.Receipt(
@@ -169,14 +188,17 @@ final class TableWriter implements AutoCloseable {
           table.primaryKey().isEmpty()
               ? KeyRanges.EMPTY
               : KeyRanges.coverKeys(isDeletion ? rows : rows.selectColumns(table.primaryKey())),
-          table.findParentKey()
+          table
+              .findParentKey()
               .filter(key -> !isDeletion && table.cascadesDeletes(key))
               .map(key -> KeyRanges.coverKeys(rows.selectColumns(key.columnIndexes())))
               .orElse(KeyRanges.EMPTY));
     }
 
     private static Batch selectRows(Batch rows, BitSet selection) {
-      return selection.cardinality() == rows.rowCount() ? rows : rows.selectRows(selection.stream().toArray());
+      return selection.cardinality() == rows.rowCount()
+          ? rows
+          : rows.selectRows(selection.stream().toArray());
     }
   }
 }

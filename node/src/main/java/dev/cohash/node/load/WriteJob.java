@@ -1,14 +1,15 @@
 package dev.cohash.node.load;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.cohash.rpc.load.RunWriteJob;
+import com.google.common.util.concurrent.Monitor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.rpc.load.RunWriteJob;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one {@link RunWriteJob}, shared by its workers and the requests that poll it. */
 final class WriteJob {
@@ -24,8 +25,11 @@ final class WriteJob {
   private long sentPageCount;
   private RunWriteJob.@Nullable Result result;
   private volatile @Nullable SqlException failure;
-  private final Monitor.Guard hasRoom = monitor.newGuard(() -> bufferedByteCount < MAX_BUFFERED_BYTES || failure != null);
-  private final Monitor.Guard hasProgress = monitor.newGuard(() -> !pages.isEmpty() || result != null || failure != null);
+  private final Monitor.Guard hasRoom =
+      monitor.newGuard(() -> bufferedByteCount < MAX_BUFFERED_BYTES || failure != null);
+  private final Monitor.Guard hasProgress =
+      monitor.newGuard(
+          () -> bufferedByteCount >= MAX_BUFFERED_BYTES || result != null || failure != null);
 
   void addRows(long addedCount) {
     rowCount.add(addedCount);
@@ -44,16 +48,23 @@ final class WriteJob {
   }
 
   /** Waits briefly for pages or the end. Fails the job if an earlier response was lost. */
-  RunWriteJob.Progress awaitProgress(long receivedPageCount) {
+  RunWriteJob.Progress awaitProgress(long receivedPageCount, boolean acceptsPages) {
     monitor.enter();
     try {
       var _ = monitor.waitForUninterruptibly(hasProgress, WAIT_INTERVAL);
       if (receivedPageCount != sentPageCount) {
-        failJob(new SqlException(SqlState.CONNECTION_FAILURE,
-            "the coordinator received %d of %d pages".formatted(receivedPageCount, sentPageCount)));
+        failJob(
+            new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "the coordinator received %d of %d pages"
+                    .formatted(receivedPageCount, sentPageCount)));
       }
       checkNotFailed();
-      RunWriteJob.Progress progress = new RunWriteJob.Progress(rowCount.sum(), List.copyOf(pages), result);
+      if (!acceptsPages && !pages.isEmpty()) {
+        return new RunWriteJob.Progress(rowCount.sum(), List.of(), true, null);
+      }
+      RunWriteJob.Progress progress =
+          new RunWriteJob.Progress(rowCount.sum(), List.copyOf(pages), false, result);
       sentPageCount += pages.size();
       pages.clear();
       bufferedByteCount = 0;

@@ -1,39 +1,40 @@
 package dev.cohash.node.load;
 
-import dev.cohash.rpc.Acknowledgement;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import dev.cohash.rpc.load.CancelWriteJob;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import dev.cohash.rpc.load.DeltaRange;
-import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
-import dev.cohash.common.load.KeyRanges;
-import java.util.List;
-import com.google.common.collect.Lists;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongFunction;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.storage.partition.PartitionSnapshot;
-import dev.cohash.common.manifest.PartitionStatistics;
 import com.google.common.cache.RemovalNotification;
-import dev.cohash.storage.ReplicaStore;
-import dev.cohash.rpc.load.RunWriteJob;
-import java.util.concurrent.Semaphore;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.CancelWriteJob;
+import dev.cohash.rpc.load.DeltaRange;
+import dev.cohash.rpc.load.RunWriteJob;
 import dev.cohash.rpc.load.WriteTask;
-import static java.util.Objects.requireNonNull;
+import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Runs the jobs of large writes, on at most half of the node's cores. */
 public final class WriteJobService implements AutoCloseable {
@@ -48,21 +49,29 @@ public final class WriteJobService implements AutoCloseable {
   private final StagingService staging;
   private final LongFunction<CompletableFuture<?>> versionWaiter;
   private final int workerCount =
-      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER, 1, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER,
+          1,
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
   private final ExecutorService workers =
-      Executors.newFixedThreadPool(workerCount, Thread.ofPlatform().name("writer-", 0).daemon().factory());
+      Executors.newFixedThreadPool(
+          workerCount, Thread.ofPlatform().name("writer-", 0).daemon().factory());
   private final Cache<Long, WriteJob> jobs =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .expireAfterAccess(IDLE_TIMEOUT)
           .removalListener(
               (RemovalNotification<Long, WriteJob> removal) ->
-                  requireNonNull(removal.getValue()).failJob(createUnknownJobError(requireNonNull(removal.getKey()))))
+                  requireNonNull(removal.getValue())
+                      .failJob(createUnknownJobError(requireNonNull(removal.getKey()))))
           .build();
 
   /** {@code versionWaiter} completes when the node has applied a load version, or cannot soon. */
   public WriteJobService(
-      int nodeId, Transport transport, ReplicaStore store, StagingService staging,
+      int nodeId,
+      Transport transport,
+      ReplicaStore store,
+      StagingService staging,
       LongFunction<CompletableFuture<?>> versionWaiter) {
     this.nodeId = nodeId;
     this.transport = transport;
@@ -91,7 +100,7 @@ public final class WriteJobService implements AutoCloseable {
     if (job == null) {
       throw createUnknownJobError(request.jobId());
     }
-    return job.awaitProgress(request.receivedPageCount());
+    return job.awaitProgress(request.receivedPageCount(), request.acceptsPages());
   }
 
   private Acknowledgement cancelJob(CancelWriteJob request) {
@@ -103,7 +112,8 @@ public final class WriteJobService implements AutoCloseable {
   private WriteJob startJob(long jobId, RunWriteJob.Definition definition) {
     WriteJob job = new WriteJob();
     var _ =
-        CompletableFuture.supplyAsync(() -> runJob(jobId, job, definition), Thread::startVirtualThread)
+        CompletableFuture.supplyAsync(
+                () -> runJob(jobId, job, definition), Thread::startVirtualThread)
             .thenAccept(job::completeJob)
             .whenComplete((_, failure) -> recordFailure(job, failure));
     return job;
@@ -112,34 +122,47 @@ public final class WriteJobService implements AutoCloseable {
   private RunWriteJob.Result runJob(long jobId, WriteJob job, RunWriteJob.Definition definition) {
     versionWaiter.apply(definition.loadVersion()).join();
     PartitionSnapshot replicated =
-        store.findSnapshot(PartitionEntry.REPLICATED_PARTITION_INDEX, Objects.requireNonNullElse(definition.replicatedContentId(), 0L))
+        store
+            .findSnapshot(
+                PartitionEntry.REPLICATED_PARTITION_INDEX,
+                Objects.requireNonNullElse(definition.replicatedContentId(), 0L))
             .orElse(null);
     if (replicated == null) {
       return createResult(List.of());
     }
     List<PartitionSnapshot> partitions =
         definition.partitions().stream()
-            .flatMap(partition -> store.findSnapshot(partition.partitionIndex(), partition.contentId()).stream())
+            .flatMap(
+                partition ->
+                    store.findSnapshot(partition.partitionIndex(), partition.contentId()).stream())
             .toList();
     return switch (definition.task()) {
       case WriteTask.WriteRows task -> {
         try (TableWriter writer =
-            new TableWriter(job, task, replicated, new ReplicatedDeltaWriter(store, transport, task, jobId))) {
+            new TableWriter(
+                job, task, replicated, new ReplicatedDeltaWriter(store, transport, task, jobId))) {
           List<PartitionSnapshot> readable =
-              partitions.stream().filter(partition -> !isDisputed(partition) && !isDisputed(replicated)).toList();
+              partitions.stream()
+                  .filter(partition -> !isDisputed(partition) && !isDisputed(replicated))
+                  .toList();
           yield writer.finishJob(nodeId, runWorkers(job, readable, writer::writePartition));
         }
       }
       case WriteTask.CheckDeltas task ->
           inspectDeltas(
-              job, task.deltas(), partitions,
+              job,
+              task.deltas(),
+              partitions,
               (stagingId, contentIds) ->
-                  store.inspectStep(stagingId, contentIds,
+                  store.inspectStep(
+                      stagingId,
+                      contentIds,
                       (base, step, scratch) -> {
                         job.checkNotFailed();
                         return new DeltaCheck(task, replicated, base, step, scratch).checkDeltas();
                       }));
-      case WriteTask.ApplyPrivately task -> inspectDeltas(job, task.deltas(), partitions, this::applyPrivately);
+      case WriteTask.ApplyPrivately task ->
+          inspectDeltas(job, task.deltas(), partitions, this::applyPrivately);
     };
   }
 
@@ -147,28 +170,51 @@ public final class WriteJobService implements AutoCloseable {
     return store.getDisputedPartitions().containsPartition(partition.getPartitionIndex());
   }
 
-  private Map<Integer, PartitionStatistics> applyPrivately(long stagingId, Map<Integer, Long> contentIds) {
+  private Map<Integer, PartitionStatistics> applyPrivately(
+      long stagingId, Map<Integer, Long> contentIds) {
     store.createPrivateVersions(stagingId, contentIds);
     return Maps.transformValues(
         Maps.filterEntries(
             contentIds,
-            entry -> store.findSnapshot(entry.getKey(), PartitionEntry.computePrivateContentId(entry.getValue(), stagingId)).isPresent()),
+            entry ->
+                store
+                    .findSnapshot(
+                        entry.getKey(),
+                        PartitionEntry.computePrivateContentId(entry.getValue(), stagingId))
+                    .isPresent()),
         _ -> PartitionStatistics.EMPTY);
   }
 
-  /** Fetches missing {@code deltas}, and passes their staging id and some content ids to {@code inspector}. */
+  /**
+   * Fetches missing {@code deltas}, and passes their staging id and some content ids to {@code
+   * inspector}.
+   */
   private RunWriteJob.Result inspectDeltas(
-      WriteJob job, List<DeltaRange> deltas, List<PartitionSnapshot> partitions,
+      WriteJob job,
+      List<DeltaRange> deltas,
+      List<PartitionSnapshot> partitions,
       BiFunction<Long, Map<Integer, Long>, Map<Integer, PartitionStatistics>> inspector) {
     new DeltaCopier(store, transport).fetchMissingDeltas(deltas);
+    Map<Integer, DeltaRange> ranges = Maps.uniqueIndex(deltas, DeltaRange::partitionIndex);
+    Function<PartitionSnapshot, Long> stagingIds =
+        partition -> requireNonNull(ranges.get(partition.getPartitionIndex())).stagingId();
+    List<List<PartitionSnapshot>> shares =
+        partitions.stream().collect(Collectors.groupingBy(stagingIds)).values().stream()
+            .flatMap(
+                group -> Lists.partition(group, Math.ceilDiv(group.size(), workerCount)).stream())
+            .toList();
     List<Map<Integer, PartitionStatistics>> results =
         runWorkers(
             job,
-            Lists.partition(partitions, Math.max(1, Math.ceilDiv(partitions.size(), workerCount))),
+            shares,
             share ->
                 inspector.apply(
-                    deltas.getFirst().stagingId(),
-                    share.stream().collect(Collectors.toMap(PartitionSnapshot::getPartitionIndex, PartitionSnapshot::getContentId))));
+                    stagingIds.apply(share.getFirst()),
+                    share.stream()
+                        .collect(
+                            Collectors.toMap(
+                                PartitionSnapshot::getPartitionIndex,
+                                PartitionSnapshot::getContentId))));
     return createResult(
         results.stream()
             .flatMap(result -> result.entrySet().stream())
@@ -221,6 +267,7 @@ public final class WriteJobService implements AutoCloseable {
 
   private static SqlException createUnknownJobError(long jobId) {
     return new SqlException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "write job %d was canceled, or the node has restarted".formatted(jobId));
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "write job %d was canceled, or the node has restarted".formatted(jobId));
   }
 }

@@ -105,6 +105,6 @@ class StagingServiceTest {
     List<StageDeltas.PartitionBytes> deltas =
         List.of(new StageDeltas.PartitionBytes(0, encodeInsertion(pieceIndex)));
     fixture.sendRequest(
-        node, new StageDeltas(nodeId, STAGING_ID, 1, pieceIndex, isLast, deltas, null));
+        node, new StageDeltas(nodeId, STAGING_ID, 1, pieceIndex, isLast, deltas, null, null));
   }
 }

@@ -24,6 +24,10 @@ public record ClusterState(
     return new ClusterState(catalog, manifest.replaceEntries(entries), placement, nodes);
   }
 
+  public ClusterState replaceManifest(Manifest newManifest) {
+    return new ClusterState(catalog, newManifest, placement, nodes);
+  }
+
   public NodeInfo getNode(int nodeId) {
     NodeInfo node = nodes.get(nodeId);
     if (node == null) {

@@ -8,4 +8,8 @@ import java.util.List;
  * partition has the same bytes, so any of {@code sources} serves.
  */
 public record DeltaRange(
-    long stagingId, int partitionIndex, int firstDeltaIndex, int deltaCount, List<Address> sources) {}
+    long stagingId,
+    int partitionIndex,
+    int firstDeltaIndex,
+    int deltaCount,
+    List<Address> sources) {}

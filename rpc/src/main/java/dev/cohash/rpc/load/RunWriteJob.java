@@ -1,12 +1,12 @@
 package dev.cohash.rpc.load;
 
+import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Bulk;
-import dev.cohash.common.load.KeyRanges;
+import dev.cohash.rpc.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.rpc.Request;
 
 /**
  * Starts or polls a job, and waits briefly for its progress. A job that is not polled is canceled.
@@ -15,12 +15,23 @@ import dev.cohash.rpc.Request;
  * @param jobId random
  * @param definition null in every request but the first
  * @param receivedPageCount the returned pages that the sender has received so far
+ * @param acceptsPages whether the sender has the memory for further pages
  */
-public record RunWriteJob(int nodeId, long jobId, @Nullable Definition definition, long receivedPageCount)
+public record RunWriteJob(
+    int nodeId,
+    long jobId,
+    @Nullable Definition definition,
+    long receivedPageCount,
+    boolean acceptsPages)
     implements Request<RunWriteJob.Progress>, Bulk {
-  /** The job skips each partition that the node lacks, and all if it lacks the replicated tables. */
+  /**
+   * The job skips each partition that the node lacks, and all if it lacks the replicated tables.
+   */
   public record Definition(
-      long loadVersion, @Nullable Long replicatedContentId, List<PartitionContent> partitions, WriteTask task) {}
+      long loadVersion,
+      @Nullable Long replicatedContentId,
+      List<PartitionContent> partitions,
+      WriteTask task) {}
 
   /**
    * The state of a job.
@@ -28,7 +39,8 @@ public record RunWriteJob(int nodeId, long jobId, @Nullable Definition definitio
    * @param rowCount the rows that its fragment has produced so far
    * @param result null until the job has ended and these are its last pages
    */
-  public record Progress(long rowCount, List<ReturnedPage> pages, @Nullable Result result) {}
+  public record Progress(
+      long rowCount, List<ReturnedPage> pages, boolean hasMorePages, @Nullable Result result) {}
 
   /** Rows of the change with {@code changeIndex} that the coordinator has to route. */
   public record ReturnedPage(int changeIndex, Batch rows) {}
@@ -41,11 +53,18 @@ public record RunWriteJob(int nodeId, long jobId, @Nullable Definition definitio
    * @param keys covers the primary keys in the deltas, like {@code parentKeys} their parent keys if
    *     deletions cascade along those
    */
-  public record Result(List<Receipt> receipts, List<Integer> holderNodeIds, KeyRanges keys, KeyRanges parentKeys) {}
+  public record Result(
+      List<Receipt> receipts, List<Integer> holderNodeIds, KeyRanges keys, KeyRanges parentKeys) {}
 
-  /** The deltas that a job wrote for one partition. {@code deletionCount} counts their deleted keys. */
+  /**
+   * The deltas that a job wrote for one partition. {@code deletionCount} counts their deleted keys.
+   */
   public record Receipt(
-      int partitionIndex, int deltaCount, long byteCount, long deletionCount, PartitionStatistics statistics) {
+      int partitionIndex,
+      int deltaCount,
+      long byteCount,
+      long deletionCount,
+      PartitionStatistics statistics) {
     /** Returns the receipt of a job that has written no delta. */
     public static Receipt createEmpty(int partitionIndex, PartitionStatistics statistics) {
       return new Receipt(partitionIndex, 0, 0, 0, statistics);

@@ -24,10 +24,14 @@ public record StageDeltas(
     int pieceIndex,
     boolean last,
     List<PartitionBytes> deltas,
-    @Nullable Relay relay, @Nullable List<Copy> copies) implements Request<Acknowledgement>, Bulk {
-  /** Deltas that are staged already. If {@code startsStep}, they apply to the result of the earlier ones. */
+    @Nullable Relay relay,
+    @Nullable List<Copy> copies)
+    implements Request<Acknowledgement>, Bulk {
+  /**
+   * Deltas that are staged already. If {@code startsStep}, they apply to the result of the earlier
+   * ones.
+   */
   public record Copy(DeltaRange deltas, boolean startsStep) {}
-
 
   /** A node that has staged the {@code deltaCount} deltas of the replicated tables. */
   public record Relay(Address address, int deltaCount) {}

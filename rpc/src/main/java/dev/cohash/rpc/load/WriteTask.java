@@ -1,14 +1,14 @@
 package dev.cohash.rpc.load;
 
-import dev.cohash.rpc.Address;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.load.RowChange;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.rpc.Address;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.cohash.common.load.RowChange;
-import dev.cohash.common.catalog.Table;
 
 /** What a {@link RunWriteJob} does in each of its partitions. */
 public sealed interface WriteTask {
@@ -16,8 +16,8 @@ public sealed interface WriteTask {
    * Runs a fragment, and stages as deltas the rows that belong in the partition that computed them.
    * It returns the others.
    *
-   * @param stagingId under which no other job may write one of the same partitions, because two runs of a
-   *     fragment need not produce the same bytes
+   * @param stagingId under which no other job may write one of the same partitions, because two
+   *     runs of a fragment need not produce the same bytes
    * @param peers by node id, the other replicas, which are sent the deltas while they respond
    */
   record WriteRows(byte[] fragment, Target target, long stagingId, Map<Integer, Address> peers)
@@ -32,31 +32,39 @@ public sealed interface WriteTask {
    * @param maxTextBytes a row with a longer value is returned
    */
   record Target(
-      List<Table> lineage, int partitionCount, List<RowChange> changes, List<RowChange.Kind> stagedKinds,
-      @Nullable Batch splitRows, int maxTextBytes) {
+      List<Table> lineage,
+      int partitionCount,
+      List<RowChange> changes,
+      List<RowChange.Kind> stagedKinds,
+      @Nullable Batch splitRows,
+      int maxTextBytes) {
     public Table getTable() {
       return lineage.getFirst();
     }
   }
 
   /**
-   * Checks the keys of staged deltas of {@code table}. The statistics of each receipt are the negated ones of
-   * the rows that the deltas remove.
+   * Checks the keys of staged deltas of {@code table}. The statistics of each receipt are the
+   * negated ones of the rows that the deltas remove.
    *
-   * @param deltas all deltas of each partition, under one staging id
+   * @param deltas all deltas of each partition
    * @param mayRepeatKeys false if the rows are known to have distinct primary keys
    * @param references the foreign keys to check, which reference the parent or replicated tables
    * @param conflictingKeys replacing or deleting a key in these ranges fails with 40001
    */
   record CheckDeltas(
-      List<DeltaRange> deltas, Table table, boolean mayRepeatKeys, List<Reference> references,
-      List<KeyRanges> conflictingKeys) implements WriteTask {}
+      List<DeltaRange> deltas,
+      Table table,
+      boolean mayRepeatKeys,
+      List<Reference> references,
+      List<KeyRanges> conflictingKeys)
+      implements WriteTask {}
 
   record Reference(ForeignKey key, Table referencedTable) {}
 
   /**
-   * Creates the versions that include {@code deltas}, which are as in {@link CheckDeltas}. See {@link
-   * dev.cohash.common.manifest.PartitionEntry#computePrivateContentId}.
+   * Creates the versions that include {@code deltas}, which are as in {@link CheckDeltas}. See
+   * {@link dev.cohash.common.manifest.PartitionEntry#computePrivateContentId}.
    */
   record ApplyPrivately(List<DeltaRange> deltas) implements WriteTask {}
 }

@@ -17,6 +17,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -132,15 +133,15 @@ final class ModificationBinder {
   }
 
   Statement bindUpdate(Command.Update update) {
-    Table table = resolveKeyedTarget(update.table(), "UPDATE");
+    Table table = context.getResolver().resolvePermanentTarget(update.table(), "UPDATE");
     checkKeyUnchanged(table, update.assignments(), update.alias());
     checkAssignedColumns(table, update.assignments().keySet());
     if (!update.from().isEmpty()) {
       checkKeyReadable(table);
     }
     FromBinder fromBinder = new FromBinder(context, rootScope);
-    FromBinder.Source source =
-        fromBinder.appendItems(fromBinder.bindTarget(table, update.alias()), update.from());
+    FromBinder.Source target = fromBinder.bindTarget(table, update.alias());
+    FromBinder.Source source = fromBinder.appendItems(target, update.from());
     ExpressionBinder binder =
         new ExpressionBinder(
             context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
@@ -156,6 +157,14 @@ final class ModificationBinder {
               .orElse(Expressions.createNull(column.type()));
       fields.add(new Field(column.name(), assignments.getOrDefault(fields.size(), stored)));
     }
+    if (table.primaryKey().isEmpty()) {
+      fields.addAll(listStoredColumns(table, target.plan()));
+      PlanNode matches =
+          update.from().isEmpty()
+              ? Plans.createFilter(target.plan(), condition)
+              : joinFirstMatch(target.plan(), source.plan(), condition);
+      return new Statement.Update(table, context.createQueryPlan(matches, fields));
+    }
     PlanNode rows = context.projectFields(Plans.createFilter(source.plan(), condition), fields);
     // A row may match several rows of FROM. If they give it different values, the batch fails.
     PlanNode distinctRows =
@@ -164,8 +173,28 @@ final class ModificationBinder {
         table, context.createQueryPlan(distinctRows, Field.fromVariables(rows.getOutputs())));
   }
 
+  /**
+   * Joins each row of {@code target} to at most one row of the other inputs of {@code crossJoin},
+   * whose leftmost input it is. Without a key, the repetitions of a row in a plain join could not
+   * be told from equal rows.
+   */
+  private static PlanNode joinFirstMatch(
+      PlanNode target, PlanNode crossJoin, Expression condition) {
+    PlanNode matches = Plans.createFilter(removeLeftmostInput(crossJoin, target), condition);
+    return new PlanNode.Join(
+        JoinType.INNER, target, new PlanNode.Limit(matches, 0, 1L), List.of(), Literal.TRUE);
+  }
+
+  private static PlanNode removeLeftmostInput(PlanNode crossJoin, PlanNode leftmost) {
+    List<PlanNode> inputs = crossJoin.getInputs();
+    return inputs.getFirst().equals(leftmost)
+        ? inputs.getLast()
+        : crossJoin.replaceInputs(
+            List.of(removeLeftmostInput(inputs.getFirst(), leftmost), inputs.getLast()));
+  }
+
   Statement bindDelete(Command.Delete delete) {
-    Table table = resolveKeyedTarget(delete.table(), "DELETE");
+    Table table = context.getResolver().resolvePermanentTarget(delete.table(), "DELETE");
     context.getAccess().checkWrite(Requirement.createGranted(table.name(), Privilege.DELETE, null));
     if (isReferenced(table)) {
       checkKeyReadable(table);
@@ -185,12 +214,15 @@ final class ModificationBinder {
                 ? condition
                 : new Subquery.Exists(Plans.createFilter(using.plan(), condition)));
     List<Field> keys =
-        table.primaryKey().stream()
-            .map(table.columns()::get)
-            .map(
-                column ->
-                    Namespace.findField(target.namespace().fields(), column.name()).orElseThrow())
-            .toList();
+        table.primaryKey().isEmpty()
+            ? listStoredColumns(table, target.plan())
+            : table.primaryKey().stream()
+                .map(table.columns()::get)
+                .map(
+                    column ->
+                        Namespace.findField(target.namespace().fields(), column.name())
+                            .orElseThrow())
+                .toList();
     return new Statement.Delete(table, context.createQueryPlan(rows, keys));
   }
 
@@ -222,14 +254,19 @@ final class ModificationBinder {
     return new Statement.Truncate(List.copyOf(tablesById.values()), notices);
   }
 
-  private Table resolveKeyedTarget(QualifiedName name, String commandName) {
-    Table table = context.getResolver().resolvePermanentTarget(name, commandName);
-    if (table.primaryKey().isEmpty()) {
-      throw createUnsupportedError(
-          "%s on table \"%s\", which has no primary key,".formatted(commandName, table.name()),
-          "Rows are changed by key. Use TRUNCATE, and load the table again.");
+  /**
+   * Returns every column of {@code table} as {@code scan} reads it, and NULL for the dropped ones.
+   */
+  private static List<Field> listStoredColumns(Table table, PlanNode scan) {
+    Iterator<Variable> scanned = scan.getOutputs().iterator();
+    List<Field> fields = new ArrayList<>();
+    for (Column column : table.columns()) {
+      fields.add(
+          new Field(
+              column.name(),
+              column.isDropped() ? Expressions.createNull(column.type()) : scanned.next()));
     }
-    return table;
+    return fields;
   }
 
   /** The error for a foreign key quotes its other columns, and one for moved children their key. */
@@ -254,7 +291,9 @@ final class ModificationBinder {
 
   /** Precedes a statement whose errors can quote the primary key of a stored row. */
   private void checkKeyReadable(Table table) {
-    context.getAccess().checkColumns(table, Privilege.SELECT, table.primaryKey());
+    if (!table.primaryKey().isEmpty()) {
+      context.getAccess().checkColumns(table, Privilege.SELECT, table.primaryKey());
+    }
   }
 
   private boolean isReferenced(Table table) {

@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.load.RowChange;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.CursorMotion;
 import dev.cohash.sql.context.TemporaryView;
@@ -72,18 +73,32 @@ public sealed interface Statement {
 
   /**
    * Replaces the rows that have the primary keys of {@code source}, which is as in {@link Insert}.
+   * If {@code table} has no primary key, {@code source} outputs the replaced row after the new one.
    */
-  record Update(Table table, QueryPlan source) implements Statement {}
+  record Update(Table table, QueryPlan source) implements Statement {
+    public List<RowChange> listChanges() {
+      int columnCount = table.columns().size();
+      return table.primaryKey().isEmpty()
+          ? List.of(
+              RowChange.fromRange(RowChange.Kind.DELETE, columnCount, 2 * columnCount),
+              RowChange.fromRange(RowChange.Kind.INSERT, 0, columnCount))
+          : List.of(RowChange.fromRange(RowChange.Kind.UPSERT, 0, columnCount));
+    }
+  }
 
   /** Creates {@code table} with the rows of {@code source}, which must be answered exactly. */
   record CreateTableAs(CatalogChange.CreateTable table, List<String> notices, QueryPlan source)
       implements Statement {}
 
   /**
-   * Deletes the rows whose primary keys {@code keys} outputs, in the order of {@code
-   * table.primaryKey()}. The query must be answered exactly.
+   * Deletes the rows whose {@link Table#listIdentityColumns} {@code keys} outputs. The query must
+   * be answered exactly.
    */
-  record Delete(Table table, QueryPlan keys) implements Statement {}
+  record Delete(Table table, QueryPlan keys) implements Statement {
+    public List<RowChange> listChanges() {
+      return List.of(RowChange.fromRange(RowChange.Kind.DELETE, 0, keys.columns().size()));
+    }
+  }
 
   /** Deletes all rows of {@code tables}, which include every table that references one of them. */
   record Truncate(List<Table> tables, List<String> notices) implements Statement {}

@@ -1,8 +1,5 @@
 package dev.cohash.storage.delta;
 
-import dev.cohash.storage.file.DataFile;
-import java.util.HashSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -12,6 +9,7 @@ import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.bucket.SegmentSorter;
 import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.file.DataFile;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Extent;
 import dev.cohash.storage.file.IntArray;
@@ -30,11 +28,16 @@ import dev.cohash.storage.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** Turns the deltas of one batch into the next version of one partition, which has one more run for each step. */
+/**
+ * Turns the deltas of one batch into the next version of one partition, which has one more run for
+ * each step.
+ */
 public final class DeltaApplier {
   private final PartitionSnapshot base;
   private final DeltaSet deltas;
@@ -51,17 +54,22 @@ public final class DeltaApplier {
   }
 
   /**
-   * Writes to {@code file} the version of {@code base} after all {@code steps}, of which there is at
-   * least one. A step reads the runs of its predecessors from temporary files.
+   * Writes to {@code file} the version of {@code base} after all {@code steps}, of which there is
+   * at least one. A step reads the runs of its predecessors from temporary files.
    */
   public static PartitionVersion applySteps(
-      PartitionSnapshot base, List<DeltaSet> steps, ReplicaState state, Scratch scratch, DataFileWriter file) {
+      PartitionSnapshot base,
+      List<DeltaSet> steps,
+      ReplicaState state,
+      Scratch scratch,
+      DataFileWriter file) {
     PartitionSnapshot snapshot = base;
     Set<DataFile> temporaryFiles = new HashSet<>();
     for (DeltaSet step : steps.subList(0, steps.size() - 1)) {
       try (Scratch stepScratch = scratch.openNested();
           DataFileWriter temporary = scratch.createDataFile()) {
-        PartitionVersion version = new DeltaApplier(snapshot, step, stepScratch).writeVersion(state, temporary);
+        PartitionVersion version =
+            new DeltaApplier(snapshot, step, stepScratch).writeVersion(state, temporary);
         temporaryFiles.add(temporary.finishFile());
         snapshot = snapshot.openSuccessor(version);
       }

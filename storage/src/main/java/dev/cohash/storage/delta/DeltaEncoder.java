@@ -80,8 +80,9 @@ public final class DeltaEncoder {
    *
    * @param upsertedTableIds the tables whose rows replace any row of an earlier batch that has the
    *     same primary key; the new row inherits its children, and must have the same parent
-   * @param deletedKeysByTableId the {@link Table#listIdentityColumns} of rows of earlier batches to delete with all
-   *     their descendants; absent keys are ignored, and no row of the batch may be a child of one
+   * @param deletedKeysByTableId the {@link Table#listIdentityColumns} of rows of earlier batches to
+   *     delete with all their descendants; absent keys are ignored, and no row of the batch may be
+   *     a child of one
    */
   public Delta encodeDelta(
       Map<Integer, Batch> rowsByTableId,
@@ -116,8 +117,7 @@ public final class DeltaEncoder {
           writeSegment(run, kind, getLayout(tableId), rows);
         });
     new TreeMap<>(deletedKeysByTableId)
-        .forEach(
-            (tableId, keys) -> writeDeletions(run, catalog.getTable(tableId), keys));
+        .forEach((tableId, keys) -> writeDeletions(run, catalog.getTable(tableId), keys));
     for (int tableId : new TreeSet<>(truncatedTableIds)) {
       writeSegment(
           run,
@@ -128,7 +128,9 @@ public final class DeltaEncoder {
     return finishDelta(run, collectRootKeys(splitChildren), statistics);
   }
 
-  /** Returns the delta that separates two steps of a batch; see {@link SegmentKind#STEP_BOUNDARY}. */
+  /**
+   * Returns the delta that separates two steps of a batch; see {@link SegmentKind#STEP_BOUNDARY}.
+   */
   public static byte[] encodeStepBoundary() {
     DeltaEncoder encoder = new DeltaEncoder(new Catalog(1, List.of(), List.of()));
     RunWriter run = encoder.beginDelta();
@@ -142,7 +144,8 @@ public final class DeltaEncoder {
   private void writeDeletions(RunWriter run, Table table, Batch keys) {
     TableLayout layout = getLayout(table.id());
     if (table.primaryKey().isEmpty()) {
-      writeSegment(run, SegmentKind.DELETED_ROWS, layout.replaceKey(table.listColumnIndexes()), keys);
+      writeSegment(
+          run, SegmentKind.DELETED_ROWS, layout.replaceKey(table.listColumnIndexes()), keys);
     } else {
       writeSegment(run, SegmentKind.DELETED_KEYS, layout.selectPrimaryKey(), keys);
     }
@@ -209,9 +212,7 @@ public final class DeltaEncoder {
         layout.types().size(),
         rows.columns().size());
     checkArgument(
-        kind == SegmentKind.INSERTED
-            || layout.types().isEmpty()
-            || !layout.primaryKey().isEmpty(),
+        kind == SegmentKind.INSERTED || layout.types().isEmpty() || !layout.primaryKey().isEmpty(),
         "table %s has no primary key",
         layout.tableId());
     run.writeSegment(

@@ -61,7 +61,13 @@ public final class DeltaSet {
     Run run = new Run(memory, source, dictionaries, _ -> {});
     run.verifyChecksums();
     for (Segment segment : run.getSegments()) {
-      if (segment.getKind() == SegmentKind.STEP_BOUNDARY) { hasBoundary = true; } else { segmentsByTableId.computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>()).add(segment); }
+      if (segment.getKind() == SegmentKind.STEP_BOUNDARY) {
+        hasBoundary = true;
+      } else {
+        segmentsByTableId
+            .computeIfAbsent(segment.getTableId(), _ -> new ArrayList<>())
+            .add(segment);
+      }
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.cohash.storage.delta;
 
-import dev.cohash.storage.key.RowIndex;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import com.google.common.collect.ImmutableMap;
@@ -12,6 +11,7 @@ import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.key.KeyJoin;
+import dev.cohash.storage.key.RowIndex;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.RunWriter.SegmentSource;
@@ -145,10 +145,11 @@ public final class RowRemoval {
     TableSnapshot deletedKeys = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_KEYS);
     TableSnapshot upsertedRows = deltas.selectRows(layout.tableId(), SegmentKind.UPSERTED);
     TableSnapshot deletedRows = deltas.selectRows(layout.tableId(), SegmentKind.DELETED_ROWS);
-TableRemoval parent = tables.get(layout.parentTableId());
+    TableRemoval parent = tables.get(layout.parentTableId());
     if (parent == null
         && movedRows.findSetBit(0) < 0
-        && deletedKeys.getOrdinalCount() == 0 && deletedRows.getOrdinalCount() == 0
+        && deletedKeys.getOrdinalCount() == 0
+        && deletedRows.getOrdinalCount() == 0
         && upsertedRows.getOrdinalCount() == 0) {
       return;
     }
@@ -157,7 +158,8 @@ TableRemoval parent = tables.get(layout.parentTableId());
     Bitmap displaced = uniteBitmaps(table);
     markKeys(table, deletedKeys, Bitmap.EMPTY, deleted);
     if (deletedRows.getOrdinalCount() > 0) {
-      RowIndex.indexRows(deletedRows, scratch).findMatches(table, (_, ordinal) -> deleted.setBit(ordinal));
+      RowIndex.indexRows(deletedRows, scratch)
+          .findMatches(table, (_, ordinal) -> deleted.setBit(ordinal));
     }
     if (parent != null) {
       markChildren(table, parent.deleted, Bitmap.EMPTY, deleted);

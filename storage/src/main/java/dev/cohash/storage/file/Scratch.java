@@ -72,7 +72,8 @@ public final class Scratch implements AutoCloseable {
 
   /** Returns the writer of a temporary data file, which stays readable while it is reachable. */
   public DataFileWriter createDataFile() {
-    return new DataFileWriter(disk, new DataFile(0, directory.resolve(UUID.randomUUID().toString())));
+    return new DataFileWriter(
+        disk, new DataFile(0, directory.resolve(UUID.randomUUID().toString())));
   }
 
   @Override

@@ -1,23 +1,23 @@
 package dev.cohash.storage.key;
 
-import java.util.ArrayList;
-import dev.cohash.common.vector.Batch;
-import java.math.BigDecimal;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.DoubleVector;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
 import dev.cohash.common.vector.LongVector;
-import java.lang.foreign.MemorySegment;
 import dev.cohash.common.vector.ObjectVector;
-import dev.cohash.storage.table.RowChunks;
 import dev.cohash.common.vector.RowHash;
-import dev.cohash.storage.file.Scratch;
-import java.security.SecureRandom;
-import dev.cohash.storage.segment.TableLayout;
-import dev.cohash.storage.table.TableSnapshot;
-import java.lang.foreign.ValueLayout;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.table.RowChunks;
+import dev.cohash.storage.table.TableSnapshot;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.math.BigDecimal;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Finds the stored rows that are identical to some rows, for tables without a primary key. NULL
@@ -41,7 +41,8 @@ public final class RowIndex {
   private final MemorySegment slots;
   private final long slotCount;
 
-  private RowIndex(List<DataType> types, List<Integer> columnIndexes, int rowCount, Scratch scratch) {
+  private RowIndex(
+      List<DataType> types, List<Integer> columnIndexes, int rowCount, Scratch scratch) {
     this.types = types;
     this.columnIndexes = columnIndexes;
     slotCount = rowCount + rowCount / 2 + 1L;
@@ -58,7 +59,8 @@ public final class RowIndex {
   /** Indexes the columns of {@code rows} that their layout lists as its primary key. */
   public static RowIndex indexRows(TableSnapshot rows, Scratch scratch) {
     TableLayout layout = rows.readLayout();
-    RowIndex index = new RowIndex(layout.types(), layout.primaryKey(), rows.getOrdinalCount(), scratch);
+    RowIndex index =
+        new RowIndex(layout.types(), layout.primaryKey(), rows.getOrdinalCount(), scratch);
     RowChunks.scanLiveRows(rows, layout.types(), layout.primaryKey(), index::addRows);
     return index;
   }
@@ -73,7 +75,8 @@ public final class RowIndex {
           long[] highs = hashRows(rows, HIGH_SEED);
           long[] lows = hashRows(rows, LOW_SEED);
           for (int index = 0; index < highs.length; index++) {
-            long entry = slots.getAtIndex(ValueLayout.JAVA_LONG, findSlot(highs[index], lows[index]) + 2);
+            long entry =
+                slots.getAtIndex(ValueLayout.JAVA_LONG, findSlot(highs[index], lows[index]) + 2);
             if (entry != 0) {
               consumer.acceptMatch((int) entry - 1, ordinals.applyAsInt(index));
             }
@@ -99,7 +102,8 @@ public final class RowIndex {
     for (long slot = Math.unsignedMultiplyHigh(high, slotCount); ; slot = (slot + 1) % slotCount) {
       long index = slot * LONGS_PER_SLOT;
       if (slots.getAtIndex(ValueLayout.JAVA_LONG, index + 2) == 0
-          || (slots.getAtIndex(ValueLayout.JAVA_LONG, index) == high && slots.getAtIndex(ValueLayout.JAVA_LONG, index + 1) == low)) {
+          || (slots.getAtIndex(ValueLayout.JAVA_LONG, index) == high
+              && slots.getAtIndex(ValueLayout.JAVA_LONG, index + 1) == low)) {
         return index;
       }
     }
@@ -113,7 +117,8 @@ public final class RowIndex {
       Vector column = rows.columns().get(columnIndex);
       for (int index = 0; index < representations.length; index++) {
         representations[index] =
-            Long.rotateLeft(representations[index] * (seed | 1), 29) + describeRepresentation(type, column, index);
+            Long.rotateLeft(representations[index] * (seed | 1), 29)
+                + describeRepresentation(type, column, index);
       }
     }
     List<DataType> hashedTypes = new ArrayList<>(rows.types());
@@ -123,7 +128,9 @@ public final class RowIndex {
     return RowHash.hashRows(new Batch(hashedTypes, columns, rows.rowCount()), seed);
   }
 
-  /** Returns a code for NULL, for the sign of a zero, and for the scale of an unconstrained numeric. */
+  /**
+   * Returns a code for NULL, for the sign of a zero, and for the scale of an unconstrained numeric.
+   */
   private static int describeRepresentation(DataType type, Vector column, int rowIndex) {
     if (column.isNull(rowIndex)) {
       return -1;

@@ -15,8 +15,8 @@ public enum SegmentKind {
   /** In a delta: one row without columns, which deletes all earlier rows of the table. */
   TRUNCATION,
   /**
-   * In a delta, for a table without a primary key: deletes every earlier row that equals one of these in
-   * the columns that the segment's layout lists as its primary key.
+   * In a delta, for a table without a primary key: deletes every earlier row that equals one of
+   * these in the columns that the segment's layout lists as its primary key.
    */
   DELETED_ROWS,
   /** The only segment of a delta. The deltas after it apply to the result of those before it. */

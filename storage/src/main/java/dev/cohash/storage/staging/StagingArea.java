@@ -177,11 +177,15 @@ public final class StagingArea {
       }
     }
 
-    /** Returns the verified steps of a partition, in order; none if a delta is absent or corrupt. */
+    /**
+     * Returns the verified steps of a partition, in order; none if a delta is absent or corrupt.
+     */
     public List<DeltaSet> readSteps(int partitionIndex, SnapshotContext context) {
       List<MemorySegment> deltas = getDeltas(partitionIndex);
       SharedDictionaries dictionaries =
-          deltas.size() > MAX_DICTIONARY_DELTA_COUNT ? new SharedDictionaries(0) : context.dictionaries();
+          deltas.size() > MAX_DICTIONARY_DELTA_COUNT
+              ? new SharedDictionaries(0)
+              : context.dictionaries();
       List<DeltaSet> steps = new ArrayList<>();
       try {
         for (MemorySegment delta : deltas) {

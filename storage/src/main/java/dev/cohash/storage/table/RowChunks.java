@@ -1,12 +1,12 @@
 package dev.cohash.storage.table;
 
-import dev.cohash.common.vector.Batch;
-import java.util.function.BiConsumer;
 import dev.cohash.common.type.DataType;
-import java.util.function.IntUnaryOperator;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Divides a block of rows into chunks of a bounded byte count. Reading copies text into the heap,
@@ -57,20 +57,28 @@ public final class RowChunks {
    * @param consumer receives each chunk, and the mapping of its row indexes to ordinals
    */
   public static void scanLiveRows(
-      TableSnapshot table, List<DataType> columnTypes, List<Integer> columnIndexes,
+      TableSnapshot table,
+      List<DataType> columnTypes,
+      List<Integer> columnIndexes,
       BiConsumer<Batch, IntUnaryOperator> consumer) {
     List<DataType> types = columnIndexes.stream().map(columnTypes::get).toList();
     List<ColumnReader> readers =
-        columnIndexes.stream().map(index -> new ColumnReader(index, columnTypes.get(index))).toList();
+        columnIndexes.stream()
+            .map(index -> new ColumnReader(index, columnTypes.get(index)))
+            .toList();
     int[] ordinals = new int[Math.min(table.getOrdinalCount(), TableSnapshot.BLOCK_ROW_COUNT)];
     for (int start = 0, length; start < table.getOrdinalCount(); start += length) {
       length = Math.min(ordinals.length, table.getOrdinalCount() - start);
       int liveCount = table.selectLiveRows(start, length, ordinals);
       if (liveCount > 0) {
         gatherChunks(
-            table, readers, ordinals, liveCount,
+            table,
+            readers,
+            ordinals,
+            liveCount,
             (columns, offset, rowCount) ->
-                consumer.accept(new Batch(types, columns, rowCount), index -> ordinals[offset + index]));
+                consumer.accept(
+                    new Batch(types, columns, rowCount), index -> ordinals[offset + index]));
       }
     }
   }

@@ -7,6 +7,7 @@ import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.system.Sql;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -200,12 +201,16 @@ class CorrectionTest {
             execute(
                 connection,
                 "DELETE FROM customers WHERE customer_id = 1; INSERT INTO lines VALUES (11, 2, 'a', 1)"));
-    assertSqlState(
-        "0A000",
-        () ->
-            execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM customers"));
 
     assertThat(sumAmounts("status")).containsExactly("open 31");
+  }
+
+  @Test
+  void cascadesToAChildThatTheBatchHasInserted() throws SQLException {
+    execute(connection, "INSERT INTO lines VALUES (11, 2, 'a', 1); DELETE FROM customers");
+
+    assertThat(Sql.queryColumn(connection, "SELECT count(*) FROM lines WHERE order_id = 11"))
+        .containsExactly("0");
   }
 
   @Test

@@ -160,13 +160,15 @@ class TransactionTest {
   }
 
   @Test
-  void refusesToReadMoreWritesThanAQueryCanCarry() throws SQLException {
+  void readsMoreWritesThanAQueryCanCarry() throws SQLException {
     execute(
         connection,
         "BEGIN; INSERT INTO stage SELECT 10 * a + b, 'new' FROM generate_series(1, 10001) a, generate_series(0, 9) b");
     assertThat(readRows("final")).isEmpty();
-    assertSqlState("0A000", () -> execute(connection, "INSERT INTO final SELECT * FROM staged"))
-        .hasMessageContaining("\"stage\"");
+    assertThat(countChangedRows("INSERT INTO final SELECT * FROM staged WHERE id >= 10"))
+        .isEqualTo(100_010);
+    execute(connection, "COMMIT");
+    assertThat(readRows("final")).hasSize(100_010);
   }
 
   @Test
@@ -293,7 +295,6 @@ class TransactionTest {
         "21000 | UPDATE orders SET customer_id = line_id - 99 FROM lines WHERE lines.order_id = orders.order_id AND line_id < 200",
         "23503 | UPDATE orders SET customer_id = 99",
         "0A000 | UPDATE orders SET order_id = 11",
-        "0A000 | UPDATE returns SET reason = NULL",
         "42803 | UPDATE orders SET customer_id = max(customer_id)",
         "42703 | UPDATE orders SET absent = 1",
         "0A000 | ALTER TABLE orders DROP COLUMN customer_id",

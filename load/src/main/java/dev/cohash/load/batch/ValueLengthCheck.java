@@ -1,29 +1,45 @@
-package dev.cohash.load;
+package dev.cohash.load.batch;
 
+import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.RowChange;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.copy.CopyParser;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Refuses to store a value that is too long for COPY, so that every export loads back. */
 public final class ValueLengthCheck {
   private ValueLengthCheck() {}
 
   /**
-   * Checks the {@code rows} that {@code source} computed for {@code table}. It exempts the values
-   * that it copies from a table, since releases up to 0.2.0 stored longer ones.
+   * Returns the text columns that {@code changes} fill from {@code source}. It exempts those that
+   * it copies from a table, since releases up to 0.2.0 stored longer values.
    */
-  public static void checkRows(Table table, PlanNode source, Batch rows) {
+  public static List<Integer> listLimitedColumns(PlanNode source, List<RowChange> changes) {
     List<Variable> outputs = source.getOutputs();
-    for (int columnIndex = 0; columnIndex < outputs.size(); columnIndex++) {
-      Variable output = outputs.get(columnIndex);
-      if (!output.type().kind().isString() || isStoredColumn(source, output)) {
-        continue;
-      }
+    return changes.stream()
+        .filter(change -> change.kind() != RowChange.Kind.DELETE)
+        .map(change -> Lists.transform(change.outputIndexes(), outputs::get))
+        .flatMap(
+            columns ->
+                IntStream.range(0, columns.size())
+                    .filter(
+                        index ->
+                            columns.get(index).type().kind().isString()
+                                && !isStoredColumn(source, columns.get(index)))
+                    .boxed())
+        .distinct()
+        .toList();
+  }
+
+  /** Checks the {@code columnIndexes} of {@code rows}, which have all columns of {@code table}. */
+  public static void checkRows(Table table, List<Integer> columnIndexes, Batch rows) {
+    for (int columnIndex : columnIndexes) {
       for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
         if (rows.getValue(rowIndex, columnIndex) instanceof String value
             && CopyParser.exceedsFieldLimit(value)) {

@@ -1,0 +1,219 @@
+package dev.cohash.coordinator.session;
+
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.common.load.RowChange;
+import dev.cohash.common.memory.QueryComputation;
+import dev.cohash.common.plan.Assignment;
+import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.transaction.Transaction;
+import dev.cohash.execution.stage.WriterStage;
+import dev.cohash.load.LoadBatch;
+import dev.cohash.load.batch.ValueLengthCheck;
+import dev.cohash.load.digest.StatementText;
+import dev.cohash.load.step.NodeWrite;
+import dev.cohash.pgwire.ClientSession.TransactionStatus;
+import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.sql.statement.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Computes the rows of one write statement, and adds them to the batch of its transaction. */
+record WriteExecutor(
+    Transaction transaction, QueryRunner queryRunner, StatementExecutor.Execution execution) {
+  /**
+   * A statement with fewer estimated rows gathers them as a query does, which prunes and hedges.
+   */
+  private static final long MIN_NODE_WRITE_ROW_COUNT = 100_000;
+
+  /** Overrides that count, for tests. */
+  private static final String MIN_ROW_COUNT_PROPERTY = "cohash.minNodeWriteRowCount";
+
+  /** Returns the number of rows that {@code insert} does not skip. */
+  long insertRows(Statement.Insert insert) {
+    Table table = insert.table();
+    LoadBatch batch = transaction.getBatchFor(table, insert.onConflict());
+    List<RowChange> changes =
+        List.of(
+            RowChange.fromRange(
+                RowChange.Kind.fromConflictAction(insert.onConflict()), 0, table.columns().size()));
+    if (insert.source().readsUserTable()) {
+      digestInsertion(insert);
+      return applyChanges(table, fillDefaults(insert.source(), insert.defaults()), changes);
+    }
+    Batch rows = queryRunner.runExactQuery(insert.source(), execution.read()).rows();
+    checkLengths(table, insert.source(), changes, rows);
+    return batch.insertRows(table, rows, insert.defaults(), insert.onConflict());
+  }
+
+  /**
+   * Applies the {@code changes} of the rows of {@code source}, which reads {@code table}; returns
+   * their count.
+   */
+  long modifyRows(Table table, QueryPlan source, List<RowChange> changes) {
+    transaction.getBatch().digestStatement(table, describeStatement(), source);
+    return applyChanges(table, source, changes);
+  }
+
+  private long applyChanges(Table table, QueryPlan source, List<RowChange> changes) {
+    // A resend stores nothing, so it must not stage anything.
+    if (isResend() && RowChange.deletesByValue(table, changes)) {
+      return 0;
+    }
+    QueryRunner.PlannedQuery query = queryRunner.planExactQuery(source, Set.of(), execution.read());
+    if (queryRunner.estimateRowCount(query)
+            >= Long.getLong(MIN_ROW_COUNT_PROPERTY, MIN_NODE_WRITE_ROW_COUNT)
+        && planStage(query).isPresent()) {
+      return writeOnNodes(table, source, changes);
+    }
+    Batch rows;
+    try {
+      rows = queryRunner.executeExactQuery(query).rows();
+    } catch (SqlException e) {
+      if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || planStage(query).isEmpty()) {
+        throw e;
+      }
+      return writeOnNodes(table, source, changes);
+    }
+    return applyResult(table, source, changes, query, rows);
+  }
+
+  private long applyResult(
+      Table table,
+      QueryPlan source,
+      List<RowChange> changes,
+      QueryRunner.PlannedQuery query,
+      Batch rows) {
+    checkLengths(table, source, changes, rows);
+    return transaction
+        .getBatch()
+        .applyChanges(table, changes, rows, query.read().state().getLoadVersion());
+  }
+
+  private long writeOnNodes(Table table, QueryPlan source, List<RowChange> changes) {
+    if (isResend()) {
+      return 0;
+    }
+    LoadBatch batch = transaction.getBatch();
+    batch.prepareNodeWrite(table);
+    // The plan no longer carries the rows that have just been staged.
+    QueryRunner.PlannedQuery query =
+        queryRunner.planExactQuery(source, Set.of(table.id()), execution.read());
+    WriterStage stage = planStage(query).orElse(null);
+    if (stage == null) {
+      return applyResult(
+          table, source, changes, query, queryRunner.executeExactQuery(query).rows());
+    }
+    return queryRunner.runNodeWrite(
+        query,
+        progressListener -> {
+          WriterStage.Inputs inputs =
+              QueryComputation.runComputation(
+                  () -> stage.runInputs(input -> executeInput(query, input)));
+          NodeWrite write =
+              new NodeWrite(
+                  table,
+                  changes,
+                  inputs.fragment(),
+                  inputs.coordinatorRows(),
+                  query.plan().keyIndexes(),
+                  ValueLengthCheck.listLimitedColumns(source.root(), changes),
+                  transaction.getStatus() != TransactionStatus.IDLE || execution.inStatementList());
+          return batch.writeOnNodes(write, query.read().state().manifest(), progressListener);
+        });
+  }
+
+  /** Empty also if rows are lost, for which the query then fails. */
+  private static Optional<WriterStage> planStage(QueryRunner.PlannedQuery query) {
+    ClusterState state = query.read().state();
+    return WriterStage.planStage(query.plan(), state.catalog(), state.manifest())
+        .filter(_ -> query.read().incompletePartitionCount() == 0);
+  }
+
+  /** Executes {@code input}, a part of the plan of {@code query}. */
+  private Batch executeInput(QueryRunner.PlannedQuery query, PlanNode input) {
+    List<QueryPlan.OutputColumn> columns =
+        input.getOutputs().stream()
+            .map(output -> new QueryPlan.OutputColumn(output.name(), false))
+            .toList();
+    QueryPlan plan =
+        new QueryPlan(input, columns, true, query.plan().variables())
+            .withDisclosure(query.plan().disclosure());
+    return queryRunner
+        .executeExactQuery(new QueryRunner.PlannedQuery(plan, query.read(), query.deadlineNanos()))
+        .rows();
+  }
+
+  private static QueryPlan fillDefaults(QueryPlan source, ColumnDefaults defaults) {
+    if (defaults.values().isEmpty()) {
+      return source;
+    }
+    List<Assignment> assignments =
+        new ArrayList<>(Plans.createIdentityAssignments(source.root().getOutputs()));
+    defaults
+        .values()
+        .forEach(
+            (columnIndex, value) -> {
+              Variable column = assignments.get(columnIndex).output();
+              assignments.set(
+                  columnIndex,
+                  new Assignment(
+                      source.variables().createVariable(column.name(), column.type()),
+                      new Literal(column.type(), value)));
+            });
+    return new QueryPlan(
+            new PlanNode.Project(source.root(), assignments),
+            source.columns(),
+            true,
+            source.variables(),
+            source.sharedDependences())
+        .withDisclosure(source.disclosure());
+  }
+
+  private void checkLengths(Table table, QueryPlan source, List<RowChange> changes, Batch rows) {
+    // The first attempt of a resend may have been stored by a release without this limit.
+    if (!isResend()) {
+      List<Integer> columnIndexes = ValueLengthCheck.listLimitedColumns(source.root(), changes);
+      changes.stream()
+          .filter(change -> change.kind() != RowChange.Kind.DELETE)
+          .forEach(
+              change -> ValueLengthCheck.checkRows(table, columnIndexes, change.selectRows(rows)));
+    }
+  }
+
+  private void digestInsertion(Statement.Insert insert) {
+    Statement.WholeRowUpsert earlier = insert.earlierBinding();
+    LoadBatch batch = transaction.getBatch();
+    if (!insert.readsOnlyReplacedRows()) {
+      batch.digestStatement(insert.table(), describeStatement(), insert.source());
+    } else if (earlier == null || !isResend()) {
+      batch.digestUpsert(insert.table(), describeStatement(), insert.source());
+    } else {
+      batch.digestUpsert(
+          insert.table(),
+          describeStatement(),
+          insert.source(),
+          earlier.columnCount(),
+          queryRunner.runExactQuery(earlier.source(), execution.read()).rows(),
+          earlier.defaults());
+    }
+  }
+
+  private StatementText describeStatement() {
+    return transaction.getAttempt().addNameContext(execution.text().get());
+  }
+
+  private boolean isResend() {
+    return transaction.getAttempt().findFirstAttempt().isPresent();
+  }
+}

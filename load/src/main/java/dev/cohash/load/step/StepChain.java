@@ -1,0 +1,253 @@
+package dev.cohash.load.step;
+
+import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.load.batch.BatchContents;
+import dev.cohash.load.batch.SpooledChanges;
+import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.request.WriteJobs;
+import dev.cohash.load.spool.SpoolFile;
+import dev.cohash.load.staging.StagedDeltas;
+import dev.cohash.metadata.state.CatalogOverlay;
+import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.load.WriteTask;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * The steps of one batch, in order. A statement or a step that depends on earlier steps reads
+ * <em>private versions</em> of the partitions: the replicas apply those steps to the committed
+ * version, under content ids that only this batch knows. Each {@code committed} state below lacks
+ * the catalog changes of the transaction. Not thread-safe. See journal/table-writers.md.
+ */
+public final class StepChain implements AutoCloseable {
+  /** {@code overlay} has the transaction's catalog changes up to {@code step}. */
+  private record Entry(BatchStep step, CatalogOverlay overlay) {}
+
+  /** {@code routedChanges} are those rows of a {@link NodeWrite} that the nodes have not staged. */
+  public record WriteResult(SpooledChanges routedChanges, long rowCount) {}
+
+  private final LoadContext context;
+  private final List<Entry> entries = new ArrayList<>();
+
+  public StepChain(LoadContext context) {
+    this.context = context;
+  }
+
+  public boolean isEmpty() {
+    return entries.isEmpty();
+  }
+
+  public long countRows() {
+    return entries.stream().mapToLong(entry -> entry.step().getRowCount()).sum();
+  }
+
+  /** Returns whether a step may have added rows to a table. */
+  public boolean hasRows(int tableId) {
+    return entries.stream()
+        .map(Entry::step)
+        .anyMatch(
+            step -> step.getRowCount() > 0 && step.getWriteSet().tableIds().contains(tableId));
+  }
+
+  /** Discards the steps that write only {@code tableId}. Nodes ignore that table in the others. */
+  public void dropTable(int tableId) {
+    List<Entry> dropped =
+        entries.stream()
+            .filter(entry -> entry.step().getWriteSet().tableIds().equals(Set.of(tableId)))
+            .toList();
+    entries.removeAll(dropped);
+    dropped.forEach(entry -> entry.step().close());
+  }
+
+  /** Appends {@code contents} as a step, which {@link #checkSteps} validates. */
+  public void appendRows(BatchContents contents, CatalogOverlay overlay) {
+    entries.add(new Entry(new RoutedStep(context, contents), overlay));
+  }
+
+  /**
+   * Like {@link #appendRows}, but validates and stages the step at once. A failure appends nothing.
+   */
+  public void stageRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
+    appendRows(contents, overlay);
+    try (var _ = context.metadata().leaseVersion(committed)) {
+      var _ = new Pass(committed).checkStep(entries.size() - 1);
+    } catch (RuntimeException e) {
+      entries.removeLast().step().close();
+      throw e;
+    }
+  }
+
+  /** Fails as {@link #stageRows} would on a key violation, and stages nothing more. */
+  public void checkKeys(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
+    RoutedStep step = new RoutedStep(context, contents);
+    step.checkKeys(
+        overlay.applyChanges(applyPrerequisites(step.getWriteSet(), overlay, committed)));
+  }
+
+  /**
+   * Runs {@code write}, and appends what the nodes stage as a step.
+   *
+   * @param allowsStaging false if the nodes must return all rows
+   * @param state includes {@code overlay} and the steps on which the statement depends
+   */
+  public WriteResult writeOnNodes(
+      NodeWrite write,
+      boolean allowsStaging,
+      CatalogOverlay overlay,
+      ClusterState state,
+      SpoolFile spool,
+      LongConsumer progressListener) {
+    NodeWriter.Outcome outcome;
+    try (var _ = context.metadata().leaseVersion(state)) {
+      outcome =
+          new NodeWriter(context, write, state, spool, progressListener).writeRows(allowsStaging);
+    }
+    NodeStep step = outcome.step();
+    if (step != null) {
+      for (Entry entry : entries) {
+        if (entry.step() instanceof RoutedStep routed
+            && step.getWriteSet().dependsOn(routed.getWriteSet(), state.catalog())) {
+          routed.fixRoutes();
+        }
+      }
+      entries.add(new Entry(step, overlay));
+    }
+    return new WriteResult(outcome.routedChanges(), outcome.rowCount());
+  }
+
+  /** Returns {@code committed} with the steps that a query of {@code tableIds} must see. */
+  public ClusterState applySteps(
+      Set<Integer> tableIds, CatalogOverlay overlay, ClusterState committed) {
+    Catalog catalog = overlay.applyChanges(committed.catalog());
+    return applyPrefix(
+        countPrefix(entries.size(), writes -> writes.isRelatedTo(tableIds, catalog)), committed);
+  }
+
+  /** Returns {@code committed} with the steps on which the key checks of {@code writes} depend. */
+  public ClusterState applyPrerequisites(
+      WriteSet writes, CatalogOverlay overlay, ClusterState committed) {
+    Catalog catalog = overlay.applyChanges(committed.catalog());
+    return applyPrefix(
+        countPrefix(entries.size(), earlier -> writes.dependsOn(earlier, catalog)), committed);
+  }
+
+  /** Validates all steps at {@code committed}, and puts their deltas on enough nodes. */
+  public List<CheckedStep> checkSteps(ClusterState committed) {
+    Pass pass = new Pass(committed);
+    return IntStream.range(0, entries.size()).mapToObj(pass::checkStep).toList();
+  }
+
+  @Override
+  public void close() {
+    entries.forEach(entry -> entry.step().close());
+  }
+
+  private ClusterState applyPrefix(int stepCount, ClusterState committed) {
+    if (stepCount == 0) {
+      return committed;
+    }
+    try (var _ = context.metadata().leaseVersion(committed)) {
+      return new Pass(committed).applySteps(stepCount);
+    }
+  }
+
+  /**
+   * Returns the length of the shortest prefix that has all needed steps before {@code endIndex}.
+   */
+  private int countPrefix(int endIndex, Predicate<WriteSet> isNeeded) {
+    int stepCount = endIndex;
+    while (stepCount > 0 && !isNeeded.test(entries.get(stepCount - 1).step().getWriteSet())) {
+      stepCount--;
+    }
+    return stepCount;
+  }
+
+  /** Checks and applies steps at one committed version, each at most once. */
+  private final class Pass {
+    private final Map<Integer, CheckedStep> checkedSteps = new HashMap<>();
+
+    /** Element i includes the first i steps. */
+    private final List<ClusterState> states = new ArrayList<>();
+
+    Pass(ClusterState committed) {
+      states.add(committed);
+    }
+
+    CheckedStep checkStep(int stepIndex) {
+      CheckedStep checked = checkedSteps.get(stepIndex);
+      if (checked == null) {
+        Entry entry = entries.get(stepIndex);
+        ClusterState committed = entry.overlay().applyChanges(states.getFirst());
+        Predicate<WriteSet> isPrerequisite =
+            earlier -> entry.step().getWriteSet().dependsOn(earlier, committed.catalog());
+        checked =
+            entry
+                .step()
+                .checkStep(
+                    committed,
+                    () ->
+                        entry
+                            .overlay()
+                            .applyChanges(applySteps(countPrefix(stepIndex, isPrerequisite))));
+        checked
+            .tableWrites()
+            .forEach(
+                write ->
+                    context
+                        .stagedKeys()
+                        .merge(write.tableId(), write.keys(), KeyRanges::computeUnion));
+        checkedSteps.put(stepIndex, checked);
+      }
+      return checked;
+    }
+
+    ClusterState applySteps(int stepCount) {
+      while (states.size() <= stepCount) {
+        states.add(applyStep(checkStep(states.size() - 1), states.getLast()));
+      }
+      return states.get(stepCount);
+    }
+
+    private ClusterState applyStep(CheckedStep step, ClusterState base) {
+      Map<Integer, StagedDeltas> deltas =
+          Maps.uniqueIndex(step.deltas(), StagedDeltas::partitionIndex);
+      new WriteJobs(context, base, false, "the earlier writes of the transaction cannot be read")
+          .runOnAllReplicas(
+              deltas.keySet(),
+              assignment ->
+                  new DeltaJob(
+                      new WriteTask.ApplyPrivately(
+                          DeltaJob.listRanges(assignment, deltas, context)),
+                      _ -> {}));
+      Map<Integer, PartitionEntry> privateEntries = new HashMap<>();
+      deltas.forEach(
+          (index, staged) -> {
+            PartitionEntry entry = base.manifest().getEntry(index);
+            privateEntries.put(
+                index,
+                new PartitionEntry(
+                    PartitionEntry.computePrivateContentId(entry.contentId(), staged.stagingId()),
+                    entry.statistics().merge(staged.statistics())));
+          });
+      Manifest manifest = base.manifest().replaceEntries(privateEntries);
+      Map<Integer, Batch> splitRows = new TreeMap<>(manifest.splitRows());
+      splitRows.putAll(step.splitRows());
+      splitRows.values().removeIf(rows -> rows.rowCount() == 0);
+      return base.replaceManifest(
+          new Manifest(
+              manifest.loadVersion(), manifest.partitions(), manifest.replicated(), splitRows));
+    }
+  }
+}
