@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.load.RowChange;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
@@ -175,7 +176,8 @@ final class StatementExecutor {
           insert.table().id() == Statement.TEMPORARY_TABLE_ID
               ? temporaryWriter.insertRows(insert, execution.read())
               : insertRows(insert, execution);
-      case Statement.Update update -> updateRows(update, execution);
+      case Statement.Merge merge -> mergeRows(merge, execution);
+case Statement.Update update -> updateRows(update, execution);
       case Statement.CreateTableAs create -> createTableAs(create, execution);
       case Statement.Truncate truncate -> {
         beginWrite("TRUNCATE", execution);
@@ -338,6 +340,16 @@ final class StatementExecutor {
         "UPDATE "
             + createWriter(execution)
                 .modifyRows(update.table(), update.source(), update.listChanges()));
+  }
+
+  private StatementResult mergeRows(Statement.Merge merge, Execution execution) {
+    beginWrite("MERGE", execution);
+    checkPinnedTarget(merge.table(), execution);
+    if (merge.changes().stream().anyMatch(change -> change.kind() == RowChange.Kind.DELETE)) {
+      transaction.checkDeletion(merge.table(), execution.read().state().catalog());
+    }
+    var _ = transaction.getBatchFor(merge.table(), ConflictAction.REPLACE);
+    return new Command("MERGE " + createWriter(execution).modifyRows(merge.table(), merge.source(), merge.changes()));
   }
 
   /** At a pinned version, an UPDATE or DELETE would skip the rows that were committed since. */

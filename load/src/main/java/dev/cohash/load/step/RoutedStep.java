@@ -1,5 +1,8 @@
 package dev.cohash.load.step;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.catalog.Table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -185,9 +188,14 @@ final class RoutedStep implements BatchStep {
       long expectedChange =
           contents.getRowCount()
               - contents.deletions().stream().mapToLong(DeletedKeys.Page::keyCount).sum();
-      if (netDeltas.stream().mapToLong(delta -> delta.statistics().countRows()).sum()
-          != expectedChange) {
-        throw KeyViolations.createConcurrentWriteError(contents.deletions().getFirst().table());
+      Table table = contents.deletions().getFirst().table();
+      long change = netDeltas.stream().mapToLong(delta -> delta.statistics().countRows()).sum();
+      if (change < expectedChange) {
+        throw KeyViolations.createConcurrentWriteError(table);
+      }
+      // A concurrent removal has failed the routing, so the statement has listed a row twice.
+      if (change > expectedChange) {
+        throw new SqlException(SqlState.CARDINALITY_VIOLATION, "the statement cannot change a row of table \"%s\" a second time".formatted(table.name()));
       }
     }
   }

@@ -14,6 +14,8 @@ statement
       (FROM tableReference (',' tableReference)*)? (WHERE expression)?             # update
     | DELETE FROM qualifiedName (AS? alias=name)?
       (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
+    | MERGE INTO qualifiedName (AS? alias=name)? USING tableReference ON expression
+      mergeClause+                                                                 # merge
     | TRUNCATE TABLE? qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?     # truncate
     | COPY qualifiedName nameList? FROM STDIN copyOptions                          # copyFrom
     | COPY (qualifiedName nameList? | '(' query ')') TO STDOUT copyOptions         # copyTo
@@ -85,6 +87,12 @@ onConflict
       DO (NOTHING | UPDATE SET assignment (',' assignment)* (WHERE expression)?)
     ;
 assignment : name '=' expression;
+mergeClause
+    : WHEN MATCHED (AND expression)? THEN
+      (UPDATE SET assignment (',' assignment)* | DELETE | DO NOTHING)
+    | WHEN NOT MATCHED (AND expression)? THEN
+      (INSERT (nameList? VALUES '(' expressionList ')' | DEFAULT VALUES) | DO NOTHING)
+    ;
 
 copyOptions : WITH? ('(' option (',' option)* ')' | legacyCopyOption*);
 legacyCopyOption : CSV | HEADER | BINARY | (DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? string;
@@ -295,7 +303,7 @@ unreservedKeyword
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     | ADMIN | OPTION | REVOKE | SCHEMA | DATABASE | OWNED | OWNER | PRIVILEGES | REASSIGN
-    | SCHEMAS | TABLES
+    | SCHEMAS | TABLES | MATCHED | MERGE
     ;
 
 reservedKeyword

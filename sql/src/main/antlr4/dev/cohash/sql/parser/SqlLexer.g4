@@ -53,6 +53,7 @@ EXISTS: 'exists'; EXPLAIN: 'explain'; EXTRACT: 'extract'; FILTER: 'filter'; FIRS
 FOLLOWING: 'following'; GROUPING: 'grouping'; GROUPS: 'groups'; HEADER: 'header'; HOUR: 'hour';
 IF: 'if'; INSERT: 'insert'; INTERVAL: 'interval'; ISOLATION: 'isolation'; KEY: 'key';
 LAST: 'last'; LEVEL: 'level'; LOCAL: 'local'; MATERIALIZED: 'materialized';
+MATCHED: 'matched'; MERGE: 'merge';
 MINUTE: 'minute'; MONTH: 'month'; NEXT: 'next'; NODE: 'node'; NOTHING: 'nothing'; NULLS: 'nulls';
 OPERATOR: 'operator'; ORDINALITY: 'ordinality'; OVER: 'over'; PARTITION: 'partition';
 PASSWORD: 'password'; POSITION: 'position'; PRECEDING: 'preceding'; PRECISION: 'precision';

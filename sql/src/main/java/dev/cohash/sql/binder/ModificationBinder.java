@@ -257,7 +257,7 @@ final class ModificationBinder {
   /**
    * Returns every column of {@code table} as {@code scan} reads it, and NULL for the dropped ones.
    */
-  private static List<Field> listStoredColumns(Table table, PlanNode scan) {
+  static List<Field> listStoredColumns(Table table, PlanNode scan) {
     Iterator<Variable> scanned = scan.getOutputs().iterator();
     List<Field> fields = new ArrayList<>();
     for (Column column : table.columns()) {
@@ -270,7 +270,7 @@ final class ModificationBinder {
   }
 
   /** The error for a foreign key quotes its other columns, and one for moved children their key. */
-  private void checkAssignedColumns(Table table, Set<String> columnNames) {
+  void checkAssignedColumns(Table table, Set<String> columnNames) {
     List<Integer> assigned =
         columnNames.stream().map(name -> table.findColumnIndex(name).orElseThrow()).toList();
     context.getAccess().checkColumns(table, Privilege.UPDATE, assigned);
@@ -290,7 +290,7 @@ final class ModificationBinder {
   }
 
   /** Precedes a statement whose errors can quote the primary key of a stored row. */
-  private void checkKeyReadable(Table table) {
+  void checkKeyReadable(Table table) {
     if (!table.primaryKey().isEmpty()) {
       context.getAccess().checkColumns(table, Privilege.SELECT, table.primaryKey());
     }
@@ -388,7 +388,7 @@ final class ModificationBinder {
    * Returns the assignments by ascending column index. All are bound, in the written order, before
    * any is converted, so that one column cannot narrow a parameter of another.
    */
-  private Map<Integer, Expression> bindAssignments(
+  Map<Integer, Expression> bindAssignments(
       ExpressionBinder binder, Table table, Map<String, ParsedExpression> values) {
     Map<String, Expression> boundValues = new HashMap<>();
     values.forEach(
@@ -426,7 +426,7 @@ final class ModificationBinder {
   }
 
   /** A key column may only be assigned its value in the row {@code relationName}. */
-  private static void checkKeyUnchanged(
+  static void checkKeyUnchanged(
       Table table, Map<String, ParsedExpression> assignments, String relationName) {
     assignments.forEach(
         (name, value) -> {

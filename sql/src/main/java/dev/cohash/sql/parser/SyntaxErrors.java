@@ -27,7 +27,7 @@ final class SyntaxErrors {
   private static final Set<String> STATEMENT_WORDS =
       splitWords(
           "analyze call checkpoint cluster comment do execute import listen load lock"
-              + " merge notify prepare refresh reindex security vacuum");
+              + " notify prepare refresh reindex security vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");

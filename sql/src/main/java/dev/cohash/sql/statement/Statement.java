@@ -100,6 +100,9 @@ public sealed interface Statement {
     }
   }
 
+  /** Applies {@code changes} to the rows of {@code source}, which must be answered exactly. */
+  record Merge(Table table, QueryPlan source, List<RowChange> changes) implements Statement {}
+
   /** Deletes all rows of {@code tables}, which include every table that references one of them. */
   record Truncate(List<Table> tables, List<String> notices) implements Statement {}
 

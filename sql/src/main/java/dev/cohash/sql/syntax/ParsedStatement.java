@@ -83,7 +83,7 @@ public record ParsedStatement(
           Command.CreateTemporaryTable _,
           Command.CreateTableAs _,
           Command.AlterTable _,
-          Command.Update _,
+          Command.Update _, Command.Merge _,
           Command.Truncate _,
           Command.CreateView _,
           Command.CreateIndex _,

@@ -107,6 +107,13 @@ final class RandomWriteTest {
       UPDATE totals SET total = total + 1 WHERE total < 9 + #
       UPDATE totals SET customer_id = customer_id + # WHERE customer_id % 5 = #
       DELETE FROM totals WHERE total::text LIKE '%.00' OR customer_id % 5 = #
+      MERGE INTO customers c USING (SELECT order_id % 70 AS id, count(*) AS n FROM orders GROUP BY 1) s ON c.customer_id = s.id WHEN MATCHED AND n > # THEN UPDATE SET score = n WHEN NOT MATCHED THEN INSERT VALUES (id, #)
+      MERGE INTO customers c USING orders o ON c.customer_id = o.customer_id AND o.order_id % 90 = # WHEN MATCHED THEN UPDATE SET score = 9
+      MERGE INTO orders o USING (VALUES (#), (# + 10), (@)) s (id) ON order_id = id WHEN MATCHED AND id = 1 THEN DO NOTHING WHEN MATCHED THEN UPDATE SET note = DEFAULT WHEN NOT MATCHED THEN INSERT (order_id, customer_id) VALUES (id, 7)
+      MERGE INTO lines l USING orders o ON l.order_id = o.order_id AND l.line = 1 WHEN MATCHED AND l.amount > # + 2 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = amount + 1 WHEN NOT MATCHED AND o.order_id % 5 = # THEN INSERT VALUES (o.order_id, 1, 3, #)
+      MERGE INTO lines l USING tags t ON l.product_id = t.product_id AND l.order_id % 99 = # WHEN MATCHED THEN DELETE
+      MERGE INTO visits v USING customers c ON v.customer_id = c.customer_id WHEN MATCHED AND duration > # + 1 THEN DELETE WHEN MATCHED AND score > # THEN UPDATE SET duration = duration + 1 WHEN NOT MATCHED THEN INSERT VALUES (c.customer_id, 'first', 0)
+      MERGE INTO totals t USING orders o ON t.customer_id = o.customer_id AND o.order_id % 90 = # WHEN MATCHED THEN UPDATE SET total = 1.0 WHEN NOT MATCHED AND o.order_id = # THEN INSERT DEFAULT VALUES
       TRUNCATE totals
       TRUNCATE reviews
       INSERT INTO reviews SELECT 'r@' || order_id, order_id, # FROM orders WHERE order_id % 101 = #
