@@ -1,7 +1,7 @@
 package dev.cohash.storage;
 
 import static com.google.common.base.Preconditions.checkState;
-import com.google.common.collect.Iterables;
+
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.DistributionKeys;
@@ -151,11 +151,11 @@ public final class ReplicaStore implements AutoCloseable {
           (partitionIndex, contentId) -> {
             Optional<PartitionSnapshot> base = findSnapshot(partitionIndex, contentId);
             List<DeltaSet> steps = batch.readSteps(partitionIndex, replicas.getContext());
-            if (base.isPresent() && !steps.isEmpty()) { checkState(steps.size() == 1, "staging id %s has %s steps", stagingId, steps.size());
+            if (base.isPresent() && !steps.isEmpty()) {
+              checkState(steps.size() == 1, "staging id %s has %s steps", stagingId, steps.size());
               try (Scratch scratch = scratchFactory.get()) {
                 results.put(
-                    partitionIndex,
-                    inspector.inspectStep(base.get(), steps.getFirst(), scratch));
+                    partitionIndex, inspector.inspectStep(base.get(), steps.getFirst(), scratch));
               }
             }
           });

@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.common.load.RowChange;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.CatalogChange;
@@ -10,6 +9,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.RowChange;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.plan.QueryPlan;
@@ -177,7 +177,7 @@ final class StatementExecutor {
               ? temporaryWriter.insertRows(insert, execution.read())
               : insertRows(insert, execution);
       case Statement.Merge merge -> mergeRows(merge, execution);
-case Statement.Update update -> updateRows(update, execution);
+      case Statement.Update update -> updateRows(update, execution);
       case Statement.CreateTableAs create -> createTableAs(create, execution);
       case Statement.Truncate truncate -> {
         beginWrite("TRUNCATE", execution);
@@ -349,7 +349,9 @@ case Statement.Update update -> updateRows(update, execution);
       transaction.checkDeletion(merge.table(), execution.read().state().catalog());
     }
     var _ = transaction.getBatchFor(merge.table(), ConflictAction.REPLACE);
-    return new Command("MERGE " + createWriter(execution).modifyRows(merge.table(), merge.source(), merge.changes()));
+    return new Command(
+        "MERGE "
+            + createWriter(execution).modifyRows(merge.table(), merge.source(), merge.changes()));
   }
 
   /** At a pinned version, an UPDATE or DELETE would skip the rows that were committed since. */

@@ -133,7 +133,8 @@ public record ResendGuard(
   private @Nullable QualifiedName findWrittenTable() {
     return switch (parsed.command()) {
       case Command.Insert insert -> insert.table();
-      case Command.Update update -> update.table(); case Command.Merge merge -> merge.table();
+      case Command.Update update -> update.table();
+      case Command.Merge merge -> merge.table();
       case Command.Delete delete -> delete.table();
       case Command.CopyFrom copy -> copy.table();
       case Command.Truncate truncate -> truncate.tables().getFirst();
@@ -152,7 +153,8 @@ public record ResendGuard(
     return new StatementResult.Command(
         switch (parsed.command()) {
           case Command.Insert _ -> "INSERT 0 0";
-          case Command.Update _ -> "UPDATE 0"; case Command.Merge _ -> "MERGE 0";
+          case Command.Update _ -> "UPDATE 0";
+          case Command.Merge _ -> "MERGE 0";
           case Command.Delete _ -> "DELETE 0";
           case Command.Truncate _ -> "TRUNCATE TABLE";
           case Command.AlterTable _ -> "ALTER TABLE";

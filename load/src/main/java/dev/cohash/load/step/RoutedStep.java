@@ -1,11 +1,11 @@
 package dev.cohash.load.step;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
-import dev.cohash.common.catalog.Table;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyViolations;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
@@ -195,7 +195,10 @@ final class RoutedStep implements BatchStep {
       }
       // A concurrent removal has failed the routing, so the statement has listed a row twice.
       if (change > expectedChange) {
-        throw new SqlException(SqlState.CARDINALITY_VIOLATION, "the statement cannot change a row of table \"%s\" a second time".formatted(table.name()));
+        throw new SqlException(
+            SqlState.CARDINALITY_VIOLATION,
+            "the statement cannot change a row of table \"%s\" a second time"
+                .formatted(table.name()));
       }
     }
   }

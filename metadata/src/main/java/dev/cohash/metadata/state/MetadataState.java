@@ -12,6 +12,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.MetadataVersion;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -49,6 +50,27 @@ public record MetadataState(
     Command.@Nullable RecordRollback rollback,
     @Nullable String restoreSource,
     StateHistory history) {
+
+  /** The state before the first log entry. */
+  static final MetadataState INITIAL_STATE =
+      new MetadataState(
+          0,
+          new Command.CreateCluster(0, 0, Integer.MAX_VALUE, 0),
+          new Catalog(0, List.of(), List.of()),
+          0,
+          0,
+          new Manifest(0, List.of(), PartitionEntry.EMPTY),
+          FamilyRefresh.NONE,
+          Placement.UNASSIGNED,
+          Membership.EMPTY,
+          null,
+          Staging.EMPTY,
+          TransactionState.EMPTY,
+          Map.of(),
+          null,
+          null,
+          null,
+          StateHistory.EMPTY);
 
   public MetadataState {
     transactions = Objects.requireNonNullElse(transactions, TransactionState.EMPTY);

@@ -21,7 +21,6 @@ import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.state.Command.UploadChunk;
 import dev.cohash.rpc.RemoteError;
-import dev.cohash.rpc.cluster.Placement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,32 +42,12 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataStore {
   static final int MAX_BATCH_ID_LENGTH = 256;
 
-  private static final MetadataState INITIAL_STATE =
-      new MetadataState(
-          0,
-          new Command.CreateCluster(0, 0, Integer.MAX_VALUE, 0),
-          new Catalog(0, List.of(), List.of()),
-          0,
-          0,
-          new Manifest(0, List.of(), PartitionEntry.EMPTY),
-          FamilyRefresh.NONE,
-          Placement.UNASSIGNED,
-          Membership.EMPTY,
-          null,
-          Staging.EMPTY,
-          TransactionState.EMPTY,
-          Map.of(),
-          null,
-          null,
-          null,
-          StateHistory.EMPTY);
-
   private final RecentManifests recentManifests = new RecentManifests();
   private final ReplacedNames replacedNames = new ReplacedNames();
   private final List<StatisticsTracker> statisticsTrackers = new CopyOnWriteArrayList<>();
-  private volatile MetadataState state = INITIAL_STATE;
+  private volatile MetadataState state = MetadataState.INITIAL_STATE;
   private CommitHistory history =
-      new CommitHistory(CommitHistory.Contents.EMPTY, INITIAL_STATE.catalog());
+      new CommitHistory(CommitHistory.Contents.EMPTY, MetadataState.INITIAL_STATE.catalog());
 
   public MetadataState getState() {
     return state;

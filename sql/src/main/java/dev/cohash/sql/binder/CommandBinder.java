@@ -68,7 +68,7 @@ public final class CommandBinder {
           new Statement.Explain(bindResult(explain.query()), explain.analyze());
       case Command.Insert insert -> new ModificationBinder(context).bindInsert(insert);
       case Command.Merge merge -> new MergeBinder(context, merge).bindMerge();
-case Command.Update update -> new ModificationBinder(context).bindUpdate(update);
+      case Command.Update update -> new ModificationBinder(context).bindUpdate(update);
       case Command.Truncate truncate -> new ModificationBinder(context).bindTruncate(truncate);
       case Command.Delete delete -> new ModificationBinder(context).bindDelete(delete);
       case Command.CopyFrom copy ->

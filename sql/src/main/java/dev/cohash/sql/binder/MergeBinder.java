@@ -1,41 +1,42 @@
 package dev.cohash.sql.binder;
 
-import java.util.ArrayList;
+import static dev.cohash.sql.syntax.Errors.createError;
+
+import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Privilege;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.RowChange;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
-import dev.cohash.common.catalog.Column;
-import dev.cohash.common.type.DataType;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
-import java.util.HashSet;
-import java.util.stream.IntStream;
 import dev.cohash.common.plan.JoinType;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.cohash.common.plan.Literal;
-import java.util.Map;
-import java.util.Objects;
-import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.catalog.Privilege;
-import dev.cohash.common.access.Requirement;
-import dev.cohash.common.load.RowChange;
 import dev.cohash.common.plan.ScalarFunction;
-import java.util.Set;
-import dev.cohash.common.error.SqlState;
-import dev.cohash.common.catalog.Table;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.WindowCall;
-import static dev.cohash.sql.syntax.Errors.createError;
+import dev.cohash.common.type.DataType;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Command.MergeClause;
 import dev.cohash.sql.syntax.Command.MergeClause.Action;
+import dev.cohash.sql.syntax.ParsedExpression;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * Binds MERGE to one query, a join of the source with the target. Each of its rows has the new values,
- * the identity of the matched row, and a flag for each {@link RowChange}.
+ * Binds MERGE to one query, a join of the source with the target. Each of its rows has the new
+ * values, the identity of the matched row, and a flag for each {@link RowChange}.
  */
 final class MergeBinder {
   /** {@code values} has all columns of the new row; it is empty if the action writes none. */
@@ -70,11 +71,13 @@ final class MergeBinder {
   }
 
   Statement bindMerge() {
-    Expression joinCondition = createBinder(true, Clause.WHERE).bindCondition(merge.condition(), "ON");
+    Expression joinCondition =
+        createBinder(true, Clause.WHERE).bindCondition(merge.condition(), "ON");
     Set<Boolean> exhaustedMatchKinds = new HashSet<>();
     for (MergeClause clause : merge.clauses()) {
       if (exhaustedMatchKinds.contains(clause.isMatched())) {
-        throw createError(SqlState.SYNTAX_ERROR, "a WHEN clause is unreachable after one without a condition");
+        throw createError(
+            SqlState.SYNTAX_ERROR, "a WHEN clause is unreachable after one without a condition");
       }
       if (clause.condition() == null) {
         exhaustedMatchKinds.add(clause.isMatched());
@@ -86,47 +89,81 @@ final class MergeBinder {
       outputs.add(new Field(column.name(), selectValue(outputs.size())));
     }
     List<RowChange> changes = appendChanges(outputs);
-    return new Statement.Merge(table, context.createQueryPlan(joinRows(joinCondition), outputs), changes);
+    return new Statement.Merge(
+        table, context.createQueryPlan(joinRows(joinCondition), outputs), changes);
   }
 
   private ExpressionBinder createBinder(boolean isMatched, Clause clause) {
-    Namespace namespace = isMatched ? target.namespace().appendNamespace(source.namespace()) : source.namespace();
+    Namespace namespace =
+        isMatched ? target.namespace().appendNamespace(source.namespace()) : source.namespace();
     return new ExpressionBinder(context, rootScope.enterQuery(namespace, clause, null));
   }
 
   private BoundClause bindClause(MergeClause clause) {
     Expression condition =
         Expressions.createCase(
-            clause.isMatched() ? Expressions.createIsNotNull(matchMarker) : Expressions.createIsNull(matchMarker),
-            createBinder(clause.isMatched(), Clause.WHERE).bindCondition(clause.condition(), "WHEN"),
+            clause.isMatched()
+                ? Expressions.createIsNotNull(matchMarker)
+                : Expressions.createIsNull(matchMarker),
+            createBinder(clause.isMatched(), Clause.WHERE)
+                .bindCondition(clause.condition(), "WHEN"),
             Literal.FALSE);
     if (clause.action() == Action.DELETE) {
-      context.getAccess().checkWrite(Requirement.createGranted(table.name(), Privilege.DELETE, null));
+      context
+          .getAccess()
+          .checkWrite(Requirement.createGranted(table.name(), Privilege.DELETE, null));
     }
     if (clause.action() == Action.DELETE || clause.action() == Action.UPDATE) {
       modifications.checkKeyReadable(table);
     }
-    return new BoundClause(condition, clause.action(), clause.action() == Action.INSERT || clause.action() == Action.UPDATE ? bindValues(clause) : List.of());
+    return new BoundClause(
+        condition,
+        clause.action(),
+        clause.action() == Action.INSERT || clause.action() == Action.UPDATE
+            ? bindValues(clause)
+            : List.of());
   }
 
   private List<Expression> bindValues(MergeClause clause) {
     List<Integer> columnIndexes = SchemaNames.resolveColumns(table, clause.columnNames());
-    if (clause.values().size() > columnIndexes.size() || clause.values().size() < clause.columnNames().size()) {
-      throw createError(SqlState.SYNTAX_ERROR, "INSERT has %d expressions for %d target columns", clause.values().size(), columnIndexes.size());
+    if (clause.values().size() > columnIndexes.size()
+        || clause.values().size() < clause.columnNames().size()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          "INSERT has %d expressions for %d target columns",
+          clause.values().size(),
+          columnIndexes.size());
     }
     Map<String, ParsedExpression> values = new LinkedHashMap<>();
-    clause.values().forEach(value -> values.put(table.columns().get(columnIndexes.get(values.size())).name(), value));
+    clause
+        .values()
+        .forEach(
+            value ->
+                values.put(table.columns().get(columnIndexes.get(values.size())).name(), value));
     if (clause.isMatched()) {
       ModificationBinder.checkKeyUnchanged(table, values, merge.alias());
       modifications.checkAssignedColumns(table, values.keySet());
     } else {
-      context.getAccess().checkColumns(table, Privilege.INSERT, values.isEmpty() ? columnIndexes : columnIndexes.subList(0, values.size()));
+      context
+          .getAccess()
+          .checkColumns(
+              table,
+              Privilege.INSERT,
+              values.isEmpty() ? columnIndexes : columnIndexes.subList(0, values.size()));
     }
-    Map<Integer, Expression> assigned = modifications.bindAssignments(createBinder(clause.isMatched(), Clause.UPDATE), table, values);
+    Map<Integer, Expression> assigned =
+        modifications.bindAssignments(
+            createBinder(clause.isMatched(), Clause.UPDATE), table, values);
     List<Field> stored = ModificationBinder.listStoredColumns(table, target.plan());
     return IntStream.range(0, table.columns().size())
-        .mapToObj(index -> Objects.requireNonNullElseGet(assigned.get(index),
-            () -> clause.isMatched() ? stored.get(index).value() : new DefaultBinder(context).bindDefault(table.columns().get(index))))
+        .mapToObj(
+            index ->
+                Objects.requireNonNullElseGet(
+                    assigned.get(index),
+                    () ->
+                        clause.isMatched()
+                            ? stored.get(index).value()
+                            : new DefaultBinder(context).bindDefault(table.columns().get(index))))
         .toList();
   }
 
@@ -134,18 +171,26 @@ final class MergeBinder {
   private PlanNode joinRows(Expression joinCondition) {
     PlanNode join =
         new PlanNode.Join(
-            hasAction(Action.INSERT) ? JoinType.LEFT : JoinType.INNER, source.plan(),
-            Plans.appendAssignments(target.plan(), List.of(new Assignment(matchMarker, Literal.TRUE))), List.of(), joinCondition);
+            hasAction(Action.INSERT) ? JoinType.LEFT : JoinType.INNER,
+            source.plan(),
+            Plans.appendAssignments(
+                target.plan(), List.of(new Assignment(matchMarker, Literal.TRUE))),
+            List.of(),
+            joinCondition);
     Expression firstClause = Expressions.createNull(DataType.BIGINT);
     for (int index = clauses.size() - 1; index >= 0; index--) {
-      firstClause = Expressions.createCase(clauses.get(index).condition(), Expressions.createBigint(index), firstClause);
+      firstClause =
+          Expressions.createCase(
+              clauses.get(index).condition(), Expressions.createBigint(index), firstClause);
     }
     PlanNode rows =
         Plans.createFilter(
             Plans.appendAssignments(join, List.of(new Assignment(clauseIndex, firstClause))),
             matchActions(Action.INSERT, Action.UPDATE, Action.DELETE));
     // The batch detects any other row that is changed twice.
-    return hasAction(Action.DELETE) && !table.primaryKey().isEmpty() ? requireSingleMatch(rows) : rows;
+    return hasAction(Action.DELETE) && !table.primaryKey().isEmpty()
+        ? requireSingleMatch(rows)
+        : rows;
   }
 
   private PlanNode requireSingleMatch(PlanNode rows) {
@@ -153,9 +198,21 @@ final class MergeBinder {
     Variable matchCount = context.deriveVariable("match_count", DataType.BIGINT, List.of());
     PlanNode counted =
         new PlanNode.Window(
-            rows, table.primaryKey().stream().map(index -> (Variable) stored.get(index).value()).toList(), List.of(),
-            List.of(new WindowCall(matchCount, WindowCall.Function.COUNT, List.of(matchMarker), WindowCall.DEFAULT_FRAME)));
-    return new PlanNode.Filter(counted, new Call(DataType.BOOLEAN, ScalarFunction.REQUIRE_SINGLE_ROW, List.of(matchCount, Literal.TRUE)));
+            rows,
+            table.primaryKey().stream().map(index -> (Variable) stored.get(index).value()).toList(),
+            List.of(),
+            List.of(
+                new WindowCall(
+                    matchCount,
+                    WindowCall.Function.COUNT,
+                    List.of(matchMarker),
+                    WindowCall.DEFAULT_FRAME)));
+    return new PlanNode.Filter(
+        counted,
+        new Call(
+            DataType.BOOLEAN,
+            ScalarFunction.REQUIRE_SINGLE_ROW,
+            List.of(matchCount, Literal.TRUE)));
   }
 
   private Expression selectValue(int columnIndex) {
@@ -164,13 +221,20 @@ final class MergeBinder {
     for (int index = 0; index < clauses.size(); index++) {
       List<Expression> values = clauses.get(index).values();
       if (!values.isEmpty()) {
-        value = new Call(type, ScalarFunction.CASE, List.of(matchClause(index), values.get(columnIndex), value));
+        value =
+            new Call(
+                type,
+                ScalarFunction.CASE,
+                List.of(matchClause(index), values.get(columnIndex), value));
       }
     }
     return value;
   }
 
-  /** Returns the changes of the statement, and appends to {@code outputs} what they read besides the new values. */
+  /**
+   * Returns the changes of the statement, and appends to {@code outputs} what they read besides the
+   * new values.
+   */
   private List<RowChange> appendChanges(List<Field> outputs) {
     List<Integer> valueIndexes = IntStream.range(0, outputs.size()).boxed().toList();
     // Without a primary key, an update deletes the row and inserts its replacement.
@@ -180,8 +244,14 @@ final class MergeBinder {
     if (hasAction(Action.DELETE) || updatesByValue) {
       List<Field> stored = ModificationBinder.listStoredColumns(table, target.plan());
       table.listIdentityColumns().forEach(index -> outputs.add(stored.get(index)));
-      changes.add(new RowChange(RowChange.Kind.DELETE, IntStream.range(valueIndexes.size(), outputs.size()).boxed().toList(), outputs.size()));
-      outputs.add(new Field("is_deleted", Expressions.createOr(matchActions(Action.DELETE), isUpdatedByValue)));
+      changes.add(
+          new RowChange(
+              RowChange.Kind.DELETE,
+              IntStream.range(valueIndexes.size(), outputs.size()).boxed().toList(),
+              outputs.size()));
+      outputs.add(
+          new Field(
+              "is_deleted", Expressions.createOr(matchActions(Action.DELETE), isUpdatedByValue)));
     }
     if (hasAction(Action.UPDATE) && !updatesByValue) {
       changes.add(new RowChange(RowChange.Kind.UPSERT, valueIndexes, outputs.size()));
@@ -189,7 +259,9 @@ final class MergeBinder {
     }
     if (hasAction(Action.INSERT) || updatesByValue) {
       changes.add(new RowChange(RowChange.Kind.INSERT, valueIndexes, outputs.size()));
-      outputs.add(new Field("is_inserted", Expressions.createOr(matchActions(Action.INSERT), isUpdatedByValue)));
+      outputs.add(
+          new Field(
+              "is_inserted", Expressions.createOr(matchActions(Action.INSERT), isUpdatedByValue)));
     }
     return changes;
   }
@@ -200,10 +272,14 @@ final class MergeBinder {
 
   private Expression matchActions(Action... actions) {
     return Expressions.createOr(
-        IntStream.range(0, clauses.size()).filter(index -> List.of(actions).contains(clauses.get(index).action())).mapToObj(this::matchClause).toList());
+        IntStream.range(0, clauses.size())
+            .filter(index -> List.of(actions).contains(clauses.get(index).action()))
+            .mapToObj(this::matchClause)
+            .toList());
   }
 
   private Expression matchClause(int index) {
-    return Expressions.createComparison(ScalarFunction.EQUAL, clauseIndex, Expressions.createBigint(index));
+    return Expressions.createComparison(
+        ScalarFunction.EQUAL, clauseIndex, Expressions.createBigint(index));
   }
 }

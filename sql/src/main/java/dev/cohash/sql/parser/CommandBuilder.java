@@ -64,8 +64,11 @@ final class CommandBuilder {
       }
       case SqlGrammar.MergeContext merge -> {
         QualifiedName table = readQualifiedName(merge.qualifiedName());
-        yield new Command.Merge(table, merge.alias == null ? table.name() : readName(merge.alias),
-            queries.buildFromList(List.of(merge.tableReference())).getFirst(), expressions.buildExpression(merge.expression()),
+        yield new Command.Merge(
+            table,
+            merge.alias == null ? table.name() : readName(merge.alias),
+            queries.buildFromList(List.of(merge.tableReference())).getFirst(),
+            expressions.buildExpression(merge.expression()),
             merge.mergeClause().stream().map(this::buildMergeClause).toList());
       }
       case SqlGrammar.TruncateContext truncate ->
@@ -292,15 +295,34 @@ final class CommandBuilder {
   private Command.MergeClause buildMergeClause(SqlGrammar.MergeClauseContext clause) {
     ParsedExpression condition = expressions.buildOptional(clause.expression());
     if (clause.INSERT() != null) {
-      return new Command.MergeClause(false, condition, Command.MergeClause.Action.INSERT, readNames(clause.nameList()),
-          clause.expressionList() == null ? List.of() : clause.expressionList().expression().stream().map(expressions::buildExpression).toList());
+      return new Command.MergeClause(
+          false,
+          condition,
+          Command.MergeClause.Action.INSERT,
+          readNames(clause.nameList()),
+          clause.expressionList() == null
+              ? List.of()
+              : clause.expressionList().expression().stream()
+                  .map(expressions::buildExpression)
+                  .toList());
     }
     if (clause.UPDATE() != null) {
       Map<String, ParsedExpression> assignments = buildAssignments(clause.assignment());
-      return new Command.MergeClause(true, condition, Command.MergeClause.Action.UPDATE, List.copyOf(assignments.keySet()), List.copyOf(assignments.values()));
+      return new Command.MergeClause(
+          true,
+          condition,
+          Command.MergeClause.Action.UPDATE,
+          List.copyOf(assignments.keySet()),
+          List.copyOf(assignments.values()));
     }
-    return new Command.MergeClause(clause.NOT() == null, condition,
-        clause.DELETE() == null ? Command.MergeClause.Action.NOTHING : Command.MergeClause.Action.DELETE, List.of(), List.of());
+    return new Command.MergeClause(
+        clause.NOT() == null,
+        condition,
+        clause.DELETE() == null
+            ? Command.MergeClause.Action.NOTHING
+            : Command.MergeClause.Action.DELETE,
+        List.of(),
+        List.of());
   }
 
   private Map<String, ParsedExpression> buildAssignments(List<SqlGrammar.AssignmentContext> items) {

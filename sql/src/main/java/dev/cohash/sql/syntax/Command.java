@@ -50,11 +50,30 @@ public sealed interface Command {
       @Nullable ParsedExpression where)
       implements Command {}
 
-  record Merge(QualifiedName table, String alias, TableReference source, ParsedExpression condition, List<MergeClause> clauses) implements Command {}
+  record Merge(
+      QualifiedName table,
+      String alias,
+      TableReference source,
+      ParsedExpression condition,
+      List<MergeClause> clauses)
+      implements Command {}
 
-  /** A WHEN clause. {@code values} are assigned to {@code columnNames}, or if that is empty, to the first columns. */
-  record MergeClause(boolean isMatched, @Nullable ParsedExpression condition, Action action, List<String> columnNames, List<ParsedExpression> values) {
-    public enum Action { INSERT, UPDATE, DELETE, NOTHING }
+  /**
+   * A WHEN clause. {@code values} are assigned to {@code columnNames}, or if that is empty, to the
+   * first columns.
+   */
+  record MergeClause(
+      boolean isMatched,
+      @Nullable ParsedExpression condition,
+      Action action,
+      List<String> columnNames,
+      List<ParsedExpression> values) {
+    public enum Action {
+      INSERT,
+      UPDATE,
+      DELETE,
+      NOTHING
+    }
   }
 
   record Truncate(List<QualifiedName> tables, boolean cascade) implements Command {}
