@@ -22,9 +22,9 @@ public record Catalog(
     List<View> views,
     List<Role> roles,
     List<Schema> schemas,
-    List<Acl> acls) {
+    List<Acl> acls, List<Comment> comments) {
   /**
-   * {@code roles}, {@code schemas} and {@code acls} are null in metadata that was stored before
+   * {@code roles}, {@code schemas}, {@code acls} and {@code comments} are null in metadata that was stored before
    * they existed.
    */
   public Catalog(
@@ -33,17 +33,18 @@ public record Catalog(
       List<View> views,
       @Nullable List<Role> roles,
       @Nullable List<Schema> schemas,
-      @Nullable List<Acl> acls) {
+      @Nullable List<Acl> acls, @Nullable List<Comment> comments) {
     this.partitionCount = partitionCount;
     this.tables = tables;
     this.views = views;
     this.roles = roles == null ? List.of() : roles;
     this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC, null)) : schemas;
     this.acls = acls == null ? Acl.createClusterLists(listRelationNames(Schema.PUBLIC)) : acls;
+ this.comments = comments == null ? List.of() : comments;
   }
 
   public Catalog(int partitionCount, List<Table> tables, List<View> views) {
-    this(partitionCount, tables, views, null, null, null);
+    this(partitionCount, tables, views, null, null, null, null);
   }
 
   /** Returns this catalog with no foreign keys but the parent keys of colocated tables. */
@@ -62,7 +63,7 @@ public record Catalog(
                         table.splitThreshold(),
                         table.onParentDelete()))
             .toList();
-    return new Catalog(partitionCount, reducedTables, views, roles, schemas, acls);
+    return new Catalog(partitionCount, reducedTables, views, roles, schemas, acls, comments);
   }
 
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */

@@ -51,6 +51,9 @@ public sealed interface CatalogChange {
 
   record SetQuota(String schemaName, @Nullable Long maxRowCount) implements CatalogChange {}
 
+  /** An empty text removes the comment. */
+  record SetComment(Comment comment) implements CatalogChange {}
+
   record ChangeAcls(AclChange change) implements CatalogChange {}
 
   /** Fails with 2BP01 unless the schema is empty. */

@@ -94,6 +94,10 @@ public record Table(
         onParentDelete);
   }
 
+  public Table withColumns(List<Column> newColumns, List<ForeignKey> newForeignKeys) {
+    return new Table(id, name, newColumns, primaryKey, newForeignKeys, distribution, splitThreshold, onParentDelete);
+  }
+
   public Optional<ForeignKey> findParentKey() {
     return distribution instanceof Distribution.Colocated(ForeignKey parentKey)
         ? Optional.of(parentKey)

@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.transaction;
 
+import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.Comment;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -363,6 +365,8 @@ final class SchemaChanges {
                   cascade));
       case CatalogChange.ChangeAcls(AclChange acls) ->
           List.of(findRelations(acls.listRelationNames(), catalog), change);
+      case CatalogChange.SetComment(Comment(Securable.OfRelation(RelationName name), _, _)) ->
+          List.of(findRelations(List.of(name), catalog), change);
       case CatalogChange.RenameView rename ->
           List.of(findRelations(List.of(rename.name()), catalog), change);
       case CatalogChange.CreateView create -> {

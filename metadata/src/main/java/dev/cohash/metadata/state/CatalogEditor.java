@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import dev.cohash.common.catalog.Securable;
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.AclChange;
@@ -38,6 +39,7 @@ public final class CatalogEditor {
   private final List<Schema> schemas;
   private final List<String> notices = new ArrayList<>();
   private final AclEditor acls;
+  private final CommentEditor comments;
   private int lastTableId;
 
   CatalogEditor(Catalog catalog, int lastTableId, IntPredicate tableHasRows) {
@@ -48,6 +50,7 @@ public final class CatalogEditor {
     views = new ArrayList<>(catalog.views());
     schemas = new ArrayList<>(catalog.schemas());
     acls = new AclEditor(catalog, notices::add);
+ comments = new CommentEditor(catalog);
   }
 
   /** The effect that a change would have. */
@@ -70,6 +73,7 @@ public final class CatalogEditor {
         }
         roles = RoleEditor.applyChange(roles, roleChange, notices::add);
       }
+      case CatalogChange.SetComment set -> comments.setComment(set.comment());
       case CatalogChange.ChangeAcls(AclChange aclChange) -> acls.applyChange(aclChange);
       case CatalogChange.CreateTable(Table table, boolean ifNotExists, var creator) ->
           lastTableId += createTable(table.withId(lastTableId + 1), ifNotExists, creator) ? 1 : 0;
@@ -86,6 +90,7 @@ public final class CatalogEditor {
       case CatalogChange.CopySchema(String name, String newName) -> {
         addSchema(new Schema(newName, catalog.getSchema(name).maxRowCount()), false);
         acls.copySchema(name, newName);
+comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName));
       }
       case CatalogChange.SetQuota(String name, var maxRowCount) ->
           schemas.set(schemas.indexOf(catalog.getSchema(name)), new Schema(name, maxRowCount));
@@ -122,7 +127,7 @@ public final class CatalogEditor {
         List.copyOf(views),
         roles,
         List.copyOf(schemas),
-        acls.listAcls());
+        acls.listAcls(), comments.listComments());
   }
 
   int getLastTableId() {
@@ -195,7 +200,7 @@ public final class CatalogEditor {
     checkColumnCount(table.columns().size() + 1);
     List<Column> columns = new ArrayList<>(table.columns());
     columns.add(column);
-    tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
+    tables.set(tables.indexOf(table), table.withColumns(columns, table.foreignKeys()));
   }
 
   /** Returns false if the schema is skipped. */
@@ -225,6 +230,7 @@ public final class CatalogEditor {
           "schema \"%s\" does not exist".formatted(drop.name()));
     }
     acls.dropSchema(drop.name());
+comments.dropObject(new Securable.OfSchema(drop.name()));
     Optional<RelationName> member = catalog.listRelationNames(drop.name()).stream().findFirst();
     if (member.isPresent()) {
       throw new SqlException(
@@ -251,11 +257,10 @@ public final class CatalogEditor {
     if (findKind(newName).isPresent()) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, describeDuplicate(newName));
     }
-    if (!name.localName().equals(newName.localName())) {
-      checkNoViews(name, "rename");
-    }
     views.replaceAll(view -> view.followRename(name, newName));
     acls.renameRelation(name, newName);
+comments.copyObject(new Securable.OfRelation(name), new Securable.OfRelation(newName));
+comments.dropObject(new Securable.OfRelation(name));
   }
 
   private void renameColumn(Table table, int columnIndex, String name) {
@@ -288,16 +293,14 @@ public final class CatalogEditor {
     }
     checkNoViews(table.name(), "drop a column of");
     Table unconstrained =
-        copyTable(
-            table,
-            table.id(),
-            table.columns(),
+        table.withColumns(table.columns(),
             table.foreignKeys().stream()
                 .filter(key -> !key.columnIndexes().contains(columnIndex))
                 .toList());
     tables.set(tables.indexOf(table), unconstrained);
     changeColumn(unconstrained, columnIndex, Column::asDropped);
     acls.dropColumn(table.name(), columnIndex);
+comments.removeComment(new Securable.OfRelation(table.name()), columnIndex);
   }
 
   private void changeColumn(Table table, int columnIndex, UnaryOperator<Column> change) {
@@ -309,7 +312,7 @@ public final class CatalogEditor {
               .formatted(columnIndex + 1, table.name()));
     }
     columns.set(columnIndex, change.apply(columns.get(columnIndex)));
-    tables.set(tables.indexOf(table), copyTable(table, table.id(), columns, table.foreignKeys()));
+    tables.set(tables.indexOf(table), table.withColumns(columns, table.foreignKeys()));
   }
 
   /** A view is stored as text, which would then mean something else. */
@@ -386,6 +389,7 @@ public final class CatalogEditor {
       dependents.add(findKind(name).orElseThrow() + " " + name);
     }
     droppedNames.forEach(acls::dropRelation);
+droppedNames.forEach(name -> comments.dropObject(new Securable.OfRelation(name)));
     views.removeIf(view -> droppedNames.contains(view.name()));
     tables.removeIf(table -> droppedNames.contains(table.name()));
     for (int index = 0; index < tables.size(); index++) {
@@ -396,7 +400,7 @@ public final class CatalogEditor {
               .toList();
       if (remainingKeys.size() < table.foreignKeys().size()) {
         dependents.add("a foreign key on table " + table.name());
-        tables.set(index, copyTable(table, table.id(), table.columns(), remainingKeys));
+        tables.set(index, table.withColumns(table.columns(), remainingKeys));
       }
     }
     if (!cascade && !dependents.isEmpty()) {
@@ -474,18 +478,5 @@ public final class CatalogEditor {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "tables can have at most %d columns, not %d".formatted(MAX_COLUMN_COUNT, columnCount));
     }
-  }
-
-  private static Table copyTable(
-      Table table, int id, List<Column> columns, List<ForeignKey> foreignKeys) {
-    return new Table(
-        id,
-        table.name(),
-        List.copyOf(columns),
-        table.primaryKey(),
-        foreignKeys,
-        table.distribution(),
-        table.splitThreshold(),
-        table.onParentDelete());
   }
 }

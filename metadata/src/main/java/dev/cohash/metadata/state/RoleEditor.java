@@ -88,7 +88,7 @@ final class RoleEditor {
         backup.schemas(),
         backup.acls().stream()
             .map(acl -> acl.replaceRoles(id -> newIds.getOrDefault(id, id)))
-            .toList());
+            .toList(), backup.comments());
   }
 
   /**

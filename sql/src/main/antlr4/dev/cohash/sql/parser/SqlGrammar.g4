@@ -22,8 +22,12 @@ statement
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName
       '(' tableElement (',' tableElement)* ')' distribution?                       # createTable
     | CREATE temporary? TABLE (IF NOT EXISTS)? qualifiedName nameList? AS query
-      distribution?                                                                # createTableAs
-    | ALTER (TABLE | VIEW) (IF EXISTS)? qualifiedName alteration                   # alterTable
+      (WITH NO? DATA)? distribution?                                               # createTableAs
+    | ALTER (TABLE | VIEW) (IF EXISTS)? qualifiedName alteration (',' alteration)* # alterTable
+    | COMMENT ON
+      ((TABLE | VIEW) qualifiedName | SCHEMA name | COLUMN name ('.' label)+)
+      IS (string | NULL)                                                           # setComment
+    | ANALYZE VERBOSE? (analyzedTable (',' analyzedTable)*)?                       # analyze
     | CREATE SCHEMA (IF NOT EXISTS)? (name | name? AUTHORIZATION role)             # createSchema
     | ALTER SCHEMA name
       (RENAME TO name | OWNER TO role | SET '(' name '=' optionValue ')')          # alterSchema
@@ -77,6 +81,8 @@ statement
     | PURGE DELETED ROWS                                                           # purge
     ;
 
+analyzedTable : qualifiedName nameList?;
+
 cursorMotion
     : NEXT | PRIOR | FIRST | LAST | FORWARD | BACKWARD | (FORWARD | BACKWARD)? ALL
     | (FORWARD | BACKWARD | ABSOLUTE | RELATIVE)? ('+' | '-')? NUMBER
@@ -110,7 +116,9 @@ alteration
     ;
 
 temporary : LOCAL? (TEMP | TEMPORARY);
-tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint;
+tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint | likeClause;
+likeClause : LIKE qualifiedName likeOption*;
+likeOption : (INCLUDING | EXCLUDING) (ALL | name);
 columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint)*;
 columnConstraint : NOT NULL | NULL | DEFAULT operand | PRIMARY KEY | reference;
 tableConstraint : PRIMARY KEY nameList | FOREIGN KEY nameList reference;
@@ -303,7 +311,7 @@ unreservedKeyword
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     | ADMIN | OPTION | REVOKE | SCHEMA | DATABASE | OWNED | OWNER | PRIVILEGES | REASSIGN
-    | SCHEMAS | TABLES | MATCHED | MERGE
+    | SCHEMAS | TABLES | MATCHED | MERGE | COMMENT | DATA | EXCLUDING | INCLUDING
     ;
 
 reservedKeyword

@@ -77,6 +77,7 @@ PRIOR: 'prior'; RELATIVE: 'relative'; SCROLL: 'scroll'; UNLISTEN: 'unlisten';
 ADMIN: 'admin'; OPTION: 'option'; REVOKE: 'revoke'; SCHEMA: 'schema'; DATABASE: 'database';
 OWNED: 'owned'; OWNER: 'owner'; PRIVILEGES: 'privileges'; REASSIGN: 'reassign';
 SCHEMAS: 'schemas'; TABLES: 'tables';
+COMMENT: 'comment'; DATA: 'data'; EXCLUDING: 'excluding'; INCLUDING: 'including';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';
@@ -97,7 +98,7 @@ QUOTED_IDENTIFIER : '"' (~'"' | '""')+ '"';
 
 WHITESPACE : [ \t\r\n\f]+ -> skip;
 LINE_COMMENT : '--' ~[\r\n]* -> skip;
-COMMENT_START : '/*' -> skip, pushMode(COMMENT);
+COMMENT_START : '/*' -> skip, pushMode(BLOCK_COMMENT);
 
 // A number with a letter attached, such as 0x1F or 1_000, must not become a number and an alias.
 INVALID : NUMBER LETTER | .;
@@ -105,7 +106,7 @@ INVALID : NUMBER LETTER | .;
 fragment DIGITS : [0-9]+;
 fragment LETTER options { caseInsensitive = false; } : [A-Za-z_\u0080-\u{10FFFF}];
 
-mode COMMENT;
-NESTED_COMMENT_START : '/*' -> skip, pushMode(COMMENT);
+mode BLOCK_COMMENT;
+NESTED_COMMENT_START : '/*' -> skip, pushMode(BLOCK_COMMENT);
 COMMENT_END : '*/' -> skip, popMode;
 COMMENT_TEXT : (~[*/]+ | .) -> skip;

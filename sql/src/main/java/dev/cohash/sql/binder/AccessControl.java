@@ -101,6 +101,10 @@ final class AccessControl {
     checkRead(createRead(relation, new Requirement.AnyColumn(relation, Privilege.SELECT), view));
   }
 
+  void checkColumnRead(RelationName relation, int columnIndex) {
+    checkRead(createRead(relation, Requirement.createGranted(relation, Privilege.SELECT, columnIndex), null));
+  }
+
   /** Records that {@code fields} are the columns of the same names in {@code relation}. */
   void registerColumns(RelationName relation, List<Field> fields, @Nullable View view) {
     Map<String, Integer> indexesByName = new HashMap<>();

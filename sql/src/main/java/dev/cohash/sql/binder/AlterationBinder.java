@@ -3,6 +3,8 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
@@ -22,42 +24,69 @@ record AlterationBinder(StatementContext context) {
     String tag = alter.isView() ? "ALTER VIEW" : "ALTER TABLE";
     RelationResolver resolver = context.getResolver();
     if (alter.ifExists() && resolver.findRelation(alter.table()).isEmpty()) {
-      return skipChange(tag, "relation \"%s\" does not exist".formatted(alter.table()));
+      return new Statement.ChangeCatalog(tag, new CatalogChange.Sequence(List.of()), List.of("relation \"%s\" does not exist, skipping".formatted(alter.table())));
     }
     RelationName relation = resolver.resolveRelation(alter.table());
     context.getAccess().checkOwnership(relation);
+    List<Command.Alteration> actions =
+        alter.alteration() instanceof Command.Alterations(List<Command.Alteration> several)
+            ? several.stream().sorted(Comparator.comparingInt(AlterationBinder::getPassIndex)).toList()
+            : List.of(alter.alteration());
+    List<CatalogChange> changes = new ArrayList<>();
+    List<String> notices = new ArrayList<>();
     if (context.getCatalog().findView(relation).isPresent()) {
-      return new Statement.ChangeCatalog(
-          tag, bindRelationChange(relation, alter.alteration()), List.of());
+      actions.forEach(action -> changes.add(bindRelationChange(relation, action)));
+    } else {
+      Table table = resolver.resolvePermanentTarget(alter.table(), tag);
+      if (alter.isView()) {
+        throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", relation);
+      }
+      for (Command.Alteration action : actions) {
+        if (action instanceof Command.DropColumn(String name, boolean ifExists) && ifExists && table.findColumnIndex(name).isEmpty()) {
+          notices.add("column \"%s\" of relation \"%s\" does not exist, skipping".formatted(name, relation));
+        } else {
+          changes.add(bindTableChange(table, action));
+          table = updateColumnNames(table, changes.getLast());
+        }
+      }
     }
-    Table table = resolver.resolvePermanentTarget(alter.table(), tag);
-    if (alter.isView()) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", relation);
+    return new Statement.ChangeCatalog(tag, changes.size() == 1 ? changes.getFirst() : new CatalogChange.Sequence(changes), notices);
+  }
+
+  /** As in PostgreSQL, removals run first and additions second, in whatever order they are written. */
+  private static int getPassIndex(Command.Alteration action) {
+    return switch (action) {
+      case Command.DropColumn _ -> 0;
+      case Command.SetDefault set when set.defaultSql() == null -> 0;
+      case Command.AddColumn _ -> 1;
+      default -> 2;
+    };
+  }
+
+  /** Returns the table in which the actions after {@code change} resolve their columns. */
+  private static Table updateColumnNames(Table table, CatalogChange change) {
+    List<Column> columns = new ArrayList<>(table.columns());
+    if (change instanceof CatalogChange.DropColumn(_, int index)) {
+      columns.set(index, columns.get(index).asDropped());
     }
-    if (alter.alteration() instanceof Command.DropColumn(String name, boolean ifExists)
-        && ifExists
-        && table.findColumnIndex(name).isEmpty()) {
-      return skipChange(
-          tag, "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name()));
+    if (change instanceof CatalogChange.AddColumn add && table.findColumnIndex(add.column().name()).isEmpty()) {
+      columns.add(add.column());
     }
-    CatalogChange change =
-        switch (alter.alteration()) {
-          case Command.AddColumn add -> bindAddColumn(table, add);
-          case Command.DropColumn drop ->
-              new CatalogChange.DropColumn(table.id(), resolveColumn(table, drop.name()));
-          case Command.RenameTable _, Command.SetSchema _, Command.SetOwner _ ->
-              bindRelationChange(relation, alter.alteration());
-          case Command.RenameColumn(String name, String newName) ->
-              new CatalogChange.RenameColumn(table.id(), resolveColumn(table, name), newName);
-          case Command.SetDefault set -> {
-            int index = resolveColumn(table, set.columnName());
-            Column column =
-                new DefaultBinder(context)
-                    .defineDefault(table.columns().get(index), set.defaultSql());
-            yield new CatalogChange.SetDefault(table.id(), index, column.defaultValue());
-          }
-        };
-    return new Statement.ChangeCatalog(tag, change, List.of());
+    return table.withColumns(columns, table.foreignKeys());
+  }
+
+  private CatalogChange bindTableChange(Table table, Command.Alteration action) {
+    return switch (action) {
+      case Command.AddColumn add -> bindAddColumn(table, add);
+      case Command.DropColumn drop -> new CatalogChange.DropColumn(table.id(), resolveColumn(table, drop.name()));
+      case Command.RenameColumn(String name, String newName) -> new CatalogChange.RenameColumn(table.id(), resolveColumn(table, name), newName);
+      case Command.SetDefault set -> {
+        int index = resolveColumn(table, set.columnName());
+        Column column = new DefaultBinder(context).defineDefault(table.columns().get(index), set.defaultSql());
+        yield new CatalogChange.SetDefault(table.id(), index, column.defaultValue());
+      }
+      default -> bindRelationChange(table.name(), action);
+    };
   }
 
   /** Binds an alteration that applies to tables and views alike. */
@@ -101,16 +130,11 @@ record AlterationBinder(StatementContext context) {
     }
     return new CatalogChange.AddColumn(
         table.id(),
-        new TableBinder(context).bindColumn(add.column(), false, false),
+        new TableBinder(context).bindColumn(add.column()),
         add.ifNotExists());
   }
 
   private static int resolveColumn(Table table, String name) {
     return SchemaNames.resolveColumns(table, List.of(name)).getFirst();
-  }
-
-  private static Statement skipChange(String tag, String reason) {
-    return new Statement.ChangeCatalog(
-        tag, new CatalogChange.Sequence(List.of()), List.of(reason + ", skipping"));
   }
 }

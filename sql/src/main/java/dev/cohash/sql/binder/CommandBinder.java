@@ -62,6 +62,7 @@ public final class CommandBinder {
               cursor.isScrollable(),
               cursor.isHoldable());
       case Command.CreateIndex create -> bindCreateIndex(create);
+      case Command.Analyze analyze -> bindAnalyze(analyze);
       case Command.SignalSessions signal ->
           new Statement.SignalSessions(bindResult(signal.query()), signal.signals());
       case Command.Explain explain ->
@@ -100,6 +101,7 @@ public final class CommandBinder {
           case Command.CreateSchema create -> schemas.bindCreation(create);
           case Command.RenameSchema rename -> schemas.bindRename(rename);
           case Command.DropSchemas drop -> schemas.bindDrop(drop);
+          case Command.SetComment comment -> List.of(new CommentBinder(context).bindComment(comment));
           case Command.SetSchemaQuota set -> List.of(schemas.bindQuota(set));
           case Command.SetSchemaOwner set ->
               List.of(
@@ -123,6 +125,12 @@ public final class CommandBinder {
         "CREATE INDEX",
         List.of(
             "no index is created: queries use the primary key, the join index and block statistics"));
+  }
+
+  /** Every batch updates the statistics, so only the names remain to be checked. */
+  private Statement bindAnalyze(Command.Analyze analyze) {
+    analyze.tables().forEach(table -> SchemaNames.resolveColumns(context.getResolver().resolveTarget(table.getKey()), table.getValue()));
+    return new Statement.NoOperation("ANALYZE", List.of());
   }
 
   private Statement bindDrop(Command.Drop drop) {

@@ -47,14 +47,17 @@ final class TableBinder {
   }
 
   Statement bindCreateTable(Command.CreateTable create) {
-    Table table =
-        bindLayout(
-            bindColumnsAndKey(context.getResolver().resolveNewName(create.name()), create, false),
+    RelationName name = context.getResolver().resolveNewName(create.name());
+    ColumnSources sources = new ColumnSources(context, create.columns());
+    Table table = bindLayout(bindColumnsAndKey(name, create, sources),
             create);
+    List<CatalogChange> changes = new ArrayList<>();
+    changes.add(new CatalogChange.CreateTable(table, create.ifNotExists(), context.getAccess().describeCreator()));
+    if (!catalog.containsRelation(table.name())) {
+      changes.addAll(sources.copyComments(table.name()));
+    }
     return new Statement.ChangeCatalog(
-        "CREATE TABLE",
-        new CatalogChange.CreateTable(
-            table, create.ifNotExists(), context.getAccess().describeCreator()),
+        "CREATE TABLE", changes.size() == 1 ? changes.getFirst() : new CatalogChange.Sequence(changes),
         listNotices(table, create));
   }
 
@@ -72,7 +75,7 @@ final class TableBinder {
           create.ifNotExists(),
           source);
     }
-    columns.forEach(column -> checkColumnType(column.name(), column.type(), true));
+    columns.forEach(column -> checkColumnType(column.name(), column.type()));
     Table table =
         bindLayout(
             createTemporaryTable(
@@ -140,7 +143,7 @@ final class TableBinder {
   Statement bindTemporaryTable(Command.CreateTable create) {
     checkTemporaryLayout(create);
     return new Statement.CreateTemporaryTable(
-        bindColumnsAndKey(context.getResolver().resolveTemporaryName(create.name()), create, true),
+        bindColumnsAndKey(context.getResolver().resolveTemporaryName(create.name()), create, new ColumnSources(context, create.columns())),
         create.ifNotExists(),
         null);
   }
@@ -157,48 +160,50 @@ final class TableBinder {
 
   /** Returns as much of the table as a temporary one has. */
   private Table bindColumnsAndKey(
-      RelationName name, Command.CreateTable create, boolean temporary) {
-    Limits.COLUMN_COUNT.checkCount(create.columns().size());
-    SchemaNames.checkDistinctColumns(
-        Lists.transform(create.columns(), Command.ColumnDefinition::name));
-    List<String> keyNames = getPrimaryKeyNames(create);
-    List<Column> columns =
-        create.columns().stream()
-            .map(column -> bindColumn(column, keyNames.contains(column.name()), temporary))
+      RelationName name, Command.CreateTable create, ColumnSources sources) {
+    List<String> keyNames = getPrimaryKeyNames(create, sources.getCopiedKeys());
+    List<Column> columns = sources.getColumns().stream()
+            .map(column -> keyNames.contains(column.name()) ? new Column(column.name(), column.type(), false, column.defaultValue()) : column)
             .toList();
+    columns.stream().filter(column -> keyNames.contains(column.name())).forEach(TableBinder::checkKeyScale);
     Table keyless = createTemporaryTable(name, columns, List.of());
     return keyNames.isEmpty()
         ? keyless
         : createTemporaryTable(name, columns, resolveKey(keyless, keyNames));
   }
 
-  Column bindColumn(Command.ColumnDefinition column, boolean inPrimaryKey, boolean temporary) {
+  Column bindColumn(Command.ColumnDefinition column) {
     DataType type = Types.resolveType(column.type());
-    checkColumnType(column.name(), type, temporary && !inPrimaryKey);
+    checkColumnType(column.name(), type);
     return new DefaultBinder(context)
         .defineDefault(
-            new Column(column.name(), type, !column.notNull() && !inPrimaryKey),
+            new Column(column.name(), type, !column.notNull()),
             column.defaultSql());
   }
 
-  private static void checkColumnType(String columnName, DataType type, boolean allowsAnyScale) {
+  private static void checkKeyScale(Column column) {
+    if (column.type().equals(DataType.NUMERIC)) {
+      throw createUnsupportedError("type numeric for key column \"%s\"".formatted(column.name()), "Declare it as numeric(precision, scale).");
+    }
+  }
+
+  static void checkColumnType(String columnName, DataType type) {
     if (type.kind() == TypeKind.ARRAY
         || type.kind() == TypeKind.INTERVAL
         || PseudoTypes.isPseudoType(type)
-        || (type.equals(DataType.NUMERIC) && !allowsAnyScale)
         || type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
       throw createUnsupportedError(
           "type %s for column \"%s\"".formatted(Types.describeType(type), columnName),
-          "The column types are boolean, smallint, integer, bigint, numeric(precision, scale),"
+          "The column types are boolean, smallint, integer, bigint, numeric,"
               + " real, double precision, text, varchar(n), char(n), uuid, date, timestamp and"
               + " timestamptz.");
     }
   }
 
-  private static List<String> getPrimaryKeyNames(Command.CreateTable create) {
+  private static List<String> getPrimaryKeyNames(Command.CreateTable create, List<Command.PrimaryKey> copiedKeys) {
     List<Command.PrimaryKey> keys =
-        List.copyOf(
-            Lists.newArrayList(Iterables.filter(create.constraints(), Command.PrimaryKey.class)));
+Lists.newArrayList(Iterables.filter(create.constraints(), Command.PrimaryKey.class));
+keys.addAll(copiedKeys);
     if (keys.size() > 1) {
       throw createError(
           SqlState.INVALID_TABLE_DEFINITION,

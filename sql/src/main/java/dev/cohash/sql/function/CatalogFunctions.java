@@ -12,6 +12,8 @@ import static dev.cohash.sql.type.Constants.createInteger;
 import static dev.cohash.sql.type.Constants.createText;
 import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
 
+import dev.cohash.sql.parser.ViewText;
+import dev.cohash.sql.system.Description;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.Catalog;
@@ -192,26 +194,22 @@ final class CatalogFunctions {
                 TEXT,
                 context.session().catalog().views().stream()
                     .collect(
-                        Collectors.toMap(context.systemCatalog()::getViewOid, View::querySql)));
+                        Collectors.toMap(context.systemCatalog()::getViewOid, ViewText::formatQuery)));
     table.addOverload("pg_get_viewdef", getView, REGCLASS);
     table.addOverload("pg_get_viewdef", getView, REGCLASS, BOOLEAN);
     Overloads.Implementation getDescription =
-        (arguments, context) -> {
-          Catalog catalog = context.session().catalog();
-          return createLookup(
-              arguments.getFirst(),
-              TEXT,
-              catalog.tables().stream()
-                  .collect(
-                      Collectors.toMap(
-                          SystemCatalog::getTableOid,
-                          item -> Definitions.describeDistribution(catalog, item))));
-        };
+(arguments, context) -> createLookup(arguments.getFirst(), TEXT, Description.listDescriptions(context.systemCatalog()).stream().filter(item -> item.columnNumber() == 0).collect(Collectors.toMap(Description::oid, Description::text)));
+    table.addOverload("col_description", CatalogFunctions::getColumnDescription, BIGINT, BIGINT);
     table.addOverload("obj_description", getDescription, BIGINT);
     table.addOverload("obj_description", getDescription, BIGINT, TEXT);
   }
 
-  /** Functions that describe comments, triggers, routines and the like give NULL. */
+  private static Expression getColumnDescription(List<Expression> arguments, FunctionContext context) {
+    Expression key = createCall(TEXT, ScalarFunction.CONCAT, Expressions.createCast(arguments.get(0), TEXT), createText("."), Expressions.createCast(arguments.get(1), TEXT));
+    return createLookup(key, TEXT, Description.listDescriptions(context.systemCatalog()).stream().collect(Collectors.toMap(item -> item.oid() + "." + item.columnNumber(), Description::text)));
+  }
+
+  /** Functions that describe triggers, routines and the like give NULL. */
   private static void addAbsentFeatures(Overloads table) {
     Literal noText = createText(null);
     String definitions =
@@ -220,8 +218,6 @@ final class CatalogFunctions {
             + " pg_get_function_identity_arguments pg_tablespace_location";
     addConstant(table, definitions, noText, BIGINT);
     addConstant(table, definitions, noText, BIGINT, BOOLEAN);
-
-    addConstant(table, "col_description", noText, BIGINT, INTEGER);
 
     addConstant(table, "pg_get_serial_sequence", noText, TEXT, TEXT);
     addConstant(table, "pg_function_is_visible pg_relation_is_publishable", Literal.FALSE, BIGINT);

@@ -52,6 +52,7 @@ final class CommandBuilder {
       case SqlGrammar.CreateIndexContext create ->
           new Command.CreateIndex(
               readQualifiedName(create.qualifiedName()), readNames(create.nameList()));
+      case SqlGrammar.AnalyzeContext analyze -> new Command.Analyze(analyze.analyzedTable().stream().map(table -> Map.entry(readQualifiedName(table.qualifiedName()), readNames(table.nameList()))).toList());
       case SqlGrammar.InsertContext insert -> buildInsert(insert);
       case SqlGrammar.UpdateContext update -> {
         QualifiedName table = readQualifiedName(update.qualifiedName());
@@ -118,6 +119,7 @@ final class CommandBuilder {
   private static Command buildAdministration(SqlGrammar.StatementContext context) {
     return switch (context) {
       case SqlGrammar.ChangePrivilegesContext change -> PrivilegeBuilder.buildChange(change);
+      case SqlGrammar.SetCommentContext comment -> TableBuilder.buildComment(comment);
       case SqlGrammar.ChangeDefaultsContext change -> PrivilegeBuilder.buildDefaults(change);
       case SqlGrammar.ReassignOwnedContext reassign ->
           new Command.ReassignOwned(

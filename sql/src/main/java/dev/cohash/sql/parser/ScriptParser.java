@@ -82,6 +82,14 @@ public final class ScriptParser {
   public static List<ParsedStatement> parseScript(String sql) {
     Limits.SQL_LENGTH.checkCount(sql.length());
     List<Token> tokens = readTokens(sql);
+    return parseTokens(tokens).statement().stream().map(statement -> buildStatement(statement, tokens)).toList();
+  }
+
+  static SqlGrammar.ScriptContext parseTree(String sql) {
+    return parseTokens(readTokens(sql));
+  }
+
+  private static SqlGrammar.ScriptContext parseTokens(List<Token> tokens) {
     SqlGrammar parser = new DepthLimitedParser(tokens);
     PredictionCache cache =
         PREDICTION_CACHE.updateAndGet(
@@ -93,9 +101,7 @@ public final class ScriptParser {
     parser.setErrorHandler(new BailErrorStrategy());
     parser.removeErrorListeners();
     try {
-      return parser.script().statement().stream()
-          .map(statement -> buildStatement(statement, tokens))
-          .toList();
+      return parser.script();
     } catch (ParseCancellationException e) {
       Token offending = ((RecognitionException) requireNonNull(e.getCause())).getOffendingToken();
       throw SyntaxErrors.explainError(tokens, offending.getTokenIndex());

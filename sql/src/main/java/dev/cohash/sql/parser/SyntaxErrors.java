@@ -26,7 +26,7 @@ final class SyntaxErrors {
   /** The statements of which the grammar has no form. */
   private static final Set<String> STATEMENT_WORDS =
       splitWords(
-          "analyze call checkpoint cluster comment do execute import listen load lock"
+          "call checkpoint cluster do execute import listen load lock"
               + " notify prepare refresh reindex security vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
@@ -72,6 +72,8 @@ final class SyntaxErrors {
               "a privilege on this kind of object")
           .put("(GRANT|REVOKE) .* (GRANTED|GROUP|FOREIGN)", "this form of GRANT or REVOKE")
           .put("SET( LOCAL| SESSION)? SESSION AUTHORIZATION \\S+", "SET SESSION AUTHORIZATION")
+          .put("COMMENT ON \\w+", "a comment on this kind of object")
+ .put("ANALYZE \\(", "an option of ANALYZE")
           .put("ROWS FROM", "ROWS FROM")
           .put("DECLARE .* (BINARY|ASENSITIVE)", "this cursor option")
           .put("CREATE INDEX .*", "CREATE INDEX with more than a list of columns")

@@ -3,8 +3,12 @@ package dev.cohash.sql.parser;
 import static dev.cohash.sql.parser.Tokens.readName;
 import static dev.cohash.sql.parser.Tokens.readNames;
 import static dev.cohash.sql.parser.Tokens.readQualifiedName;
+import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import java.util.Set;
+import java.util.HashSet;
+import dev.cohash.common.error.SqlState;
 import com.google.common.base.Ascii;
 import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.sql.syntax.Command;
@@ -15,16 +19,20 @@ import java.util.Map;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the syntax trees of CREATE TABLE and ALTER TABLE. */
+/** Builds the syntax trees of CREATE TABLE, ALTER TABLE and COMMENT. */
 final class TableBuilder {
+  private static final Set<String> LIKE_OPTIONS = Set.of("comments", "compression", "constraints", "defaults", "generated", "identity", "indexes", "statistics", "storage");
+
   private TableBuilder() {}
 
   static Command.CreateTable buildCreateTable(SqlGrammar.CreateTableContext create) {
-    List<Command.ColumnDefinition> columns = new ArrayList<>();
+    List<Command.ColumnSource> columns = new ArrayList<>();
     List<Command.Constraint> constraints = new ArrayList<>();
     for (SqlGrammar.TableElementContext element : create.tableElement()) {
       SqlGrammar.TableConstraintContext constraint = element.tableConstraint();
-      if (constraint == null) {
+      if (element.likeClause() != null) {
+ columns.add(buildLikeClause(element.likeClause()));
+} else if (constraint == null) {
         columns.add(buildColumn(element.columnDefinition(), constraints));
       } else {
         constraints.add(buildConstraint(readNames(constraint.nameList()), constraint.reference()));
@@ -48,12 +56,39 @@ final class TableBuilder {
             buildDistribution(create.distribution())),
         create.temporary() != null,
         readNames(create.nameList()),
-        query);
+        create.NO() == null ? query : query.removeRows());
   }
 
-  static Command buildAlterTable(SqlGrammar.AlterTableContext alter) {
-    Command.Alteration alteration =
-        switch (alter.alteration()) {
+  static Command buildComment(SqlGrammar.SetCommentContext comment) {
+    String text = comment.string() == null ? "" : Tokens.readString(comment.string());
+    Command.CommentKind kind = Command.CommentKind.valueOf(Ascii.toUpperCase(comment.getChild(2).getText()));
+    if (comment.qualifiedName() != null) {
+      return new Command.SetComment(kind, readQualifiedName(comment.qualifiedName()), null, text);
+    }
+    List<String> parts = new ArrayList<>(List.of(readName(comment.name())));
+    comment.label().forEach(label -> parts.add(readName(label)));
+    String columnName = kind == Command.CommentKind.COLUMN ? parts.removeLast() : null;
+    return new Command.SetComment(kind, Tokens.qualifyName(parts), columnName, text);
+  }
+
+  private static Command.LikeTable buildLikeClause(SqlGrammar.LikeClauseContext clause) {
+    Set<String> included = new HashSet<>();
+    for (SqlGrammar.LikeOptionContext option : clause.likeOption()) {
+      Set<String> names = option.ALL() == null ? Set.of(readName(option.name())) : LIKE_OPTIONS;
+      if (!LIKE_OPTIONS.containsAll(names)) {
+        throw createError(SqlState.SYNTAX_ERROR, "syntax error at or near \"%s\"", option.stop.getText());
+      }
+      if (option.INCLUDING() == null) {
+        included.removeAll(names);
+      } else {
+        included.addAll(names);
+      }
+    }
+    return new Command.LikeTable(readQualifiedName(clause.qualifiedName()), included.contains("defaults"), included.contains("indexes"), included.contains("comments"));
+  }
+
+  private static Command.Alteration buildAlteration(SqlGrammar.AlterationContext alteration) {
+    return switch (alteration) {
           case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
           case SqlGrammar.DropColumnContext drop ->
               new Command.DropColumn(readName(drop.name()), drop.EXISTS() != null);
@@ -67,12 +102,19 @@ final class TableBuilder {
           case SqlGrammar.RenameColumnContext rename ->
               new Command.RenameColumn(readName(rename.name(0)), readName(rename.name(1)));
           default ->
-              throw new IllegalArgumentException("unhandled " + alter.alteration().getClass());
+              throw new IllegalArgumentException("unhandled " + alteration.getClass());
         };
+  }
+
+  static Command buildAlterTable(SqlGrammar.AlterTableContext alter) {
+    List<Command.Alteration> actions = alter.alteration().stream().map(TableBuilder::buildAlteration).toList();
+    if (actions.size() > 1 && actions.stream().anyMatch(action -> action instanceof Command.RenameTable || action instanceof Command.RenameColumn || action instanceof Command.SetSchema)) {
+      throw createError(SqlState.SYNTAX_ERROR, "RENAME and SET SCHEMA cannot be combined with other actions");
+    }
     return new Command.AlterTable(
         readQualifiedName(alter.qualifiedName()),
         alter.EXISTS() != null,
-        alteration,
+        actions.size() == 1 ? actions.getFirst() : new Command.Alterations(actions),
         alter.VIEW() != null);
   }
 

@@ -28,6 +28,9 @@ public sealed interface Command {
 
   record CreateIndex(QualifiedName table, List<String> columnNames) implements Command {}
 
+  /** Maps each table to the columns that the statement names. */
+  record Analyze(List<Map.Entry<QualifiedName, List<String>>> tables) implements Command {}
+
   record Insert(
       QualifiedName table,
       String alias,
@@ -95,7 +98,7 @@ public sealed interface Command {
   record CreateTable(
       QualifiedName name,
       boolean ifNotExists,
-      List<ColumnDefinition> columns,
+      List<ColumnSource> columns,
       List<Constraint> constraints,
       @Nullable DistributionClause distribution)
       implements Command {}
@@ -108,8 +111,13 @@ public sealed interface Command {
       CreateTable definition, boolean temporary, List<String> columnNames, ParsedQuery query)
       implements Command {}
 
+  sealed interface ColumnSource {}
+
   record ColumnDefinition(
-      String name, TypeName type, boolean notNull, @Nullable String defaultSql) {}
+      String name, TypeName type, boolean notNull, @Nullable String defaultSql) implements ColumnSource {}
+
+  /** {@code includesKey} stands for INCLUDING INDEXES, which copies the primary key. */
+  record LikeTable(QualifiedName name, boolean includesDefaults, boolean includesKey, boolean includesComments) implements ColumnSource {}
 
   sealed interface Constraint {}
 
@@ -138,6 +146,9 @@ public sealed interface Command {
       implements Command {}
 
   sealed interface Alteration {}
+
+  /** Several actions, none of which is a rename. */
+  record Alterations(List<Alteration> actions) implements Alteration {}
 
   record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
 
@@ -177,6 +188,16 @@ public sealed interface Command {
     @Override
     public String getTag() {
       return "CREATE SCHEMA";
+    }
+  }
+
+  enum CommentKind { SCHEMA, TABLE, VIEW, COLUMN }
+
+  /** For a column, {@code name} is its relation. An empty {@code text} removes the comment. */
+  record SetComment(CommentKind kind, QualifiedName name, @Nullable String columnName, String text) implements Administration {
+    @Override
+    public String getTag() {
+      return "COMMENT";
     }
   }
 

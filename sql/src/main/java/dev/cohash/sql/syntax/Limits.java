@@ -13,6 +13,7 @@ public enum Limits {
   GROUPING_SET_COUNT(4_096, "grouping sets"),
   COLUMN_COUNT(1_600, "columns"),
   KEY_COLUMN_COUNT(32, "columns in a key"),
+  COMMENT_LENGTH(65_536, "characters in a comment"),
   PARAMETER_COUNT(65_535, "parameters"),
   GRANT_COUNT(100_000, "combinations of a privilege, an object or column, and a grantee"),
   RECURSIVE_ROW_COUNT(100_000, "rows from a recursive query"),

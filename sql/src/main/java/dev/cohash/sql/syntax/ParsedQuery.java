@@ -23,6 +23,11 @@ public record ParsedQuery(
     return commonTables.isEmpty() && orderBy.isEmpty() && limit == null && offset == null;
   }
 
+  /** Returns a query with the same columns and no rows. */
+  public ParsedQuery removeRows() {
+    return new ParsedQuery(commonTables, body, orderBy, new ParsedExpression.NumberLiteral("0"), null);
+  }
+
   /** One item of a WITH clause. */
   public record CommonTable(
       String name, List<String> columnNames, ParsedQuery query, boolean recursive) {}

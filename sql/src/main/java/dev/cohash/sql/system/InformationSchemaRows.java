@@ -1,5 +1,6 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.sql.parser.ViewText;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Securable;
@@ -46,7 +47,7 @@ final class InformationSchemaRows {
                   .map(
                       view ->
                           setName(new Row(), view.name())
-                              .setValue("view_definition", view.querySql()));
+                              .setValue("view_definition", ViewText.formatQuery(view)));
           case "table_constraints" ->
               streamConstraints().map(InformationSchemaRows::describeConstraint);
           case "referential_constraints" ->

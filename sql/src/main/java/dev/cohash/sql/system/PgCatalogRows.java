@@ -1,5 +1,8 @@
 package dev.cohash.sql.system;
 
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
+import dev.cohash.sql.parser.ViewText;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Securable;
@@ -48,8 +51,11 @@ final class PgCatalogRows {
           session.catalog().tables().stream()
               .filter(table -> !table.primaryKey().isEmpty())
               .map(PgCatalogRows::describeIndex);
-      case "pg_tables", "pg_stat_user_tables", "pg_description" ->
+      case "pg_tables", "pg_stat_user_tables" ->
           session.catalog().tables().stream().map(this::describeTable);
+      case "pg_description" -> describeComments();
+      case "pg_depend" -> new DependencyRows(catalog).streamDependencies();
+      case "pg_rewrite" -> new DependencyRows(catalog).streamRules();
       case "pg_views" -> session.catalog().views().stream().map(this::describeView);
       case "pg_am" ->
           Stream.of(
@@ -198,12 +204,18 @@ final class PgCatalogRows {
         .setValue("indexdef", SystemCatalog.getIndexDefinition(table));
   }
 
-  /** The description of a table is its distribution clause. */
+  private Stream<Row> describeComments() {
+    Map<RelationName, Long> oids = catalog.getRelationOids();
+    return Description.listDescriptions(catalog).stream().map(description -> new Row()
+      .setValue("objoid", description.oid())
+      .setValue("classoid", oids.get(new RelationName(Schema.SYSTEM, description.className())))
+      .setValue("objsubid", description.columnNumber())
+      .setValue("description", description.text()));
+  }
+
   private Row describeTable(Table table) {
     return new Row()
-        .setValue("relid objoid", SystemCatalog.getTableOid(table))
-        .setValue("classoid", catalog.getRelationOid("pg_class"))
-        .setValue("description", Definitions.describeDistribution(session.catalog(), table))
+        .setValue("relid", SystemCatalog.getTableOid(table))
         .setValue("schemaname", table.name().schemaName())
         .setValue("tablename relname", table.name().localName())
         .setValue("tableowner", acls.getOwnerName(new Securable.OfRelation(table.name())))
@@ -215,7 +227,7 @@ final class PgCatalogRows {
         .setValue("schemaname", view.name().schemaName())
         .setValue("viewname", view.name().localName())
         .setValue("viewowner", acls.getOwnerName(new Securable.OfRelation(view.name())))
-        .setValue("definition", view.querySql());
+        .setValue("definition", ViewText.formatQuery(view));
   }
 
   private static Row describeRole(long oid, Role role) {

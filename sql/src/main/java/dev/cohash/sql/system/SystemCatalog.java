@@ -2,6 +2,7 @@ package dev.cohash.sql.system;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -240,12 +241,9 @@ public final class SystemCatalog {
     return constraints;
   }
 
-  long getRelationOid(String name) {
-    return getRelations().stream()
-        .filter(item -> item.name().localName().equals(name))
-        .findFirst()
-        .orElseThrow()
-        .oid();
+  /** Returns the OID of each table and view. */
+  Map<RelationName, Long> getRelationOids() {
+    return getRelations().stream().filter(item -> !item.kind().equals("i")).collect(ImmutableMap.toImmutableMap(Relation::name, Relation::oid));
   }
 
   public long getViewOid(View view) {

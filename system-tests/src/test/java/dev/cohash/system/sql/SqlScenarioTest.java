@@ -29,8 +29,10 @@ final class SqlScenarioTest {
   private static final Pattern CLUSTER_DIRECTIVE =
       Pattern.compile("cluster node_count=(\\d+) partition_count=(\\d+)");
 
+  /** {@code -Dscenarios=REGEX} selects the files whose names contain a match. */
   static List<Path> listFiles() throws IOException {
-    return SqlLogicRecord.listFiles(Path.of("src/test/resources/scenarios"));
+    Pattern filter = Pattern.compile(System.getProperty("scenarios", ""));
+    return SqlLogicRecord.listFiles(Path.of("src/test/resources/scenarios")).stream().filter(file -> filter.matcher(file.getFileName().toString()).find()).toList();
   }
 
   @ParameterizedTest(name = "{0}")
