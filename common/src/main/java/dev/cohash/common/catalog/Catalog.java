@@ -22,10 +22,11 @@ public record Catalog(
     List<View> views,
     List<Role> roles,
     List<Schema> schemas,
-    List<Acl> acls, List<Comment> comments) {
+    List<Acl> acls,
+    List<Comment> comments) {
   /**
-   * {@code roles}, {@code schemas}, {@code acls} and {@code comments} are null in metadata that was stored before
-   * they existed.
+   * {@code roles}, {@code schemas}, {@code acls} and {@code comments} are null in metadata that was
+   * stored before they existed.
    */
   public Catalog(
       int partitionCount,
@@ -33,14 +34,15 @@ public record Catalog(
       List<View> views,
       @Nullable List<Role> roles,
       @Nullable List<Schema> schemas,
-      @Nullable List<Acl> acls, @Nullable List<Comment> comments) {
+      @Nullable List<Acl> acls,
+      @Nullable List<Comment> comments) {
     this.partitionCount = partitionCount;
     this.tables = tables;
     this.views = views;
     this.roles = roles == null ? List.of() : roles;
     this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC, null)) : schemas;
     this.acls = acls == null ? Acl.createClusterLists(listRelationNames(Schema.PUBLIC)) : acls;
- this.comments = comments == null ? List.of() : comments;
+    this.comments = comments == null ? List.of() : comments;
   }
 
   public Catalog(int partitionCount, List<Table> tables, List<View> views) {

@@ -95,7 +95,15 @@ public record Table(
   }
 
   public Table withColumns(List<Column> newColumns, List<ForeignKey> newForeignKeys) {
-    return new Table(id, name, newColumns, primaryKey, newForeignKeys, distribution, splitThreshold, onParentDelete);
+    return new Table(
+        id,
+        name,
+        newColumns,
+        primaryKey,
+        newForeignKeys,
+        distribution,
+        splitThreshold,
+        onParentDelete);
   }
 
   public Optional<ForeignKey> findParentKey() {

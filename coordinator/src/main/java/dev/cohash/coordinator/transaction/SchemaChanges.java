@@ -1,7 +1,5 @@
 package dev.cohash.coordinator.transaction;
 
-import dev.cohash.common.catalog.Securable;
-import dev.cohash.common.catalog.Comment;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
@@ -10,8 +8,10 @@ import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.Comment;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.load.LoadBatch;
 import dev.cohash.metadata.MetadataService;

@@ -1,6 +1,5 @@
 package dev.cohash.metadata.state;
 
-import dev.cohash.common.catalog.Securable;
 import com.google.common.base.Joiner;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.catalog.AclChange;
@@ -13,6 +12,7 @@ import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -50,7 +50,7 @@ public final class CatalogEditor {
     views = new ArrayList<>(catalog.views());
     schemas = new ArrayList<>(catalog.schemas());
     acls = new AclEditor(catalog, notices::add);
- comments = new CommentEditor(catalog);
+    comments = new CommentEditor(catalog);
   }
 
   /** The effect that a change would have. */
@@ -90,7 +90,7 @@ public final class CatalogEditor {
       case CatalogChange.CopySchema(String name, String newName) -> {
         addSchema(new Schema(newName, catalog.getSchema(name).maxRowCount()), false);
         acls.copySchema(name, newName);
-comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName));
+        comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName));
       }
       case CatalogChange.SetQuota(String name, var maxRowCount) ->
           schemas.set(schemas.indexOf(catalog.getSchema(name)), new Schema(name, maxRowCount));
@@ -127,7 +127,8 @@ comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName
         List.copyOf(views),
         roles,
         List.copyOf(schemas),
-        acls.listAcls(), comments.listComments());
+        acls.listAcls(),
+        comments.listComments());
   }
 
   int getLastTableId() {
@@ -230,7 +231,7 @@ comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName
           "schema \"%s\" does not exist".formatted(drop.name()));
     }
     acls.dropSchema(drop.name());
-comments.dropObject(new Securable.OfSchema(drop.name()));
+    comments.dropObject(new Securable.OfSchema(drop.name()));
     Optional<RelationName> member = catalog.listRelationNames(drop.name()).stream().findFirst();
     if (member.isPresent()) {
       throw new SqlException(
@@ -259,8 +260,8 @@ comments.dropObject(new Securable.OfSchema(drop.name()));
     }
     views.replaceAll(view -> view.followRename(name, newName));
     acls.renameRelation(name, newName);
-comments.copyObject(new Securable.OfRelation(name), new Securable.OfRelation(newName));
-comments.dropObject(new Securable.OfRelation(name));
+    comments.copyObject(new Securable.OfRelation(name), new Securable.OfRelation(newName));
+    comments.dropObject(new Securable.OfRelation(name));
   }
 
   private void renameColumn(Table table, int columnIndex, String name) {
@@ -293,14 +294,15 @@ comments.dropObject(new Securable.OfRelation(name));
     }
     checkNoViews(table.name(), "drop a column of");
     Table unconstrained =
-        table.withColumns(table.columns(),
+        table.withColumns(
+            table.columns(),
             table.foreignKeys().stream()
                 .filter(key -> !key.columnIndexes().contains(columnIndex))
                 .toList());
     tables.set(tables.indexOf(table), unconstrained);
     changeColumn(unconstrained, columnIndex, Column::asDropped);
     acls.dropColumn(table.name(), columnIndex);
-comments.removeComment(new Securable.OfRelation(table.name()), columnIndex);
+    comments.removeComment(new Securable.OfRelation(table.name()), columnIndex);
   }
 
   private void changeColumn(Table table, int columnIndex, UnaryOperator<Column> change) {
@@ -389,7 +391,7 @@ comments.removeComment(new Securable.OfRelation(table.name()), columnIndex);
       dependents.add(findKind(name).orElseThrow() + " " + name);
     }
     droppedNames.forEach(acls::dropRelation);
-droppedNames.forEach(name -> comments.dropObject(new Securable.OfRelation(name)));
+    droppedNames.forEach(name -> comments.dropObject(new Securable.OfRelation(name)));
     views.removeIf(view -> droppedNames.contains(view.name()));
     tables.removeIf(table -> droppedNames.contains(table.name()));
     for (int index = 0; index < tables.size(); index++) {

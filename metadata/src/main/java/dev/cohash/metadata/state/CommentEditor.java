@@ -29,8 +29,10 @@ final class CommentEditor {
     if (comment.object() instanceof Securable.OfSchema(String name)) {
       catalog.checkSchema(name);
     }
-    if (comment.object() instanceof Securable.OfRelation(RelationName name) && !catalog.containsRelation(name)) {
-      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+    if (comment.object() instanceof Securable.OfRelation(RelationName name)
+        && !catalog.containsRelation(name)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
     }
     removeComment(comment.object(), comment.columnIndex());
     if (!comment.text().isEmpty()) {
@@ -39,7 +41,9 @@ final class CommentEditor {
   }
 
   void removeComment(Securable object, @Nullable Integer columnIndex) {
-    comments.removeIf(comment -> comment.object().equals(object) && Objects.equals(comment.columnIndex(), columnIndex));
+    comments.removeIf(
+        comment ->
+            comment.object().equals(object) && Objects.equals(comment.columnIndex(), columnIndex));
   }
 
   /** Removes the comments of {@code object} and of its columns. */

@@ -88,7 +88,8 @@ final class RoleEditor {
         backup.schemas(),
         backup.acls().stream()
             .map(acl -> acl.replaceRoles(id -> newIds.getOrDefault(id, id)))
-            .toList(), backup.comments());
+            .toList(),
+        backup.comments());
   }
 
   /**

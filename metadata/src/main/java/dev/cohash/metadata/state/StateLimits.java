@@ -1,9 +1,9 @@
 package dev.cohash.metadata.state;
 
-import dev.cohash.common.catalog.Comment;
 import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Comment;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Table;
@@ -182,8 +182,9 @@ public record StateLimits(long heapByteCount) {
           STRING_BYTES * acl.grants().stream().filter(grant -> grant.granteeId() > 0).count();
     }
     for (Comment comment : catalog.comments()) {
- byteCount += OBJECT_BYTES + estimateBytes(comment.object().toString()) + estimateBytes(comment.text());
-}
+      byteCount +=
+          OBJECT_BYTES + estimateBytes(comment.object().toString()) + estimateBytes(comment.text());
+    }
     for (Role role : catalog.roles()) {
       byteCount += 2 * OBJECT_BYTES + estimateBytes(role.name());
       // Formats 1 to 3 did not count the memberships of built-in roles that their roles now have.

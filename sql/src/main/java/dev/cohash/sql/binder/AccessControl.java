@@ -102,7 +102,9 @@ final class AccessControl {
   }
 
   void checkColumnRead(RelationName relation, int columnIndex) {
-    checkRead(createRead(relation, Requirement.createGranted(relation, Privilege.SELECT, columnIndex), null));
+    checkRead(
+        createRead(
+            relation, Requirement.createGranted(relation, Privilege.SELECT, columnIndex), null));
   }
 
   /** Records that {@code fields} are the columns of the same names in {@code relation}. */

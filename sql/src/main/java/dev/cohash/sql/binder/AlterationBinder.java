@@ -3,8 +3,6 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
@@ -16,6 +14,8 @@ import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.QualifiedName;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Binds ALTER TABLE and ALTER VIEW. */
@@ -24,13 +24,18 @@ record AlterationBinder(StatementContext context) {
     String tag = alter.isView() ? "ALTER VIEW" : "ALTER TABLE";
     RelationResolver resolver = context.getResolver();
     if (alter.ifExists() && resolver.findRelation(alter.table()).isEmpty()) {
-      return new Statement.ChangeCatalog(tag, new CatalogChange.Sequence(List.of()), List.of("relation \"%s\" does not exist, skipping".formatted(alter.table())));
+      return new Statement.ChangeCatalog(
+          tag,
+          new CatalogChange.Sequence(List.of()),
+          List.of("relation \"%s\" does not exist, skipping".formatted(alter.table())));
     }
     RelationName relation = resolver.resolveRelation(alter.table());
     context.getAccess().checkOwnership(relation);
     List<Command.Alteration> actions =
         alter.alteration() instanceof Command.Alterations(List<Command.Alteration> several)
-            ? several.stream().sorted(Comparator.comparingInt(AlterationBinder::getPassIndex)).toList()
+            ? several.stream()
+                .sorted(Comparator.comparingInt(AlterationBinder::getPassIndex))
+                .toList()
             : List.of(alter.alteration());
     List<CatalogChange> changes = new ArrayList<>();
     List<String> notices = new ArrayList<>();
@@ -42,18 +47,27 @@ record AlterationBinder(StatementContext context) {
         throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", relation);
       }
       for (Command.Alteration action : actions) {
-        if (action instanceof Command.DropColumn(String name, boolean ifExists) && ifExists && table.findColumnIndex(name).isEmpty()) {
-          notices.add("column \"%s\" of relation \"%s\" does not exist, skipping".formatted(name, relation));
+        if (action instanceof Command.DropColumn(String name, boolean ifExists)
+            && ifExists
+            && table.findColumnIndex(name).isEmpty()) {
+          notices.add(
+              "column \"%s\" of relation \"%s\" does not exist, skipping"
+                  .formatted(name, relation));
         } else {
           changes.add(bindTableChange(table, action));
           table = updateColumnNames(table, changes.getLast());
         }
       }
     }
-    return new Statement.ChangeCatalog(tag, changes.size() == 1 ? changes.getFirst() : new CatalogChange.Sequence(changes), notices);
+    return new Statement.ChangeCatalog(
+        tag,
+        changes.size() == 1 ? changes.getFirst() : new CatalogChange.Sequence(changes),
+        notices);
   }
 
-  /** As in PostgreSQL, removals run first and additions second, in whatever order they are written. */
+  /**
+   * As in PostgreSQL, removals run first and additions second, in whatever order they are written.
+   */
   private static int getPassIndex(Command.Alteration action) {
     return switch (action) {
       case Command.DropColumn _ -> 0;
@@ -69,7 +83,8 @@ record AlterationBinder(StatementContext context) {
     if (change instanceof CatalogChange.DropColumn(_, int index)) {
       columns.set(index, columns.get(index).asDropped());
     }
-    if (change instanceof CatalogChange.AddColumn add && table.findColumnIndex(add.column().name()).isEmpty()) {
+    if (change instanceof CatalogChange.AddColumn add
+        && table.findColumnIndex(add.column().name()).isEmpty()) {
       columns.add(add.column());
     }
     return table.withColumns(columns, table.foreignKeys());
@@ -78,11 +93,14 @@ record AlterationBinder(StatementContext context) {
   private CatalogChange bindTableChange(Table table, Command.Alteration action) {
     return switch (action) {
       case Command.AddColumn add -> bindAddColumn(table, add);
-      case Command.DropColumn drop -> new CatalogChange.DropColumn(table.id(), resolveColumn(table, drop.name()));
-      case Command.RenameColumn(String name, String newName) -> new CatalogChange.RenameColumn(table.id(), resolveColumn(table, name), newName);
+      case Command.DropColumn drop ->
+          new CatalogChange.DropColumn(table.id(), resolveColumn(table, drop.name()));
+      case Command.RenameColumn(String name, String newName) ->
+          new CatalogChange.RenameColumn(table.id(), resolveColumn(table, name), newName);
       case Command.SetDefault set -> {
         int index = resolveColumn(table, set.columnName());
-        Column column = new DefaultBinder(context).defineDefault(table.columns().get(index), set.defaultSql());
+        Column column =
+            new DefaultBinder(context).defineDefault(table.columns().get(index), set.defaultSql());
         yield new CatalogChange.SetDefault(table.id(), index, column.defaultValue());
       }
       default -> bindRelationChange(table.name(), action);
@@ -129,9 +147,7 @@ record AlterationBinder(StatementContext context) {
           "Existing rows read the new column as NULL. Fill it with UPDATE, and use ALTER COLUMN ... SET DEFAULT.");
     }
     return new CatalogChange.AddColumn(
-        table.id(),
-        new TableBinder(context).bindColumn(add.column()),
-        add.ifNotExists());
+        table.id(), new TableBinder(context).bindColumn(add.column()), add.ifNotExists());
   }
 
   private static int resolveColumn(Table table, String name) {

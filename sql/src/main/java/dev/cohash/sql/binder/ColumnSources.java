@@ -29,7 +29,8 @@ final class ColumnSources {
     this.context = context;
     for (Command.ColumnSource source : sources) {
       switch (source) {
-        case Command.ColumnDefinition column -> columns.add(new TableBinder(context).bindColumn(column));
+        case Command.ColumnDefinition column ->
+            columns.add(new TableBinder(context).bindColumn(column));
         case Command.LikeTable like -> copyColumns(like);
       }
       Limits.COLUMN_COUNT.checkCount(columns.size());
@@ -47,7 +48,9 @@ final class ColumnSources {
 
   List<CatalogChange> copyComments(RelationName tableName) {
     return commentsByIndex.entrySet().stream()
-        .map(entry -> new Comment(new Securable.OfRelation(tableName), entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                new Comment(new Securable.OfRelation(tableName), entry.getKey(), entry.getValue()))
         .<CatalogChange>map(CatalogChange.SetComment::new)
         .toList();
   }
@@ -64,18 +67,35 @@ final class ColumnSources {
         DataType type = column.type().hasUndeclaredScale() ? DataType.NUMERIC : column.type();
         TableBinder.checkColumnType(column.name(), type);
         newIndexes.put(index, columns.size());
-        columns.add(new Column(column.name(), type, column.nullable(), like.includesDefaults() ? column.defaultValue() : null));
+        columns.add(
+            new Column(
+                column.name(),
+                type,
+                column.nullable(),
+                like.includesDefaults() ? column.defaultValue() : null));
       }
     }
     if (like.includesKey()) {
       if (relation.isTemporary()) {
-        throw createUnsupportedError("copying the key of a temporary table", "Add EXCLUDING INDEXES.");
+        throw createUnsupportedError(
+            "copying the key of a temporary table", "Add EXCLUDING INDEXES.");
       }
-      context.getCatalog().findTable(relation).map(Table::primaryKey).filter(key -> !key.isEmpty()).ifPresent(key -> copiedKeys.add(new Command.PrimaryKey(key.stream().map(index -> originals.get(index).name()).toList())));
+      context
+          .getCatalog()
+          .findTable(relation)
+          .map(Table::primaryKey)
+          .filter(key -> !key.isEmpty())
+          .ifPresent(
+              key ->
+                  copiedKeys.add(
+                      new Command.PrimaryKey(
+                          key.stream().map(index -> originals.get(index).name()).toList())));
     }
     for (Comment comment : context.getCatalog().comments()) {
       Integer newIndex = newIndexes.get(comment.columnIndex());
-      if (like.includesComments() && newIndex != null && comment.object().equals(new Securable.OfRelation(relation))) {
+      if (like.includesComments()
+          && newIndex != null
+          && comment.object().equals(new Securable.OfRelation(relation))) {
         commentsByIndex.put(newIndex, comment.text());
       }
     }

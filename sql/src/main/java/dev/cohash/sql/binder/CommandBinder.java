@@ -101,7 +101,8 @@ public final class CommandBinder {
           case Command.CreateSchema create -> schemas.bindCreation(create);
           case Command.RenameSchema rename -> schemas.bindRename(rename);
           case Command.DropSchemas drop -> schemas.bindDrop(drop);
-          case Command.SetComment comment -> List.of(new CommentBinder(context).bindComment(comment));
+          case Command.SetComment comment ->
+              List.of(new CommentBinder(context).bindComment(comment));
           case Command.SetSchemaQuota set -> List.of(schemas.bindQuota(set));
           case Command.SetSchemaOwner set ->
               List.of(
@@ -129,7 +130,12 @@ public final class CommandBinder {
 
   /** Every batch updates the statistics, so only the names remain to be checked. */
   private Statement bindAnalyze(Command.Analyze analyze) {
-    analyze.tables().forEach(table -> SchemaNames.resolveColumns(context.getResolver().resolveTarget(table.getKey()), table.getValue()));
+    analyze
+        .tables()
+        .forEach(
+            table ->
+                SchemaNames.resolveColumns(
+                    context.getResolver().resolveTarget(table.getKey()), table.getValue()));
     return new Statement.NoOperation("ANALYZE", List.of());
   }
 

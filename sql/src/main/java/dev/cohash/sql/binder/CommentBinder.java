@@ -26,13 +26,25 @@ record CommentBinder(StatementContext context) {
     context.getAccess().checkOwnership(relation);
     Integer columnIndex = null;
     if (comment.kind() == Command.CommentKind.COLUMN) {
-      columnIndex = Lists.transform(context.getCatalog().getColumns(relation), Column::name).indexOf(comment.columnName());
+      columnIndex =
+          Lists.transform(context.getCatalog().getColumns(relation), Column::name)
+              .indexOf(comment.columnName());
       if (columnIndex < 0) {
-        throw createError(SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist", String.valueOf(comment.columnName()), relation);
+        throw createError(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"%s\" of relation \"%s\" does not exist",
+            String.valueOf(comment.columnName()),
+            relation);
       }
-    } else if (context.getCatalog().findView(relation).isPresent() != (comment.kind() == Command.CommentKind.VIEW)) {
-      throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s", relation, Ascii.toLowerCase(comment.kind().name()));
+    } else if (context.getCatalog().findView(relation).isPresent()
+        != (comment.kind() == Command.CommentKind.VIEW)) {
+      throw createError(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a %s",
+          relation,
+          Ascii.toLowerCase(comment.kind().name()));
     }
-    return new CatalogChange.SetComment(new Comment(new Securable.OfRelation(relation), columnIndex, comment.text()));
+    return new CatalogChange.SetComment(
+        new Comment(new Securable.OfRelation(relation), columnIndex, comment.text()));
   }
 }

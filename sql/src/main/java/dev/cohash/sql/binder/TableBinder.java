@@ -49,15 +49,17 @@ final class TableBinder {
   Statement bindCreateTable(Command.CreateTable create) {
     RelationName name = context.getResolver().resolveNewName(create.name());
     ColumnSources sources = new ColumnSources(context, create.columns());
-    Table table = bindLayout(bindColumnsAndKey(name, create, sources),
-            create);
+    Table table = bindLayout(bindColumnsAndKey(name, create, sources), create);
     List<CatalogChange> changes = new ArrayList<>();
-    changes.add(new CatalogChange.CreateTable(table, create.ifNotExists(), context.getAccess().describeCreator()));
+    changes.add(
+        new CatalogChange.CreateTable(
+            table, create.ifNotExists(), context.getAccess().describeCreator()));
     if (!catalog.containsRelation(table.name())) {
       changes.addAll(sources.copyComments(table.name()));
     }
     return new Statement.ChangeCatalog(
-        "CREATE TABLE", changes.size() == 1 ? changes.getFirst() : new CatalogChange.Sequence(changes),
+        "CREATE TABLE",
+        changes.size() == 1 ? changes.getFirst() : new CatalogChange.Sequence(changes),
         listNotices(table, create));
   }
 
@@ -143,7 +145,10 @@ final class TableBinder {
   Statement bindTemporaryTable(Command.CreateTable create) {
     checkTemporaryLayout(create);
     return new Statement.CreateTemporaryTable(
-        bindColumnsAndKey(context.getResolver().resolveTemporaryName(create.name()), create, new ColumnSources(context, create.columns())),
+        bindColumnsAndKey(
+            context.getResolver().resolveTemporaryName(create.name()),
+            create,
+            new ColumnSources(context, create.columns())),
         create.ifNotExists(),
         null);
   }
@@ -162,10 +167,17 @@ final class TableBinder {
   private Table bindColumnsAndKey(
       RelationName name, Command.CreateTable create, ColumnSources sources) {
     List<String> keyNames = getPrimaryKeyNames(create, sources.getCopiedKeys());
-    List<Column> columns = sources.getColumns().stream()
-            .map(column -> keyNames.contains(column.name()) ? new Column(column.name(), column.type(), false, column.defaultValue()) : column)
+    List<Column> columns =
+        sources.getColumns().stream()
+            .map(
+                column ->
+                    keyNames.contains(column.name())
+                        ? new Column(column.name(), column.type(), false, column.defaultValue())
+                        : column)
             .toList();
-    columns.stream().filter(column -> keyNames.contains(column.name())).forEach(TableBinder::checkKeyScale);
+    columns.stream()
+        .filter(column -> keyNames.contains(column.name()))
+        .forEach(TableBinder::checkKeyScale);
     Table keyless = createTemporaryTable(name, columns, List.of());
     return keyNames.isEmpty()
         ? keyless
@@ -176,14 +188,14 @@ final class TableBinder {
     DataType type = Types.resolveType(column.type());
     checkColumnType(column.name(), type);
     return new DefaultBinder(context)
-        .defineDefault(
-            new Column(column.name(), type, !column.notNull()),
-            column.defaultSql());
+        .defineDefault(new Column(column.name(), type, !column.notNull()), column.defaultSql());
   }
 
   private static void checkKeyScale(Column column) {
     if (column.type().equals(DataType.NUMERIC)) {
-      throw createUnsupportedError("type numeric for key column \"%s\"".formatted(column.name()), "Declare it as numeric(precision, scale).");
+      throw createUnsupportedError(
+          "type numeric for key column \"%s\"".formatted(column.name()),
+          "Declare it as numeric(precision, scale).");
     }
   }
 
@@ -200,10 +212,11 @@ final class TableBinder {
     }
   }
 
-  private static List<String> getPrimaryKeyNames(Command.CreateTable create, List<Command.PrimaryKey> copiedKeys) {
+  private static List<String> getPrimaryKeyNames(
+      Command.CreateTable create, List<Command.PrimaryKey> copiedKeys) {
     List<Command.PrimaryKey> keys =
-Lists.newArrayList(Iterables.filter(create.constraints(), Command.PrimaryKey.class));
-keys.addAll(copiedKeys);
+        Lists.newArrayList(Iterables.filter(create.constraints(), Command.PrimaryKey.class));
+    keys.addAll(copiedKeys);
     if (keys.size() > 1) {
       throw createError(
           SqlState.INVALID_TABLE_DEFINITION,

@@ -12,16 +12,12 @@ import static dev.cohash.sql.type.Constants.createInteger;
 import static dev.cohash.sql.type.Constants.createText;
 import static dev.cohash.sql.type.PseudoTypes.REGCLASS;
 
-import dev.cohash.sql.parser.ViewText;
-import dev.cohash.sql.system.Description;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.AccessLevel;
-import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -32,10 +28,11 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.parser.Tokens;
+import dev.cohash.sql.parser.ViewText;
 import dev.cohash.sql.statement.SessionSignal;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.Constraint;
-import dev.cohash.sql.system.Definitions;
+import dev.cohash.sql.system.Description;
 import dev.cohash.sql.system.Relation;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.PseudoTypes;
@@ -194,19 +191,39 @@ final class CatalogFunctions {
                 TEXT,
                 context.session().catalog().views().stream()
                     .collect(
-                        Collectors.toMap(context.systemCatalog()::getViewOid, ViewText::formatQuery)));
+                        Collectors.toMap(
+                            context.systemCatalog()::getViewOid, ViewText::formatQuery)));
     table.addOverload("pg_get_viewdef", getView, REGCLASS);
     table.addOverload("pg_get_viewdef", getView, REGCLASS, BOOLEAN);
     Overloads.Implementation getDescription =
-(arguments, context) -> createLookup(arguments.getFirst(), TEXT, Description.listDescriptions(context.systemCatalog()).stream().filter(item -> item.columnNumber() == 0).collect(Collectors.toMap(Description::oid, Description::text)));
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                TEXT,
+                Description.listDescriptions(context.systemCatalog()).stream()
+                    .filter(item -> item.columnNumber() == 0)
+                    .collect(Collectors.toMap(Description::oid, Description::text)));
     table.addOverload("col_description", CatalogFunctions::getColumnDescription, BIGINT, BIGINT);
     table.addOverload("obj_description", getDescription, BIGINT);
     table.addOverload("obj_description", getDescription, BIGINT, TEXT);
   }
 
-  private static Expression getColumnDescription(List<Expression> arguments, FunctionContext context) {
-    Expression key = createCall(TEXT, ScalarFunction.CONCAT, Expressions.createCast(arguments.get(0), TEXT), createText("."), Expressions.createCast(arguments.get(1), TEXT));
-    return createLookup(key, TEXT, Description.listDescriptions(context.systemCatalog()).stream().collect(Collectors.toMap(item -> item.oid() + "." + item.columnNumber(), Description::text)));
+  private static Expression getColumnDescription(
+      List<Expression> arguments, FunctionContext context) {
+    Expression key =
+        createCall(
+            TEXT,
+            ScalarFunction.CONCAT,
+            Expressions.createCast(arguments.get(0), TEXT),
+            createText("."),
+            Expressions.createCast(arguments.get(1), TEXT));
+    return createLookup(
+        key,
+        TEXT,
+        Description.listDescriptions(context.systemCatalog()).stream()
+            .collect(
+                Collectors.toMap(
+                    item -> item.oid() + "." + item.columnNumber(), Description::text)));
   }
 
   /** Functions that describe triggers, routines and the like give NULL. */

@@ -52,7 +52,15 @@ final class CommandBuilder {
       case SqlGrammar.CreateIndexContext create ->
           new Command.CreateIndex(
               readQualifiedName(create.qualifiedName()), readNames(create.nameList()));
-      case SqlGrammar.AnalyzeContext analyze -> new Command.Analyze(analyze.analyzedTable().stream().map(table -> Map.entry(readQualifiedName(table.qualifiedName()), readNames(table.nameList()))).toList());
+      case SqlGrammar.AnalyzeContext analyze ->
+          new Command.Analyze(
+              analyze.analyzedTable().stream()
+                  .map(
+                      table ->
+                          Map.entry(
+                              readQualifiedName(table.qualifiedName()),
+                              readNames(table.nameList())))
+                  .toList());
       case SqlGrammar.InsertContext insert -> buildInsert(insert);
       case SqlGrammar.UpdateContext update -> {
         QualifiedName table = readQualifiedName(update.qualifiedName());

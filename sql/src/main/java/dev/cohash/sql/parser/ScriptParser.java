@@ -82,7 +82,9 @@ public final class ScriptParser {
   public static List<ParsedStatement> parseScript(String sql) {
     Limits.SQL_LENGTH.checkCount(sql.length());
     List<Token> tokens = readTokens(sql);
-    return parseTokens(tokens).statement().stream().map(statement -> buildStatement(statement, tokens)).toList();
+    return parseTokens(tokens).statement().stream()
+        .map(statement -> buildStatement(statement, tokens))
+        .toList();
   }
 
   static SqlGrammar.ScriptContext parseTree(String sql) {

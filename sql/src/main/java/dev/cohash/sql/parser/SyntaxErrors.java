@@ -73,7 +73,7 @@ final class SyntaxErrors {
           .put("(GRANT|REVOKE) .* (GRANTED|GROUP|FOREIGN)", "this form of GRANT or REVOKE")
           .put("SET( LOCAL| SESSION)? SESSION AUTHORIZATION \\S+", "SET SESSION AUTHORIZATION")
           .put("COMMENT ON \\w+", "a comment on this kind of object")
- .put("ANALYZE \\(", "an option of ANALYZE")
+          .put("ANALYZE \\(", "an option of ANALYZE")
           .put("ROWS FROM", "ROWS FROM")
           .put("DECLARE .* (BINARY|ASENSITIVE)", "this cursor option")
           .put("CREATE INDEX .*", "CREATE INDEX with more than a list of columns")

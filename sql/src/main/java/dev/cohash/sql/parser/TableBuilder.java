@@ -6,22 +6,32 @@ import static dev.cohash.sql.parser.Tokens.readQualifiedName;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
-import java.util.Set;
-import java.util.HashSet;
-import dev.cohash.common.error.SqlState;
 import com.google.common.base.Ascii;
 import dev.cohash.common.catalog.DeleteAction;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the syntax trees of CREATE TABLE, ALTER TABLE and COMMENT. */
 final class TableBuilder {
-  private static final Set<String> LIKE_OPTIONS = Set.of("comments", "compression", "constraints", "defaults", "generated", "identity", "indexes", "statistics", "storage");
+  private static final Set<String> LIKE_OPTIONS =
+      Set.of(
+          "comments",
+          "compression",
+          "constraints",
+          "defaults",
+          "generated",
+          "identity",
+          "indexes",
+          "statistics",
+          "storage");
 
   private TableBuilder() {}
 
@@ -31,8 +41,8 @@ final class TableBuilder {
     for (SqlGrammar.TableElementContext element : create.tableElement()) {
       SqlGrammar.TableConstraintContext constraint = element.tableConstraint();
       if (element.likeClause() != null) {
- columns.add(buildLikeClause(element.likeClause()));
-} else if (constraint == null) {
+        columns.add(buildLikeClause(element.likeClause()));
+      } else if (constraint == null) {
         columns.add(buildColumn(element.columnDefinition(), constraints));
       } else {
         constraints.add(buildConstraint(readNames(constraint.nameList()), constraint.reference()));
@@ -61,7 +71,8 @@ final class TableBuilder {
 
   static Command buildComment(SqlGrammar.SetCommentContext comment) {
     String text = comment.string() == null ? "" : Tokens.readString(comment.string());
-    Command.CommentKind kind = Command.CommentKind.valueOf(Ascii.toUpperCase(comment.getChild(2).getText()));
+    Command.CommentKind kind =
+        Command.CommentKind.valueOf(Ascii.toUpperCase(comment.getChild(2).getText()));
     if (comment.qualifiedName() != null) {
       return new Command.SetComment(kind, readQualifiedName(comment.qualifiedName()), null, text);
     }
@@ -76,7 +87,8 @@ final class TableBuilder {
     for (SqlGrammar.LikeOptionContext option : clause.likeOption()) {
       Set<String> names = option.ALL() == null ? Set.of(readName(option.name())) : LIKE_OPTIONS;
       if (!LIKE_OPTIONS.containsAll(names)) {
-        throw createError(SqlState.SYNTAX_ERROR, "syntax error at or near \"%s\"", option.stop.getText());
+        throw createError(
+            SqlState.SYNTAX_ERROR, "syntax error at or near \"%s\"", option.stop.getText());
       }
       if (option.INCLUDING() == null) {
         included.removeAll(names);
@@ -84,32 +96,41 @@ final class TableBuilder {
         included.addAll(names);
       }
     }
-    return new Command.LikeTable(readQualifiedName(clause.qualifiedName()), included.contains("defaults"), included.contains("indexes"), included.contains("comments"));
+    return new Command.LikeTable(
+        readQualifiedName(clause.qualifiedName()),
+        included.contains("defaults"),
+        included.contains("indexes"),
+        included.contains("comments"));
   }
 
   private static Command.Alteration buildAlteration(SqlGrammar.AlterationContext alteration) {
     return switch (alteration) {
-          case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
-          case SqlGrammar.DropColumnContext drop ->
-              new Command.DropColumn(readName(drop.name()), drop.EXISTS() != null);
-          case SqlGrammar.SetDefaultContext set ->
-              new Command.SetDefault(readName(set.name()), readDefault(set.operand()));
-          case SqlGrammar.RenameTableContext rename ->
-              new Command.RenameTable(readName(rename.name()));
-          case SqlGrammar.SetSchemaContext set -> new Command.SetSchema(readName(set.name()));
-          case SqlGrammar.SetOwnerContext set ->
-              new Command.SetOwner(RoleBuilder.readRole(set.role()));
-          case SqlGrammar.RenameColumnContext rename ->
-              new Command.RenameColumn(readName(rename.name(0)), readName(rename.name(1)));
-          default ->
-              throw new IllegalArgumentException("unhandled " + alteration.getClass());
-        };
+      case SqlGrammar.AddColumnContext add -> buildAddColumn(add);
+      case SqlGrammar.DropColumnContext drop ->
+          new Command.DropColumn(readName(drop.name()), drop.EXISTS() != null);
+      case SqlGrammar.SetDefaultContext set ->
+          new Command.SetDefault(readName(set.name()), readDefault(set.operand()));
+      case SqlGrammar.RenameTableContext rename -> new Command.RenameTable(readName(rename.name()));
+      case SqlGrammar.SetSchemaContext set -> new Command.SetSchema(readName(set.name()));
+      case SqlGrammar.SetOwnerContext set -> new Command.SetOwner(RoleBuilder.readRole(set.role()));
+      case SqlGrammar.RenameColumnContext rename ->
+          new Command.RenameColumn(readName(rename.name(0)), readName(rename.name(1)));
+      default -> throw new IllegalArgumentException("unhandled " + alteration.getClass());
+    };
   }
 
   static Command buildAlterTable(SqlGrammar.AlterTableContext alter) {
-    List<Command.Alteration> actions = alter.alteration().stream().map(TableBuilder::buildAlteration).toList();
-    if (actions.size() > 1 && actions.stream().anyMatch(action -> action instanceof Command.RenameTable || action instanceof Command.RenameColumn || action instanceof Command.SetSchema)) {
-      throw createError(SqlState.SYNTAX_ERROR, "RENAME and SET SCHEMA cannot be combined with other actions");
+    List<Command.Alteration> actions =
+        alter.alteration().stream().map(TableBuilder::buildAlteration).toList();
+    if (actions.size() > 1
+        && actions.stream()
+            .anyMatch(
+                action ->
+                    action instanceof Command.RenameTable
+                        || action instanceof Command.RenameColumn
+                        || action instanceof Command.SetSchema)) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, "RENAME and SET SCHEMA cannot be combined with other actions");
     }
     return new Command.AlterTable(
         readQualifiedName(alter.qualifiedName()),

@@ -64,12 +64,16 @@ public final class Tokens {
   }
 
   static QualifiedName readQualifiedName(SqlGrammar.QualifiedNameContext name) {
-    return qualifyName(name.getRuleContexts(ParserRuleContext.class).stream().map(Tokens::readName).toList());
+    return qualifyName(
+        name.getRuleContexts(ParserRuleContext.class).stream().map(Tokens::readName).toList());
   }
 
   static QualifiedName qualifyName(List<String> parts) {
     if (parts.size() > 3) {
-      throw createError(SqlState.SYNTAX_ERROR, "improper qualified name (too many dotted names): %s", String.join(".", parts));
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          "improper qualified name (too many dotted names): %s",
+          String.join(".", parts));
     }
     if (parts.size() == 3 && !parts.getFirst().equals(BindContext.DATABASE_NAME)) {
       throw createUnsupportedError(

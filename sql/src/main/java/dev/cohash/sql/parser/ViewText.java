@@ -16,12 +16,17 @@ public final class ViewText {
   private final List<View.Dependency> renamedDependencies;
 
   private ViewText(View view) {
-    renamedDependencies = view.dependencies().stream().filter(item -> !item.name().equals(item.originalName())).toList();
+    renamedDependencies =
+        view.dependencies().stream()
+            .filter(item -> !item.name().equals(item.originalName()))
+            .toList();
   }
 
   public static String formatQuery(View view) {
     ViewText text = new ViewText(view);
-    return text.renamedDependencies.isEmpty() ? view.querySql() : text.replaceNames(view.querySql());
+    return text.renamedDependencies.isEmpty()
+        ? view.querySql()
+        : text.replaceNames(view.querySql());
   }
 
   private String replaceNames(String querySql) {
@@ -30,14 +35,19 @@ public final class ViewText {
     StringBuilder result = new StringBuilder();
     int copiedLength = 0;
     for (ParserRuleContext node :
-        Traverser.<ParserRuleContext>forTree(parent -> parent.getRuleContexts(ParserRuleContext.class)).depthFirstPreOrder(script)) {
-      Optional<String> replacement = switch (node) {
+        Traverser.<ParserRuleContext>forTree(
+                parent -> parent.getRuleContexts(ParserRuleContext.class))
+            .depthFirstPreOrder(script)) {
+      Optional<String> replacement =
+          switch (node) {
             case SqlGrammar.QualifiedNameContext name -> replaceRelation(name);
             case SqlGrammar.ColumnReferenceContext column -> removeSchema(column);
             default -> Optional.empty();
           };
       if (replacement.isPresent()) {
-        result.append(source.getText(Interval.of(copiedLength, node.start.getStartIndex() - 1))).append(replacement.get());
+        result
+            .append(source.getText(Interval.of(copiedLength, node.start.getStartIndex() - 1)))
+            .append(replacement.get());
         copiedLength = node.stop.getStopIndex() + 1;
       }
     }
@@ -47,11 +57,18 @@ public final class ViewText {
   /** The original name becomes an alias, so that the qualifiers of columns stay valid. */
   private Optional<String> replaceRelation(SqlGrammar.QualifiedNameContext node) {
     QualifiedName name = Tokens.readQualifiedName(node);
-    String alias = node.getParent() instanceof SqlGrammar.TablePrimaryContext table && table.alias == null
-            ? " AS " + Tokens.quoteName(name.name()) : "";
+    String alias =
+        node.getParent() instanceof SqlGrammar.TablePrimaryContext table && table.alias == null
+            ? " AS " + Tokens.quoteName(name.name())
+            : "";
     return findCurrentName(name.schemaName(), name.name())
         .filter(_ -> name.schemaName() != null || !isCommonTable(node, name.name()))
-        .map(current -> Tokens.quoteName(current.schemaName()) + "." + Tokens.quoteName(current.localName()) + alias);
+        .map(
+            current ->
+                Tokens.quoteName(current.schemaName())
+                    + "."
+                    + Tokens.quoteName(current.localName())
+                    + alias);
   }
 
   /** An alias has no schema, so {@code schema.table.column} becomes {@code table.column}. */
@@ -67,7 +84,10 @@ public final class ViewText {
   }
 
   private Optional<RelationName> findCurrentName(@Nullable String schemaName, String localName) {
-    return renamedDependencies.stream().filter(item -> item.matchesReference(schemaName, localName)).map(View.Dependency::name).findFirst();
+    return renamedDependencies.stream()
+        .filter(item -> item.matchesReference(schemaName, localName))
+        .map(View.Dependency::name)
+        .findFirst();
   }
 
   /** Without RECURSIVE, a common table sees only those before it. */
@@ -75,8 +95,12 @@ public final class ViewText {
     for (ParserRuleContext node = reference; node.getParent() != null; node = node.getParent()) {
       if (node.getParent() instanceof SqlGrammar.QueryContext query) {
         List<SqlGrammar.CommonTableContext> tables = query.commonTable();
-        int visibleCount = query.RECURSIVE() == null && tables.contains(node) ? tables.indexOf(node) : tables.size();
-        if (tables.subList(0, visibleCount).stream().anyMatch(table -> Tokens.readName(table.name()).equals(name))) {
+        int visibleCount =
+            query.RECURSIVE() == null && tables.contains(node)
+                ? tables.indexOf(node)
+                : tables.size();
+        if (tables.subList(0, visibleCount).stream()
+            .anyMatch(table -> Tokens.readName(table.name()).equals(name))) {
           return true;
         }
       }

@@ -113,11 +113,13 @@ public sealed interface Command {
 
   sealed interface ColumnSource {}
 
-  record ColumnDefinition(
-      String name, TypeName type, boolean notNull, @Nullable String defaultSql) implements ColumnSource {}
+  record ColumnDefinition(String name, TypeName type, boolean notNull, @Nullable String defaultSql)
+      implements ColumnSource {}
 
   /** {@code includesKey} stands for INCLUDING INDEXES, which copies the primary key. */
-  record LikeTable(QualifiedName name, boolean includesDefaults, boolean includesKey, boolean includesComments) implements ColumnSource {}
+  record LikeTable(
+      QualifiedName name, boolean includesDefaults, boolean includesKey, boolean includesComments)
+      implements ColumnSource {}
 
   sealed interface Constraint {}
 
@@ -191,10 +193,16 @@ public sealed interface Command {
     }
   }
 
-  enum CommentKind { SCHEMA, TABLE, VIEW, COLUMN }
+  enum CommentKind {
+    SCHEMA,
+    TABLE,
+    VIEW,
+    COLUMN
+  }
 
   /** For a column, {@code name} is its relation. An empty {@code text} removes the comment. */
-  record SetComment(CommentKind kind, QualifiedName name, @Nullable String columnName, String text) implements Administration {
+  record SetComment(CommentKind kind, QualifiedName name, @Nullable String columnName, String text)
+      implements Administration {
     @Override
     public String getTag() {
       return "COMMENT";

@@ -25,7 +25,8 @@ public record ParsedQuery(
 
   /** Returns a query with the same columns and no rows. */
   public ParsedQuery removeRows() {
-    return new ParsedQuery(commonTables, body, orderBy, new ParsedExpression.NumberLiteral("0"), null);
+    return new ParsedQuery(
+        commonTables, body, orderBy, new ParsedExpression.NumberLiteral("0"), null);
   }
 
   /** One item of a WITH clause. */

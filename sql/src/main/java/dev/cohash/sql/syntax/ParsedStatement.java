@@ -88,7 +88,7 @@ public record ParsedStatement(
           Command.Truncate _,
           Command.CreateView _,
           Command.CreateIndex _,
- Command.Analyze _,
+          Command.Analyze _,
           Command.Administration _,
           Command.Drop _ ->
           Category.WRITE;

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Computes pg_depend and pg_rewrite. As in PostgreSQL, a view depends on relations through its rule,
- * which here has the OID of the view. It depends on whole relations, not on their columns.
+ * Computes pg_depend and pg_rewrite. As in PostgreSQL, a view depends on relations through its
+ * rule, which here has the OID of the view. It depends on whole relations, not on their columns.
  */
 final class DependencyRows {
   private record Address(String className, long oid, int columnNumber) {}
@@ -36,7 +36,8 @@ final class DependencyRows {
     Map<String, Long> schemaOids = catalog.getSchemaOids();
     for (RelationName name : relationOids.keySet()) {
       if (!Schema.isReservedName(name.schemaName())) {
-        Address schema = new Address("pg_namespace", requireNonNull(schemaOids.get(name.schemaName())), 0);
+        Address schema =
+            new Address("pg_namespace", requireNonNull(schemaOids.get(name.schemaName())), 0);
         rows.add(createRow(getAddress(name, 0), schema, "n"));
       }
     }
@@ -69,10 +70,12 @@ final class DependencyRows {
   /** {@code type} is n for normal, a for automatic and i for internal. */
   private Row createRow(Address dependent, Address referenced, String type) {
     return new Row()
-        .setValue("classid", relationOids.get(new RelationName(Schema.SYSTEM, dependent.className())))
+        .setValue(
+            "classid", relationOids.get(new RelationName(Schema.SYSTEM, dependent.className())))
         .setValue("objid", dependent.oid())
         .setValue("objsubid", dependent.columnNumber())
-        .setValue("refclassid", relationOids.get(new RelationName(Schema.SYSTEM, referenced.className())))
+        .setValue(
+            "refclassid", relationOids.get(new RelationName(Schema.SYSTEM, referenced.className())))
         .setValue("refobjid", referenced.oid())
         .setValue("refobjsubid", referenced.columnNumber())
         .setValue("deptype", type);

@@ -24,15 +24,22 @@ public record Description(long oid, String className, long columnNumber, String 
   public static List<Description> listDescriptions(SystemCatalog systemCatalog) {
     Catalog catalog = systemCatalog.getSession().catalog();
     Map<Securable, Long> oids = new HashMap<>();
-    systemCatalog.getSchemaOids().forEach((name, oid) -> oids.put(new Securable.OfSchema(name), oid));
-    systemCatalog.getRelationOids().forEach((name, oid) -> oids.put(new Securable.OfRelation(name), oid));
+    systemCatalog
+        .getSchemaOids()
+        .forEach((name, oid) -> oids.put(new Securable.OfSchema(name), oid));
+    systemCatalog
+        .getRelationOids()
+        .forEach((name, oid) -> oids.put(new Securable.OfRelation(name), oid));
     List<Description> descriptions = new ArrayList<>();
     Set<Long> commentedOids = new HashSet<>();
     for (Comment comment : catalog.comments()) {
       long oid = requireNonNull(oids.get(comment.object()));
       Integer columnIndex = comment.columnIndex();
-      String className = comment.object() instanceof Securable.OfSchema ? "pg_namespace" : "pg_class";
-      descriptions.add(new Description(oid, className, columnIndex == null ? 0 : columnIndex + 1, comment.text()));
+      String className =
+          comment.object() instanceof Securable.OfSchema ? "pg_namespace" : "pg_class";
+      descriptions.add(
+          new Description(
+              oid, className, columnIndex == null ? 0 : columnIndex + 1, comment.text()));
       if (columnIndex == null) {
         commentedOids.add(oid);
       }
@@ -40,7 +47,8 @@ public record Description(long oid, String className, long columnNumber, String 
     for (Table table : catalog.tables()) {
       long oid = SystemCatalog.getTableOid(table);
       if (!commentedOids.contains(oid)) {
-        descriptions.add(new Description(oid, "pg_class", 0, Definitions.describeDistribution(catalog, table)));
+        descriptions.add(
+            new Description(oid, "pg_class", 0, Definitions.describeDistribution(catalog, table)));
       }
     }
     return descriptions;

@@ -1,6 +1,5 @@
 package dev.cohash.sql.system;
 
-import dev.cohash.sql.parser.ViewText;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Securable;
@@ -9,6 +8,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.parser.ViewText;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

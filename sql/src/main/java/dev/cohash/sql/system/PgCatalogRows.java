@@ -1,10 +1,9 @@
 package dev.cohash.sql.system;
 
-import dev.cohash.common.catalog.RelationName;
-import dev.cohash.common.catalog.Schema;
-import dev.cohash.sql.parser.ViewText;
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
@@ -13,6 +12,7 @@ import dev.cohash.common.type.PgType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.parser.Tokens;
+import dev.cohash.sql.parser.ViewText;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -206,11 +206,16 @@ final class PgCatalogRows {
 
   private Stream<Row> describeComments() {
     Map<RelationName, Long> oids = catalog.getRelationOids();
-    return Description.listDescriptions(catalog).stream().map(description -> new Row()
-      .setValue("objoid", description.oid())
-      .setValue("classoid", oids.get(new RelationName(Schema.SYSTEM, description.className())))
-      .setValue("objsubid", description.columnNumber())
-      .setValue("description", description.text()));
+    return Description.listDescriptions(catalog).stream()
+        .map(
+            description ->
+                new Row()
+                    .setValue("objoid", description.oid())
+                    .setValue(
+                        "classoid",
+                        oids.get(new RelationName(Schema.SYSTEM, description.className())))
+                    .setValue("objsubid", description.columnNumber())
+                    .setValue("description", description.text()));
   }
 
   private Row describeTable(Table table) {

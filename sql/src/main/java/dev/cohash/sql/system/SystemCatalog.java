@@ -2,8 +2,8 @@ package dev.cohash.sql.system;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -243,7 +243,9 @@ public final class SystemCatalog {
 
   /** Returns the OID of each table and view. */
   Map<RelationName, Long> getRelationOids() {
-    return getRelations().stream().filter(item -> !item.kind().equals("i")).collect(ImmutableMap.toImmutableMap(Relation::name, Relation::oid));
+    return getRelations().stream()
+        .filter(item -> !item.kind().equals("i"))
+        .collect(ImmutableMap.toImmutableMap(Relation::name, Relation::oid));
   }
 
   public long getViewOid(View view) {

@@ -298,7 +298,7 @@ class TransactionTest {
         "42803 | UPDATE orders SET customer_id = max(customer_id)",
         "42703 | UPDATE orders SET absent = 1",
         "0A000 | ALTER TABLE orders DROP COLUMN customer_id",
-        "2BP01 | ALTER TABLE stage RENAME TO other",
+        "42P07 | ALTER TABLE stage RENAME TO stage",
         "2BP01 | ALTER TABLE stage DROP note",
         "42P07 | ALTER TABLE orders RENAME TO staged",
         "42701 | ALTER TABLE orders RENAME customer_id TO order_id",

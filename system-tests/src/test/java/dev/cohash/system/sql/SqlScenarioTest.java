@@ -32,7 +32,9 @@ final class SqlScenarioTest {
   /** {@code -Dscenarios=REGEX} selects the files whose names contain a match. */
   static List<Path> listFiles() throws IOException {
     Pattern filter = Pattern.compile(System.getProperty("scenarios", ""));
-    return SqlLogicRecord.listFiles(Path.of("src/test/resources/scenarios")).stream().filter(file -> filter.matcher(file.getFileName().toString()).find()).toList();
+    return SqlLogicRecord.listFiles(Path.of("src/test/resources/scenarios")).stream()
+        .filter(file -> filter.matcher(file.getFileName().toString()).find())
+        .toList();
   }
 
   @ParameterizedTest(name = "{0}")
