@@ -3,6 +3,7 @@ package dev.cohash.common.query;
 import dev.cohash.common.plan.Fragment;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the fragments of one query, all at one load version and on one planned sample. */
@@ -24,4 +25,14 @@ public interface FragmentRunner {
   default Optional<ShuffleRunner> findShuffleRunner() {
     return Optional.empty();
   }
+
+  /**
+   * Returns the partition count of the planned sample, if {@link #requirePartitions} can change it.
+   */
+  default OptionalInt findSampleSize() {
+    return OptionalInt.empty();
+  }
+
+  /** Names, before the first fragment runs, partitions that replace random ones of the sample. */
+  default void requirePartitions(BitSet partitions) {}
 }

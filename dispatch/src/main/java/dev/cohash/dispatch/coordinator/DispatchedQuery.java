@@ -53,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -293,6 +294,16 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   @Override
   public void preferPartitions(BitSet partitions) {
     eventLoop.execute(() -> rounds.setPreferredPartitions(partitions));
+  }
+
+  @Override
+  public OptionalInt findSampleSize() {
+    return rounds.findSampleSize();
+  }
+
+  @Override
+  public void requirePartitions(BitSet partitions) {
+    eventLoop.execute(() -> rounds.setRequiredPartitions(partitions));
   }
 
   /** Lets the preferred partitions exceed the requested sample, which by default they do not. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import dev.cohash.rpc.cluster.PartitionSet;
 import dev.cohash.rpc.cluster.Placement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -100,6 +101,14 @@ final class PlannedSample {
   /** Returns the partitions that were selected, then replaced. */
   PartitionSet getReplaced() {
     return PartitionSet.fromBits(replaced);
+  }
+
+  /** Makes {@code required} replace the last drawn partitions. Precedes every other change. */
+  void requirePartitions(BitSet required) {
+    Ints.asList(permutation).sort(Comparator.comparing(index -> !required.get(index)));
+    selected.clear();
+    Arrays.stream(permutation, 0, prefixLength).forEach(selected::set);
+    partitions = PartitionSet.fromBits(selected);
   }
 
   /** Replaces {@code missing} with the next partitions that satisfy {@code isEligible}, if any. */

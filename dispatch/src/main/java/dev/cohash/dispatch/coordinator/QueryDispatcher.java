@@ -80,7 +80,7 @@ public final class QueryDispatcher {
                 : prefix,
             activityListener);
     if (wave instanceof Wave.Last last && last.share() == 1) {
-      WaveSample all = new WaveSample(1, null);
+      WaveSample all = new WaveSample(1, null, true);
       query.enableShuffles(
           new QueryShuffles(
               requester,

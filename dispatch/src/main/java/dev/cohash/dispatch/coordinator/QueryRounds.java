@@ -24,10 +24,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of one wave, which share one sample. Confined to the event loop. */
@@ -35,6 +37,9 @@ final class QueryRounds {
 
   /** Preferred partitions enlarge a sample by at most its size divided by this. */
   private static final int PREFERRED_DIVISOR = 4;
+
+  /** With more of the partitions down, required ones would widen the intervals. */
+  private static final double MAX_DOWN_SHARE = 0.02;
 
   /** Creates the task of a round once its sample is known. */
   interface TaskFactory {
@@ -60,6 +65,7 @@ final class QueryRounds {
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
   private BitSet preferredPartitions = new BitSet();
+  private BitSet requiredPartitions = new BitSet();
   private boolean allowsExtraPartitions;
 
   private Activity activity = Activity.COORDINATOR;
@@ -88,6 +94,30 @@ final class QueryRounds {
 
   void setPreferredPartitions(BitSet partitions) {
     preferredPartitions = partitions;
+  }
+
+  void setRequiredPartitions(BitSet partitions) {
+    requiredPartitions = partitions;
+  }
+
+  /**
+   * Returns empty unless the wave samples whole partitions, of which nearly all are up.
+   * Thread-safe.
+   */
+  OptionalInt findSampleSize() {
+    int sampleSize = (int) (waveSample.partitionFraction() * partitionCount);
+    if (!waveSample.readsWholePartitions() || sampleSize == partitionCount) {
+      return OptionalInt.empty();
+    }
+    long downCount =
+        IntStream.range(0, partitionCount)
+            .filter(
+                index ->
+                    state.placement().getReplicaNodeIds(index).stream().noneMatch(health::isUp))
+            .count();
+    return (double) downCount <= MAX_DOWN_SHARE * partitionCount
+        ? OptionalInt.of(sampleSize)
+        : OptionalInt.empty();
   }
 
   void allowExtraPartitions() {
@@ -197,6 +227,9 @@ final class QueryRounds {
             ? PlannedSample.drawByNode(
                 state.placement(), sampleSize, prefix.getPartitions(), requester.getRandom())
             : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());
+    if (!requiredPartitions.isEmpty()) {
+      drawn.requirePartitions(requiredPartitions);
+    }
     if (isFirstWave()) {
       prefix.setPartitions(drawn.getPartitions());
     }

@@ -41,8 +41,10 @@ public final class ManifestProfile {
    * @param outliers the partitions that no sample of the others represents
    * @param outlierCounts for each outlier partition, its excess over the median partition in units
    *     of its largest family, since it may hold several outlying ones
+   * @param familySizes the largest family of each partition, relative to the mean of those
    */
-  public record Distribution(double[] values, BitSet outliers, double[] outlierCounts) {}
+  public record Distribution(
+      double[] values, BitSet outliers, double[] outlierCounts, double[] familySizes) {}
 
   private final List<PartitionEntry> partitions;
   private final Map<Integer, TableStatistics[]> tables = new ConcurrentHashMap<>();
@@ -108,6 +110,7 @@ public final class ManifestProfile {
     BitSet outliers = new BitSet();
     double[] values = new double[partitions.size()];
     double[] outlierCounts = new double[values.length];
+    double[] familySizes = new double[values.length];
     switch (covariate) {
       case Covariate.BucketCount _ -> Arrays.fill(values, Buckets.COUNT);
       case Covariate.RowCount(List<Integer> tableIds) -> {
@@ -119,6 +122,7 @@ public final class ManifestProfile {
           markOutliers(families, tableOutliers);
           countOutliers(tableOutliers, rowCounts, families, outlierCounts);
           outliers.or(tableOutliers);
+          raiseSizes(familySizes, families);
         }
       }
       case Covariate.ColumnSum(int tableId, int index) -> {
@@ -127,6 +131,7 @@ public final class ManifestProfile {
         double[] families =
             collectValues(tableId, table -> table.getColumn(index).maxFamilyAbsoluteSum());
         markOutliers(families, outliers);
+        raiseSizes(familySizes, families);
         markOutliers(
             collectValues(tableId, table -> getMagnitude(table.getColumn(index))), outliers);
         countOutliers(
@@ -136,7 +141,16 @@ public final class ManifestProfile {
             outlierCounts);
       }
     }
-    return new Distribution(values, outliers, outlierCounts);
+    return new Distribution(values, outliers, outlierCounts, familySizes);
+  }
+
+  private static void raiseSizes(double[] relativeSizes, double[] families) {
+    double mean = Arrays.stream(families).average().orElse(0);
+    if (mean > 0 && Double.isFinite(mean)) {
+      Arrays.setAll(
+          relativeSizes,
+          partition -> Math.max(relativeSizes[partition], families[partition] / mean));
+    }
   }
 
   private static void countOutliers(

@@ -27,6 +27,7 @@ import dev.cohash.estimation.bounds.relation.PlanFacts;
 import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -214,6 +215,17 @@ public final class RowSource {
   /** Returns the partitions that are outliers by their row counts or by {@code arguments}. */
   public BitSet findOutliers(Collection<? extends Expression> arguments) {
     return new OutlierAnalysis(facts, rowCounts, profile).findOutliers(plan, arguments);
+  }
+
+  /** Returns the {@link CertaintyStratum} of a sample for the totals of {@code arguments}. */
+  public BitSet selectStratum(Collection<? extends Expression> arguments, int sampleSize) {
+    double[] sizes = new double[manifest.partitions().size()];
+    for (Covariate covariate :
+        new OutlierAnalysis(facts, rowCounts, profile).findCovariates(plan, arguments)) {
+      double[] familySizes = profile.getDistribution(covariate).familySizes();
+      Arrays.setAll(sizes, partition -> Math.max(sizes[partition], familySizes[partition]));
+    }
+    return new CertaintyStratum(sizes, sampleSize).selectPartitions();
   }
 
   /**

@@ -9,18 +9,26 @@ import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.source.Source;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 
 /** Builds the fragment of one {@link GatherExchange}, and interprets its result. */
 public sealed interface GatherTask permits RowGather, GroupGather {
+  /**
+   * Returns the task of {@code site}.
+   *
+   * @param sampleSize the partition count of the planned sample, if this task may choose a part of
+   *     it
+   */
   static GatherTask createTask(
       GatherExchange site,
       NodePlan plan,
       QueryScope scope,
       RowSample rowSample,
-      boolean hasCoarseBins) {
+      boolean hasCoarseBins,
+      OptionalInt sampleSize) {
     return site.root() instanceof PlanNode.Aggregate aggregate
-        ? new GroupGather(site, aggregate, plan, scope, GroupFilter.NONE, hasCoarseBins)
+        ? new GroupGather(site, aggregate, plan, scope, GroupFilter.NONE, hasCoarseBins, sampleSize)
         : new RowGather(site, plan, scope, rowSample);
   }
 

@@ -52,6 +52,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,10 +78,12 @@ public final class GroupGather implements GatherTask {
   private final AggregateDecomposition decomposition;
   private final Fragment fragment;
   private final double maxGroupCount;
+  private final BitSet stratum;
 
   /**
    * @param filter is {@link GroupFilter#NONE} unless the input rows are certain
    * @param hasCoarseBins whether percentiles get fewer bins, for a smallest sample
+   * @param sampleSize see {@link GatherTask#createTask}
    */
   public GroupGather(
       GatherExchange site,
@@ -88,7 +91,8 @@ public final class GroupGather implements GatherTask {
       NodePlan plan,
       QueryScope scope,
       GroupFilter filter,
-      boolean hasCoarseBins) {
+      boolean hasCoarseBins,
+      OptionalInt sampleSize) {
     this.plan = plan;
     this.filter = filter;
     this.aggregate = aggregate;
@@ -115,6 +119,15 @@ public final class GroupGather implements GatherTask {
             .map(call -> getOrigin(call).replaceOutput(call.output()))
             .toList();
     maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
+    stratum =
+        sampleSize.isPresent() && supportsStratum(totals)
+            ? source.selectStratum(
+                totals.stream()
+                    .filter(call -> call.function() == AggregateFunction.SUM)
+                    .map(call -> call.arguments().getFirst())
+                    .toList(),
+                sampleSize.getAsInt())
+            : new BitSet();
     design = scope.needsEstimates() ? designMoments(totals) : null;
     decomposition =
         new AggregateDecomposition(
@@ -139,8 +152,27 @@ public final class GroupGather implements GatherTask {
   }
 
   private MomentDesign designMoments(List<AggregateCall> totals) {
-    MomentDesign moments = MomentDesign.designMoments(source, aggregate, totals, scope.query());
+    MomentDesign moments =
+        MomentDesign.designMoments(source, aggregate, totals, scope.query()).addStratum(stratum);
     return supportsVariants() ? moments : moments.removeBlocks();
+  }
+
+  /**
+   * Only the totals of spanning groups are scaled by stratum; all other estimators need equal
+   * weights.
+   */
+  private boolean supportsStratum(List<AggregateCall> totals) {
+    return scope.needsEstimates()
+        && !totals.isEmpty()
+        && MomentDesign.hasOnlyTotals(aggregate, totals.size())
+        && source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
+        && !Plans.containsMatch(
+            scope.query(), node -> node instanceof PlanNode.Aggregate && summarizesGroups(node));
+  }
+
+  /** Returns the partitions that the sample must include in place of random ones. */
+  public BitSet getStratum() {
+    return stratum;
   }
 
   /** A few listed groups, such as those of the split keys, are bounded one by one. */
@@ -163,7 +195,7 @@ public final class GroupGather implements GatherTask {
         result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
         design != null && isMissingPartitions
-            ? new PartitionSample(measuredSource.get(), result, design.outliers())
+            ? new PartitionSample(measuredSource.get(), result, design.outliers(), design.stratum())
             : null;
     if (design == null || sample == null || sample.isComplete()) {
       return interpretSelection(new PercentileSelector.Selection(mergedRows, false));
@@ -416,7 +448,9 @@ public final class GroupGather implements GatherTask {
       return Optional.empty();
     }
     return PointEstimates.createEstimates(
-        decomposition, design, new PartitionSample(source, result, design.outliers()));
+        decomposition,
+        design,
+        new PartitionSample(source, result, design.outliers(), design.stratum()));
   }
 
   Set<Expression> getSmoothExpressions() {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** Describes the rounds of a query, its final plan, and how each column is bounded. */
@@ -127,7 +128,12 @@ public final class PlanExplainer {
     }
     GatherTask task =
         GatherTask.createTask(
-            site, NodePlan.createPlan(site, inputs, Map.of(), scope), scope, RowSample.ALL, false);
+            site,
+            NodePlan.createPlan(site, inputs, Map.of(), scope),
+            scope,
+            RowSample.ALL,
+            false,
+            OptionalInt.empty());
     int roundNumber = site.producer().countRounds();
     List<String> lines = linesByRound.computeIfAbsent(roundNumber, _ -> new ArrayList<>());
     lines.add(

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Estimates a smooth function of totals, or one total. The error of the estimate is that of a
@@ -139,6 +140,11 @@ final class FunctionEstimator {
             weights.getMissingShare(),
             allowances.getLast().getLargestAmount().getMagnitude()
                 / (weights.sum() * (1 + weights.ratio())));
+    Range[] stratumLimits =
+        Stream.concat(totals.stream().map(SampledTotal::getBounds), Stream.of(covariate))
+            .map(TotalBounds::getMissingStratumRange)
+            .toArray(Range[]::new);
+    boolean lacksStratum = sample.getMissingStratumShare() > 0;
     boolean hasMissingOutliers = !sample.getMissingOutliers().isEmpty();
     return group -> {
       double estimate = computeEstimate(group);
@@ -161,6 +167,8 @@ final class FunctionEstimator {
           Math.max(ValueEncoding.getMinimumMargin(estimate), ROUNDING_ERROR * Math.abs(estimate));
       return widened
           .addRange(computeCutOffMargins())
+          .addRange(
+              lacksStratum ? computeStratumMargins(group, stratumLimits, interval) : Range.ZERO)
           .scaleRange(leverage)
           .addRange(new Range(-resolution, resolution))
           .addOffset(estimate)
@@ -258,6 +266,15 @@ final class FunctionEstimator {
     return new Range(
         -interval.computeMargin(ratio, residualSquares, degrees, -skew.low(), -step.low()),
         interval.computeMargin(ratio, residualSquares, degrees, skew.high(), step.high()));
+  }
+
+  /** {@code limits} has {@link TotalBounds#getMissingStratumRange} for each coefficient. */
+  private Range computeStratumMargins(int group, Range[] limits, ScoreInterval interval) {
+    return combineRanges(
+            totals.stream()
+                .map(total -> total.getStratumDeviation(group, interval))
+                .toArray(Range[]::new))
+        .intersectRange(combineRanges(limits));
   }
 
   /** A partition may have been cut off because it holds the most matching rows. */

@@ -30,6 +30,8 @@ import java.util.stream.Collectors;
  * @param conditionalTotals those to which only some rows of a group may contribute
  * @param hasBlocks whether each total is also computed by {@link UnitBlocks}
  * @param outliers the partitions whose totals are counted but not scaled
+ * @param stratum those of {@code outliers} that are not scaled only because the sample includes
+ *     them on purpose
  */
 public record MomentDesign(
     Covariate rowCovariate,
@@ -37,7 +39,8 @@ public record MomentDesign(
     Set<Expression> smoothExpressions,
     Set<Variable> conditionalTotals,
     boolean hasBlocks,
-    BitSet outliers) {
+    BitSet outliers,
+    BitSet stratum) {
   /** With this many units, Student's quantile is within 5% of the normal one. */
   private static final int MIN_UNIT_COUNT = 32;
 
@@ -73,7 +76,8 @@ public record MomentDesign(
         smoothExpressions,
         conditionalTotals,
         needsBlocks(source, aggregate, totals.size(), query),
-        source.findOutliers(summands));
+        source.findOutliers(summands),
+        new BitSet());
   }
 
   /**
@@ -82,10 +86,7 @@ public record MomentDesign(
   private static boolean needsBlocks(
       RowSource source, PlanNode.Aggregate aggregate, int totalCount, PlanNode query) {
     return !aggregate.keys().isEmpty()
-        && aggregate.calls().stream()
-                .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
-                .count()
-            == totalCount
+        && hasOnlyTotals(aggregate, totalCount)
         && Plans.containsMatch(
             query,
             node ->
@@ -93,6 +94,17 @@ public record MomentDesign(
         && source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
         && new GroupCountEstimator(source).estimateGroupCount(aggregate.keys())
             <= BlockDeletions.MAX_GROUP_COUNT;
+  }
+
+  /**
+   * Returns whether each call of {@code aggregate} is determined by the keys, or is one of its
+   * {@code totalCount} totals.
+   */
+  public static boolean hasOnlyTotals(PlanNode.Aggregate aggregate, int totalCount) {
+    return aggregate.calls().stream()
+            .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
+            .count()
+        == totalCount;
   }
 
   /** Variants pass neither through the nodes nor through an operator with branches. */
@@ -124,7 +136,17 @@ public record MomentDesign(
   /** Returns this design for groups that no variants will read. */
   public MomentDesign removeBlocks() {
     return new MomentDesign(
-        rowCovariate, covariates, smoothExpressions, conditionalTotals, false, outliers);
+        rowCovariate, covariates, smoothExpressions, conditionalTotals, false, outliers, stratum);
+  }
+
+  /** Returns this design for a sample that includes {@code partitions} on purpose. */
+  public MomentDesign addStratum(BitSet partitions) {
+    BitSet added = (BitSet) partitions.clone();
+    added.andNot(outliers);
+    BitSet unscaled = (BitSet) partitions.clone();
+    unscaled.or(outliers);
+    return new MomentDesign(
+        rowCovariate, covariates, smoothExpressions, conditionalTotals, hasBlocks, unscaled, added);
   }
 
   Covariate getCovariate(Variable total) {

@@ -17,6 +17,7 @@ import dev.cohash.estimation.manifest.PartitionRanking;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.types.RowType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class PartitionSample {
   private final List<SamplingUnit> units;
   private final int[] bucketCounts;
   private final BitSet outliers;
+  private final BitSet stratum;
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
   private final boolean representsCutOffPartitions;
@@ -50,12 +52,19 @@ public final class PartitionSample {
   private final Map<Object, TotalBounds> bounds = new HashMap<>();
   private final UnitWeights rowWeights;
 
+  /** For a sample without a {@link MomentDesign#stratum}. */
+  public PartitionSample(RowSource source, FragmentResult result, BitSet outliers) {
+    this(source, result, outliers, new BitSet());
+  }
+
   /**
    * @param outliers the partitions whose rows are counted, but do not represent the missing ones
+   * @param stratum see {@link MomentDesign#stratum}
    */
-  public PartitionSample(RowSource source, FragmentResult result, BitSet outliers) {
+  public PartitionSample(RowSource source, FragmentResult result, BitSet outliers, BitSet stratum) {
     this.source = source;
     this.outliers = outliers;
+    this.stratum = stratum;
     units = result.units();
     bucketCounts = result.getBucketCounts(source.getManifest().partitions().size());
     namedKeyCounts = source.countNamedKeys().orElse(null);
@@ -190,20 +199,39 @@ public final class PartitionSample {
   /** Returns the sum of a quantity over the outlying families of the missing outlier partitions. */
   Range sumMissingOutliers(
       BiFunction<PartitionSummary, Extent, Range> rangeOfRows, Set<Covariate> sizes) {
+    return listMissingFamilies(subtractSets(outliers, stratum), rangeOfRows, sizes).stream()
+        .reduce(Range.ZERO, Range::addRange);
+  }
+
+  /** Returns a quantity in the largest families of each missing partition of the stratum. */
+  List<Range> listMissingStratum(
+      BiFunction<PartitionSummary, Extent, Range> rangeOfRows, Set<Covariate> sizes) {
+    return listMissingFamilies(stratum, rangeOfRows, sizes);
+  }
+
+  /** Returns the share of the stratum's partitions that lack a bucket. */
+  double getMissingStratumShare() {
+    return (double) stratum.stream().filter(missing::get).count()
+        / Math.max(1, stratum.cardinality());
+  }
+
+  private List<Range> listMissingFamilies(
+      BitSet partitions,
+      BiFunction<PartitionSummary, Extent, Range> rangeOfRows,
+      Set<Covariate> sizes) {
     ManifestProfile profile = source.getProfile();
-    Range sum = Range.ZERO;
-    for (int partition : outliers.stream().filter(missing::get).toArray()) {
+    List<Range> amounts = new ArrayList<>();
+    for (int partition : partitions.stream().filter(missing::get).toArray()) {
       double familyCount =
           sizes.stream()
               .mapToDouble(size -> profile.getDistribution(size).outlierCounts()[partition])
               .reduce(1, Math::max);
-      sum =
-          sum.addRange(
-              rangeOfRows
-                  .apply(profile.getSummary(partition), Extent.ROOT_KEY)
-                  .scaleRange(familyCount));
+      amounts.add(
+          rangeOfRows
+              .apply(profile.getSummary(partition), Extent.ROOT_KEY)
+              .scaleRange(familyCount));
     }
-    return sum;
+    return amounts;
   }
 
   /** Returns the most rows of missing families that are unlike the counted ones. */

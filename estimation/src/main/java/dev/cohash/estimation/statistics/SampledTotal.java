@@ -115,8 +115,37 @@ final class SampledTotal {
             ? 1.0 / totals.length
             : (1 - outlierSquares[group] / (total * total))
                 / (1 - 1.0 / outlierWeights.unitCount());
-    double excess = total - getScaledTotal(group) * outlierWeights.sum() / weights.sum();
-    return getEstimate(group) + (weight > 0 ? weight * excess * outlierWeights.ratio() : 0);
+    return getEstimate(group) + (weight > 0 ? weight * scaleOutlierExcess(group) : 0);
+  }
+
+  private double scaleOutlierExcess(int group) {
+    return outlierWeights.ratio()
+        * (outlierTotals[group] - getScaledTotal(group) * outlierWeights.sum() / weights.sum());
+  }
+
+  /**
+   * Returns what the missing part of the stratum adds to {@link #getEstimate}, by its counted part.
+   */
+  Range getStratumDeviation(int group, ScoreInterval interval) {
+    if (!outlierWeights.hasResiduals()) {
+      return Range.UNBOUNDED;
+    }
+    double total = outlierTotals[group];
+    int unitCount = outlierWeights.unitCount();
+    // Without Σxy, x is taken to explain none of y, so that its own variance adds to that of y.
+    double residualSquares =
+        outlierWeights.computeResidualSquares(
+            total, outlierSquares[group], total * outlierWeights.sum() / unitCount);
+    double size =
+        total == 0 ? 0 : Math.min(Math.sqrt(residualSquares), residualSquares / Math.abs(total));
+    double margin =
+        interval.computeMargin(
+            outlierWeights.ratio(),
+            residualSquares,
+            outlierWeights.getDegrees(),
+            size,
+            Math.sqrt(residualSquares));
+    return new Range(-margin, margin).addOffset(scaleOutlierExcess(group)).spanRange(Range.ZERO);
   }
 
   /**
@@ -222,7 +251,7 @@ final class SampledTotal {
             : largestContribution;
     double marginPerSize = interval.computeMargin(weights.ratio(), 0, weights.getDegrees(), 1, 0);
     return single
-        .addRange(bounds.getUnrepresentedRange())
+        .addRange(bounds.getUnrepresentedRange(interval))
         .spanRange(createAllowance(interval).getLargestAmount())
         .spanRange(getMinSkewRange(interval).scaleRange(marginPerSize))
         .intersectRange(bounds.getHardRange());

@@ -6,12 +6,15 @@ import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -26,6 +29,10 @@ final class TotalBounds {
   private final Range hardRange;
   private final Range cutOffRange;
   private final Range unrepresentedRange;
+
+  /** In descending order of magnitude. */
+  private final List<Range> missingStratum;
+
   private final Map<Integer, Range> contributionsByRank = new HashMap<>();
 
   /** {@code sizes} are the statistics that show how many outlying families a partition has. */
@@ -47,6 +54,10 @@ final class TotalBounds {
             : Range.ZERO;
     unrepresentedRange =
         sample.sumMissingOutliers(rangeOfRows, sizes).addRange(cutOffContributions);
+    missingStratum =
+        sample.listMissingStratum(rangeOfRows, sizes).stream()
+            .sorted(Comparator.comparingDouble(Range::getMagnitude).reversed())
+            .toList();
   }
 
   /** Returns the bounds of a SUM or COUNT over the plan of {@code sample}. */
@@ -88,10 +99,19 @@ final class TotalBounds {
 
   /**
    * Returns the sum of the contributions that are known to be missing and that no sample
-   * represents: the largest of each outlier partition and of each cut-off one.
+   * represents: the largest of each outlier partition and of each cut-off one. The counted part of
+   * the stratum represents its missing part, except for as many of the largest as are too often all
+   * missing.
    */
-  Range getUnrepresentedRange() {
-    return unrepresentedRange;
+  Range getUnrepresentedRange(ScoreInterval interval) {
+    return missingStratum.stream()
+        .limit(interval.countJointlyMissing(sample.getMissingStratumShare()))
+        .reduce(unrepresentedRange, Range::addRange);
+  }
+
+  /** Returns the sum of the largest contributions of all missing partitions of the stratum. */
+  Range getMissingStratumRange() {
+    return missingStratum.stream().reduce(Range.ZERO, Range::addRange);
   }
 
   /**

@@ -25,6 +25,7 @@ final class UnseenAllowance {
       ScoreInterval interval) {
     amounts = new Range[interval.getLevelCount()];
     Arrays.fill(amounts, Range.ZERO);
+    Range unrepresented = bounds.getUnrepresentedRange(interval);
     // The amounts change slowly with the count, so larger counts are tried in larger steps.
     for (int count = 0; ; count += 1 + count / 8) {
       double probability = Math.pow(weights.getMissingShare(), count);
@@ -32,7 +33,7 @@ final class UnseenAllowance {
         return;
       }
       Range largest = bounds.sumLargestContributions(count);
-      Range sum = largest.addRange(bounds.getUnrepresentedRange());
+      Range sum = largest.addRange(unrepresented);
       for (int level = 0; level < amounts.length; level++) {
         double toleratedGroups =
             interval.getLevelWeight(level) * interval.countSharingGroups(groupCount);

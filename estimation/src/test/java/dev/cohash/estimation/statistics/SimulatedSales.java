@@ -44,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -276,7 +277,8 @@ final class SimulatedSales {
               NodePlan.createPlan(gather, Map.of(), Map.of(), scope),
               scope,
               RowSample.ALL,
-              false);
+              false,
+              OptionalInt.empty());
       Fragment fragment = task.getFragment();
       FragmentResult result = runFragment(fragment.plan(), units, MissingReason.DOWN);
       PlanNode rows =

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,6 +33,16 @@ final class DeduplicatingRunner implements FragmentRunner {
   @Override
   public void preferPartitions(BitSet partitions) {
     delegate.preferPartitions(partitions);
+  }
+
+  @Override
+  public OptionalInt findSampleSize() {
+    return delegate.findSampleSize();
+  }
+
+  @Override
+  public void requirePartitions(BitSet partitions) {
+    delegate.requirePartitions(partitions);
   }
 
   @Override

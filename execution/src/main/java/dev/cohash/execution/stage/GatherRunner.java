@@ -46,6 +46,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -123,14 +124,20 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
         WindowShuffle.findShuffle(exchange, plan, scope).filter(_ -> hasExactInputs);
     RowSample rowSample =
         shuffle.isPresent() ? RowSample.ALL : chooseRowSample(exchange, plan, laterRoundCount);
-    GatherTask task = GatherTask.createTask(exchange, plan, scope, rowSample, filtersGroups);
+    // All fragments share one sample, which for any other would no longer be random.
+    boolean ownsSample = !position.hasSiblings() && laterRoundCount == 0 && inputs.isEmpty();
+    GatherTask task =
+        GatherTask.createTask(
+            exchange,
+            plan,
+            scope,
+            rowSample,
+            filtersGroups,
+            ownsSample && exchange.isPartitioned() ? runner.findSampleSize() : OptionalInt.empty());
     Fragment fragment =
         shuffle.map(window -> window.addRangeKeys(task.getFragment())).orElseGet(task::getFragment);
-    // All fragments share one sample, which for any other would no longer be random.
-    if (!position.hasSiblings()
-        && laterRoundCount == 0
-        && inputs.isEmpty()
-        && task instanceof GroupGather groups) {
+    if (ownsSample && task instanceof GroupGather groups) {
+      runner.requirePartitions(groups.getStratum());
       runner.preferPartitions(groups.getPreferredPartitions());
     }
 
@@ -237,7 +244,8 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     long targetCount = Math.max(1, maxSampleBytes.orElseThrow() / FILTER_BYTES_PER_GROUP);
     for (GroupFilter filter : GroupFilter.listFilters(exchange, plan, scope, targetCount)) {
       PlanNode.Aggregate aggregate = (PlanNode.Aggregate) exchange.root();
-      GroupGather task = new GroupGather(exchange, aggregate, plan, scope, filter, true);
+      GroupGather task =
+          new GroupGather(exchange, aggregate, plan, scope, filter, true, OptionalInt.empty());
       FragmentResult result = runExtraRound(task.getFragment(), laterRoundCount);
       checkIncludedPartitions(exchange, result);
       if (result.heldRows() != null

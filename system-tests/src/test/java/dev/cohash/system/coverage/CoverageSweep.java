@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -23,9 +24,25 @@ import org.apache.commons.statistics.distribution.BinomialDistribution;
  * number, only while its errors are too frequent to rule out a broken promise.
  *
  * @param screeningDrawCount the fewest draws of a query at one percentage
+ * @param plannedDownPercent if present, each sample includes the stratum of its query, and this
+ *     share of the partitions is down
  */
 record CoverageSweep(
-    long seed, int partitionCount, List<Double> percents, int screeningDrawCount, int threadCount) {
+    long seed,
+    int partitionCount,
+    List<Double> percents,
+    int screeningDrawCount,
+    int threadCount,
+    OptionalDouble plannedDownPercent) {
+  CoverageSweep(
+      long seed,
+      int partitionCount,
+      List<Double> percents,
+      int screeningDrawCount,
+      int threadCount) {
+    this(seed, partitionCount, percents, screeningDrawCount, threadCount, OptionalDouble.empty());
+  }
+
   static final List<Double> ALL_PERCENTS = List.of(1.0, 5.0, 50.0, 90.0, 99.9);
 
   /** The draws stop once a coverage of 90% would give so few misses with this probability. */
@@ -90,7 +107,10 @@ record CoverageSweep(
       tally = new SampleTally(truth.get(), judgesBias);
       do {
         for (int index = 0; index < screeningDrawCount; index++, drawCount++) {
-          tally.addAnswer(query.get().runSample(percent, random));
+          tally.addAnswer(
+              plannedDownPercent.isPresent()
+                  ? query.get().runPlannedSample(percent, plannedDownPercent.getAsDouble(), random)
+                  : query.get().runSample(percent, random));
         }
       } while (drawCount < CoverageReport.CONCLUSIVE_ANSWER_COUNT
           && isInconclusive(tally, drawCount));

@@ -9,11 +9,13 @@ import dev.cohash.system.coverage.CoverageSweep.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded slices of {@code system-tests/sweep-coverage}. */
 final class CoverageSweepTest {
@@ -176,6 +178,34 @@ final class CoverageSweepTest {
     assertThat(results)
         .allSatisfy(
             result -> assertThat(result.halfWidth()).as(result.queryName()).isLessThan(0.05));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 10, 40})
+  void coversWhenPartOfTheStratumIsDown(double downPercent) throws IOException {
+    sweepPlannedSamples(Scenario.readScript("business_accounts", SEED), downPercent);
+  }
+
+  @Test
+  void theStratumNarrowsASelectiveTotal() throws IOException {
+    Scenario scenario = Scenario.readScript("business_accounts", SEED).selectQueries(".*/1");
+
+    assertThat(sweepPlannedSamples(scenario, 0).getFirst().widthRatio()).isLessThan(2.5);
+  }
+
+  private List<Result> sweepPlannedSamples(Scenario scenario, double downPercent)
+      throws IOException {
+    List<Result> results =
+        new CoverageSweep(
+                SEED,
+                1000,
+                List.of(60.0),
+                SCREENING_DRAW_COUNT,
+                THREAD_COUNT,
+                OptionalDouble.of(downPercent))
+            .runScenario(scenario, directory);
+    assertThat(SweepCommand.describeFailures(results)).isEmpty();
+    return results;
   }
 
   @Test

@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -79,6 +81,13 @@ final class SweepCommand implements Callable<Integer> {
   @Option(names = "--batches", description = "Of the retail and skewed data.")
   private int batchCount = 4;
 
+  @Option(
+      names = "--planned",
+      paramLabel = "DOWN_PERCENT",
+      description =
+          "Samples whole partitions with each query's stratum, while this share of all is down.")
+  private @Nullable Double plannedDownPercent;
+
   @Option(names = "--threads")
   private int threadCount = 4;
 
@@ -94,7 +103,16 @@ final class SweepCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    CoverageSweep sweep = new CoverageSweep(seed, partitionCount, percents, drawCount, threadCount);
+    CoverageSweep sweep =
+        new CoverageSweep(
+            seed,
+            partitionCount,
+            percents,
+            drawCount,
+            threadCount,
+            plannedDownPercent == null
+                ? OptionalDouble.empty()
+                : OptionalDouble.of(plannedDownPercent));
     List<Result> results = new ArrayList<>();
     for (String source : sources) {
       for (Scenario scenario :

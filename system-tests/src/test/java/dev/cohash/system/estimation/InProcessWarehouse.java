@@ -430,6 +430,25 @@ public final class InProcessWarehouse implements AutoCloseable {
               AnswerMode.BEST_EFFORT, fragment -> nodes.runBuckets(fragment, buckets)));
     }
 
+    /**
+     * Runs on {@code percent} of the partitions, of which the query may choose its stratum. A
+     * random {@code downPercent} of all partitions is missing too.
+     */
+    public LabeledAnswer runPlannedSample(
+        double percent, double downPercent, SplittableRandom random) {
+      BitSet down =
+          downPercent == 0 ? new BitSet() : drawMissingPartitions(100 - downPercent, random);
+      return labelAnswer(
+          executeQuery(
+              AnswerMode.BEST_EFFORT,
+              new PlannedSampleRunner(
+                  nodes,
+                  partitionCount,
+                  (int) Math.ceil(partitionCount * percent / 100),
+                  down,
+                  random)));
+    }
+
     public LabeledAnswer runQuery(Map<MissingReason, BitSet> missing) {
       return runRounds(() -> missing);
     }
@@ -455,9 +474,13 @@ public final class InProcessWarehouse implements AutoCloseable {
     }
 
     private Answer executeFragments(AnswerMode mode, Function<Fragment, FragmentResult> results) {
-      FragmentRunner runner =
+      return executeQuery(
+          mode,
           (fragment, _) ->
-              CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment)));
+              CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment))));
+    }
+
+    private Answer executeQuery(AnswerMode mode, FragmentRunner runner) {
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       QueryExecutor executor =
           new QueryExecutor(

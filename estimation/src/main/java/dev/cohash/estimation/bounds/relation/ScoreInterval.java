@@ -120,6 +120,18 @@ public final class ScoreInterval {
     return UNSEEN_SHARE * unseenErrorRate * Math.pow(2, level / 2.0);
   }
 
+  /** Returns the most given root keys that are all missing too often for {@code errorRate}. */
+  public static int countJointlyMissing(double missingShare, double errorRate) {
+    return missingShare < 1
+        ? (int) (Math.log(UNSEEN_SHARE * errorRate) / Math.log(missingShare))
+        : Integer.MAX_VALUE;
+  }
+
+  /** As the static overload, at the error rate of this interval's unseen amounts. */
+  public int countJointlyMissing(double missingShare) {
+    return countJointlyMissing(missingShare, unseenErrorRate);
+  }
+
   /**
    * Returns one margin for the sampling error. If the truth is higher than the estimate by h, more
    * contributions are missing than the sample suggests, and so more variance: {@code h² = t²V +

@@ -329,9 +329,14 @@ public final class ReplicateEnvelope {
             / replicates.size()
             / values[firstProbe][row]
             / (1 - missingShare);
+    Range interval = computeInterval(result, row);
+    // Beside its value alone, the bias of a slope near 0 would never be small.
+    double margin = jackknife == null ? 0 : jackknife.computeMargin(result, row);
+    double scale =
+        Math.max(Math.abs(fullValues[result][row]), Double.isFinite(margin) ? margin : 0);
     return unseenShare <= MAX_RELATIVE_BIAS
-        && !computeInterval(result, row).equals(Range.UNBOUNDED)
-        && bias * getSampleScale(result) <= MAX_RELATIVE_BIAS * Math.abs(fullValues[result][row]);
+        && !interval.equals(Range.UNBOUNDED)
+        && bias * getSampleScale(result) <= MAX_RELATIVE_BIAS * scale;
   }
 
   /** Returns the interval of one of {@link ReplicatePlan#results}, which may be unbounded. */
