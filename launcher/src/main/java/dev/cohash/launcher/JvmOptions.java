@@ -36,7 +36,7 @@ public final class JvmOptions {
 
   /**
    * For nodes that outnumber the cores, where compiling the same code with C2 in every node costs
-   * more than the code saves. C2 gets only the loops over rows. All else stays in C1 code, which
+   * more than the code saves. C2 gets only the loops over rows, and code that runs hundreds of times per query. All else stays in C1 code, which
    * collects no profile and so runs at nearly its full speed. The Vector API needs C2 throughout.
    */
   private static final List<String> SHARED_CORE_COMPILER_OPTIONS =
@@ -47,7 +47,7 @@ public final class JvmOptions {
           "-XX:Tier3InvocationThreshold=40",
           "-XX:Tier3MinInvocationThreshold=20",
           "-XX:Tier3CompileThreshold=400",
-          "-XX:Tier4InvocationThreshold=100000000",
+          "-XX:Tier4InvocationThreshold=100000",
           "-XX:Tier4MinInvocationThreshold=50",
           "-XX:Tier4CompileThreshold=1000000",
           "-XX:Tier4BackEdgeThreshold=2000000",
