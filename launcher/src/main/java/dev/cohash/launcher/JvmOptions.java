@@ -36,8 +36,9 @@ public final class JvmOptions {
 
   /**
    * For nodes that outnumber the cores, where compiling the same code with C2 in every node costs
-   * more than the code saves. C2 gets only the loops over rows, and code that runs hundreds of times per query. All else stays in C1 code, which
-   * collects no profile and so runs at nearly its full speed. The Vector API needs C2 throughout.
+   * more than the code saves. C2 gets only the loops over rows, and code that runs hundreds of
+   * times per query. All else stays in C1 code, which collects no profile and so runs at nearly its
+   * full speed. The Vector API needs C2 throughout.
    */
   private static final List<String> SHARED_CORE_COMPILER_OPTIONS =
       List.of(

@@ -40,6 +40,8 @@ class PartitionPruningTest {
       CREATE TABLE pair (a varchar(9), b date, PRIMARY KEY (a, b)) DISTRIBUTED BY (a, b);
       CREATE TABLE price (p numeric(9,2), n integer) DISTRIBUTED BY (p);
       CREATE TABLE code (k char(4), n integer) DISTRIBUTED BY (k);
+      CREATE TABLE counter (n bigint PRIMARY KEY) DISTRIBUTED BY (n);
+      INSERT INTO counter SELECT i FROM generate_series(1, 100) t(i);
       INSERT INTO c SELECT i, i % 3 FROM generate_series(1, 100) t(i);
       INSERT INTO o SELECT i, nullif(i % 100, 0) FROM generate_series(1, 300) t(i);
       INSERT INTO o SELECT i, 1 FROM generate_series(301, 500) t(i);
@@ -60,8 +62,9 @@ class PartitionPruningTest {
     for (String statement : SETUP.lines().toList()) {
       execute(connection, statement);
     }
+    assertThat(queryRows(connection, "SELECT * FROM cohash.split_keys")).hasSize(1);
     reference = cluster.openConnection();
-    for (String table : new String[] {"c", "o", "l", "pair", "price", "code"}) {
+    for (String table : new String[] {"c", "o", "l", "pair", "price", "code", "counter"}) {
       execute(reference, "CREATE TEMP TABLE %s AS SELECT * FROM public.%1$s".formatted(table));
     }
     execute(connection, "SET cohash.answer_mode = exact");
@@ -96,6 +99,13 @@ class PartitionPruningTest {
           2  | SELECT * FROM (SELECT * FROM c WHERE id = 7) x FULL JOIN (SELECT * FROM o WHERE id = 8) y USING (id)
           1  | SELECT * FROM pair WHERE a = 'k3' AND b = '2027-01-02'
           4  | SELECT * FROM pair WHERE (a, b) IN (('k3', '2027-01-02'), ('k4', '2027-01-03'))
+          3  | SELECT * FROM counter WHERE n BETWEEN 4 AND 6
+          2  | SELECT * FROM counter WHERE n > 4 AND n < 7
+             | SELECT * FROM counter WHERE n > 4.5 AND n <= 9223372036854775807
+             | SELECT * FROM counter WHERE n < 3 AND n <> 1
+             | SELECT count(*), sum(n) FROM counter WHERE n > 7 AND n < 4
+             | SELECT count(*), sum(n) FROM o JOIN price ON n = oid % 100 WHERE id = 7
+             | SELECT count(*), sum(n) FROM (SELECT * FROM o WHERE id = 7) x FULL JOIN price ON n = oid
           1  | SELECT * FROM price WHERE p = 1.5
           2  | SELECT * FROM price WHERE p IN (2, 2.25)
           1  | SELECT * FROM code WHERE k = 'k7 '
