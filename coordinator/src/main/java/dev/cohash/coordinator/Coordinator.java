@@ -108,7 +108,7 @@ public final class Coordinator implements AutoCloseable {
         new Monitoring(
             metadata,
             new CoordinatorPoller(
-                transport, config.coordinatorAddresses(), location, metadata::isConsensusRunning),
+                transport, metadata::listCoordinators, location, metadata::isConsensusRunning),
             transport,
             transport.getTraffic(),
             config.dataDirectory().resolve("query-log"));

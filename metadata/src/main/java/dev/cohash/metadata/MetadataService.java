@@ -23,6 +23,7 @@ import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.commit.TransactionChanges;
 import dev.cohash.metadata.placement.FailureDomains;
+import dev.cohash.metadata.raft.CoordinatorChanger;
 import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.metadata.raft.RatisConsensus;
 import dev.cohash.metadata.repair.CommitSubmitter;
@@ -76,6 +77,7 @@ public final class MetadataService implements AutoCloseable {
   private final MetadataStore store = new MetadataStore();
   private final Transport transport;
   private final List<Address> coordinatorAddresses;
+  private final int coordinatorIndex;
   private final EventLoop eventLoop;
   private final RatisConsensus consensus;
   private final NodeSynchronizer synchronizer;
@@ -89,6 +91,7 @@ public final class MetadataService implements AutoCloseable {
   private MetadataService(MetadataConfig config, Transport transport) {
     this.transport = transport;
     coordinatorAddresses = config.coordinatorAddresses();
+    coordinatorIndex = config.coordinatorIndex();
     eventLoop = transport.getEventLoop();
     consensus = new RatisConsensus(config, transport, store);
     synchronizer = new NodeSynchronizer(consensus, transport);
@@ -100,7 +103,7 @@ public final class MetadataService implements AutoCloseable {
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
     quorumMonitor = new QuorumMonitor(eventLoop, consensus::readLatestState);
     membershipCommands = new MembershipCommands(consensus, this::confirmState, this::pollInventory);
-    openBatches = new OpenBatches(consensus, transport, config.coordinatorAddresses());
+    openBatches = new OpenBatches(consensus, transport, () -> listCoordinators().values());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     transport.registerBlockingHandler(
         PurgeRunner.TakeSnapshot.class,
@@ -413,6 +416,24 @@ public final class MetadataService implements AutoCloseable {
     return membershipCommands.decommissionNode(nodeId);
   }
 
+  /** Returns the addresses of the last known members of the Raft group, by id. */
+  public Map<Integer, Address> listCoordinators() {
+    return Maps.toMap(
+        consensus.getMembers().listAllIds().stream()
+            .filter(id -> id < coordinatorAddresses.size())
+            .toList(),
+        coordinatorAddresses::get);
+  }
+
+  /** Adds or drops a coordinator. See {@link CoordinatorChanger#setMembership}. */
+  public void setCoordinatorMembership(int coordinatorId, boolean isMember) {
+    checkWritable();
+    new CoordinatorChanger(consensus, coordinatorIndex).setMembership(coordinatorId, isMember);
+    // Otherwise the nodes would confirm earlier copies of the previous members, as a second group.
+    submitCommand(new Command.RecordCoordinatorChange());
+    confirmChange();
+  }
+
   /** Sets the replica count toward which every partition then moves. */
   public void setReplicationFactor(int replicationFactor) {
     submitCommand(new Command.SetReplicationFactor(random.nextLong(), replicationFactor));
@@ -513,7 +534,7 @@ public final class MetadataService implements AutoCloseable {
         openBatches,
         publisher.getWitnessConfirmer(),
         transport,
-        coordinatorAddresses,
+        () -> listCoordinators().values(),
         inventorySupplier,
         isCancelled);
   }

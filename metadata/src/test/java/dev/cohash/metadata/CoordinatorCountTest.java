@@ -17,8 +17,8 @@ class CoordinatorCountTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"3, 1", "1, 3"})
-  void refusesAListOfAnotherLength(int storedCount, int listedCount) {
+  @CsvSource({"3, 1", "3, 2"})
+  void refusesAListThatOmitsAMember(int storedCount, int listedCount) {
     try (InProcessCluster cluster = new InProcessCluster(directory, storedCount, 2, 4)) {
       cluster.stopCoordinator(0);
 

@@ -123,6 +123,22 @@ public final class InProcessCluster implements AutoCloseable {
     stopSignals.put(index, new CompletableFuture<>());
   }
 
+  /** Restarts the coordinators with a longer list, and starts the new ones, as non-members. */
+  void extendCoordinatorList(int addedCount) {
+    int previousCount = addresses.size();
+    while (addresses.size() < previousCount + addedCount) {
+      Transport transport = new NettyTransport(Address.createLoopback(0), security);
+      coordinatorTransports.put(addresses.size(), transport);
+      addresses.add(transport.getLocalAddress());
+    }
+    for (int index = 0; index < previousCount; index++) {
+      stopCoordinator(index);
+      startCoordinator(index);
+      awaitReady();
+    }
+    IntStream.range(previousCount, addresses.size()).forEach(this::startCoordinator);
+  }
+
   void stopCoordinator(int index) {
     stopSignals.get(index).complete(null);
     coordinators.remove(index).close();

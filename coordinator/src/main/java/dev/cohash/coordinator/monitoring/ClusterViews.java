@@ -147,7 +147,7 @@ final class ClusterViews {
         Futures.awaitResult(coordinators.pollCoordinators())) {
       rows.add(
           Arrays.<@Nullable Object>asList(
-              (long) rows.size(),
+              (long) status.id(),
               status.address().host(),
               (long) status.address().port(),
               status.reachable(),

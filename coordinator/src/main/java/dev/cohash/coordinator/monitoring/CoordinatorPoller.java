@@ -13,18 +13,19 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Finds which coordinators respond, and where they are. Thread-safe. */
 public final class CoordinatorPoller {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   /** {@code location} is that of its latest response to this process, if there was any. */
-  record CoordinatorStatus(Address address, Location location, boolean reachable) {}
+  record CoordinatorStatus(int id, Address address, Location location, boolean reachable) {}
 
   private record ReadLocation() implements Request<Location> {}
 
   private final Transport transport;
-  private final List<Address> addresses;
+  private final Supplier<Map<Integer, Address>> members;
   private final Map<Address, Location> lastLocations = new ConcurrentHashMap<>();
 
   /**
@@ -33,11 +34,11 @@ public final class CoordinatorPoller {
    */
   public CoordinatorPoller(
       Transport transport,
-      List<Address> addresses,
+      Supplier<Map<Integer, Address>> members,
       Location localLocation,
       BooleanSupplier isConsensusRunning) {
     this.transport = transport;
-    this.addresses = addresses;
+    this.members = members;
     transport.registerRequestHandler(
         ReadLocation.class,
         _ ->
@@ -49,19 +50,21 @@ public final class CoordinatorPoller {
 
   /** Returns the status of each coordinator, in order of id. Never fails. */
   CompletableFuture<List<CoordinatorStatus>> pollCoordinators() {
+    Map<Integer, Address> addresses = members.get();
     return Futures.collectSuccesses(
-            addresses,
+            addresses.values(),
             address -> transport.sendRequest(address, new ReadLocation(), REQUEST_TIMEOUT))
         .thenApply(
             locations -> {
               lastLocations.putAll(locations);
-              return addresses.stream()
+              return addresses.entrySet().stream()
                   .map(
-                      address ->
+                      entry ->
                           new CoordinatorStatus(
-                              address,
-                              lastLocations.getOrDefault(address, Location.NONE),
-                              locations.containsKey(address)))
+                              entry.getKey(),
+                              entry.getValue(),
+                              lastLocations.getOrDefault(entry.getValue(), Location.NONE),
+                              locations.containsKey(entry.getValue())))
                   .toList();
             });
   }

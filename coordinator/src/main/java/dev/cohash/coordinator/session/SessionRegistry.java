@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.monitoring.Viewer;
+import dev.cohash.metadata.raft.MetadataConfig;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Request;
@@ -108,7 +109,7 @@ public final class SessionRegistry {
               .formatted(entries.size(), maxSessionCount, owner.user(), ownCount));
     }
     // Random, so that the id of a session that a restart ended does not name a new one.
-    int coordinatorCount = coordinatorAddresses.size();
+    int coordinatorCount = MetadataConfig.MAX_LISTED_COORDINATOR_COUNT;
     int processId;
     do {
       processId =
@@ -173,7 +174,7 @@ public final class SessionRegistry {
         activity.state(),
         viewer.filterText(activity.user(), activity.query()),
         "client backend",
-        (long) (processId % coordinatorAddresses.size()));
+        (long) (processId % MetadataConfig.MAX_LISTED_COORDINATOR_COUNT));
   }
 
   private synchronized SessionList listLocalSessions() {
@@ -185,7 +186,10 @@ public final class SessionRegistry {
   }
 
   private boolean sendSignal(SendSignal request) {
-    int index = Math.floorMod(request.processId(), coordinatorAddresses.size());
+    int index = Math.floorMod(request.processId(), MetadataConfig.MAX_LISTED_COORDINATOR_COUNT);
+    if (index >= coordinatorAddresses.size()) {
+      return false;
+    }
     if (index == coordinatorIndex) {
       return deliverSignal(request).isDelivered();
     }

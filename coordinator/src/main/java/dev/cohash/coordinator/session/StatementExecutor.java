@@ -232,6 +232,12 @@ final class StatementExecutor {
         metadata.setReplicationFactor(replicationFactor);
         yield new Command("ALTER SYSTEM");
       }
+      case Statement.SetCoordinatorMembership(int coordinatorId, boolean isMember) -> {
+        checkAdministration("ALTER SYSTEM", execution);
+        transaction.checkNoBlock("ALTER SYSTEM");
+        metadata.setCoordinatorMembership(coordinatorId, isMember);
+        yield new Command("ALTER SYSTEM");
+      }
       case Statement.AcceptMetadata _ -> {
         checkAdministration("ACCEPT METADATA", execution);
         transaction.checkNoBlock("ACCEPT METADATA");

@@ -72,7 +72,10 @@ class HealthReportTest {
             .mapToObj(
                 zone ->
                     new CoordinatorStatus(
-                        Address.createLoopback(1), parseZone(zone), !Character.isUpperCase(zone)))
+                        0,
+                        Address.createLoopback(1),
+                        parseZone(zone),
+                        !Character.isUpperCase(zone)))
             .toList();
     ClusterHealth health =
         new ClusterHealth(

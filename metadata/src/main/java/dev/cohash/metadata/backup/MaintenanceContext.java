@@ -15,7 +15,7 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.JobStatus;
 import java.time.Duration;
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,7 @@ public record MaintenanceContext(
     OpenBatches openBatches,
     WitnessConfirmer witnessConfirmer,
     Transport transport,
-    List<Address> coordinatorAddresses,
+    Supplier<Collection<Address>> coordinatorAddresses,
     Supplier<ReplicaInventory> inventorySupplier,
     BooleanSupplier isCancelled) {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);

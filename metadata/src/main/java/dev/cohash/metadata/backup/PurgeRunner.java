@@ -195,7 +195,7 @@ public record PurgeRunner(MaintenanceContext context) {
   }
 
   private void takeSnapshots(long loadVersion) {
-    for (Address address : context.coordinatorAddresses()) {
+    for (Address address : context.coordinatorAddresses().get()) {
       try {
         Futures.awaitResult(
             context

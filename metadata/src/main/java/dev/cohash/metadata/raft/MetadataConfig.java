@@ -12,8 +12,8 @@ import java.util.List;
  * is first created.
  *
  * @param coordinatorIndex this coordinator's index in {@code coordinatorAddresses}
- * @param coordinatorAddresses the transport addresses of all coordinators, in the same order on
- *     each
+ * @param coordinatorAddresses the transport addresses of all coordinators, members of the Raft
+ *     group or not, in the same order on each
  * @param initialNodeCount partitions are placed once this many nodes have registered
  * @param repairGracePeriod how long a node may be down before its replicas are rebuilt elsewhere
  */
@@ -29,7 +29,15 @@ public record MetadataConfig(
   public static final int DEFAULT_REPLICATION_FACTOR = 2;
   public static final Duration DEFAULT_REPAIR_GRACE_PERIOD = Duration.ofMinutes(10);
 
+  /** Includes the coordinators that were dropped. */
+  public static final int MAX_LISTED_COORDINATOR_COUNT = 64;
+
   public MetadataConfig {
+    checkArgument(
+        coordinatorAddresses.size() <= MAX_LISTED_COORDINATOR_COUNT,
+        "%s coordinators are listed; the limit is %s",
+        coordinatorAddresses.size(),
+        MAX_LISTED_COORDINATOR_COUNT);
     coordinatorAddresses = List.copyOf(coordinatorAddresses);
     checkArgument(
         coordinatorIndex >= 0 && coordinatorIndex < coordinatorAddresses.size(),

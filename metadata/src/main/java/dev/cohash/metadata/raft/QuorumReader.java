@@ -6,6 +6,7 @@ import com.google.common.collect.SetMultimap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.CoordinatorSet;
 import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Address;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,17 +42,22 @@ final class QuorumReader {
    * @param lastCommand null if it has none with an id
    * @param isVerified whether the process has ruled out that its disk is an outdated backup
    * @param rollback the evidence that the log lacks acknowledged commands, or null
+   * @param members the last in the log
+   * @param listedCount the length of its {@code --coordinators}
    */
   record Position(
       long clusterId,
       LogStatus status,
       LogHistory.@Nullable CommandId lastCommand,
       boolean isVerified,
-      Command.@Nullable RecordRollback rollback) {}
+      Command.@Nullable RecordRollback rollback,
+      CoordinatorSet members,
+      int listedCount) {}
 
   private final Transport transport;
   private final MetadataStore store;
   private final List<Address> addresses;
+  private final Supplier<CoordinatorSet> appliedMembers;
   private final Set<Read> pendingReads = new LinkedHashSet<>();
 
   /** By coordinator index, from its last reply. A diverged log never receives these commands. */
@@ -58,7 +65,12 @@ final class QuorumReader {
 
   private long appliedIndex = -1;
 
-  QuorumReader(Transport transport, List<Address> addresses, MetadataStore store) {
+  QuorumReader(
+      Transport transport,
+      List<Address> addresses,
+      MetadataStore store,
+      Supplier<CoordinatorSet> appliedMembers) {
+    this.appliedMembers = appliedMembers;
     this.store = store;
     this.transport = transport;
     this.addresses = addresses;
@@ -102,7 +114,9 @@ final class QuorumReader {
 
   private void recordRollback(int coordinatorIndex, Position position) {
     Command.RecordRollback rollback = position.rollback();
-    if (rollback != null && position.clusterId() == store.getState().getClusterId()) {
+    if (rollback != null
+        && appliedMembers.get().listAllIds().contains(coordinatorIndex)
+        && position.clusterId() == store.getState().getClusterId()) {
       rollbacks.put(coordinatorIndex, rollback);
     } else {
       rollbacks.remove(coordinatorIndex);
@@ -148,9 +162,10 @@ final class QuorumReader {
     }
 
     void completeIfCurrent() {
-      long coveredCount =
-          Multimaps.filterValues(positionsByCoordinator, this::isApplied).keySet().size();
-      if (coveredCount > addresses.size() / 2 && pendingReads.remove(this)) {
+      Set<Integer> coveredIds =
+          Multimaps.filterValues(positionsByCoordinator, this::isApplied).keySet();
+      // A later change of the members is in the log of a majority of the applied ones.
+      if (appliedMembers.get().hasQuorum(coveredIds) && pendingReads.remove(this)) {
         timer.cancelTimer();
         future.complete(null);
       }
@@ -168,7 +183,7 @@ final class QuorumReader {
           new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
               "no majority of the %d coordinators confirmed the metadata within %d ms"
-                  .formatted(addresses.size(), timeout.toMillis()),
+                  .formatted(appliedMembers.get().ids().size(), timeout.toMillis()),
               requiresVerification
                   ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes with their disks. If those disks are lost, run ACCEPT METADATA; see \"Coordinators\" in docs/operations.md."
                   : null));

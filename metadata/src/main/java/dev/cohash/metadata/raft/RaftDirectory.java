@@ -199,6 +199,11 @@ final class RaftDirectory {
     }
   }
 
+  /** Makes the file durable from which Ratis reads the members once the log is purged. */
+  void syncConfiguration() throws IOException {
+    syncPaths(logDirectory.resolve("raft-meta.conf"), logDirectory);
+  }
+
   private static TermIndex parsePosition(Path snapshot) {
     return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
   }

@@ -1,12 +1,15 @@
 package dev.cohash.metadata.raft;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.CoordinatorSet;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
@@ -20,8 +23,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /** {@link Consensus} on a Ratis group whose members are the configured coordinators. */
@@ -32,6 +37,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
   private record AppendEntry(byte[] entry) implements Request<CommandResult> {}
+
+  private record ChangeMembers(List<Integer> expectedIds, List<Integer> nextIds)
+      implements Request<Acknowledgement> {}
 
   private final MetadataConfig config;
   private final Transport transport;
@@ -47,7 +55,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.transport = transport;
     this.store = store;
     eventLoop = transport.getEventLoop();
-    reader = new QuorumReader(transport, config.coordinatorAddresses(), store);
+    reader = new QuorumReader(transport, config.coordinatorAddresses(), store, this::getMembers);
     RaftDirectory directory = new RaftDirectory(RatisLog.getGroupDirectory(config));
     RatisStateMachine stateMachine =
         new RatisStateMachine(
@@ -70,6 +78,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
+    transport.registerBlockingHandler(
+        ChangeMembers.class,
+        request -> {
+          log.changeMembers(request.expectedIds(), request.nextIds());
+          return new Acknowledgement();
+        });
     eventLoop.execute(() -> probeCoordinators(1));
     eventLoop.scheduleRepeatedly(Duration.ofSeconds(1), log::requestSnapshotIfDue);
   }
@@ -93,7 +107,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
                     new SqlException(
                         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
                         "no majority of the %d coordinators confirmed the change within %d ms"
-                            .formatted(config.coordinatorAddresses().size(), timeout.toMillis()),
+                            .formatted(getMembers().ids().size(), timeout.toMillis()),
                         "It may still take effect. A batch with a cohash.batch_id is safe to resend.")));
     future.whenComplete((_, _) -> timer.cancelTimer());
     eventLoop.execute(() -> new Submission(new AppendEntry(entry), future).sendIfNeeded());
@@ -145,6 +159,21 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return log.isRunning();
   }
 
+  /** Returns the members as of the local state. */
+  public CoordinatorSet getMembers() {
+    return store.findCoordinators().orElseGet(log::getMembers);
+  }
+
+  /** Asks the leader once to replace the members, provided that they are {@code expectedIds}. */
+  CompletableFuture<Acknowledgement> requestMembers(
+      Set<Integer> expectedIds, Set<Integer> nextIds) {
+    int leaderIndex = log.findLeaderIndex().orElse(config.coordinatorIndex());
+    return transport.sendRequest(
+        config.coordinatorAddresses().get(leaderIndex),
+        new ChangeMembers(List.copyOf(expectedIds), List.copyOf(nextIds)),
+        ATTEMPT_TIMEOUT);
+  }
+
   /** Takes a snapshot and purges the log that it covers. Blocks. */
   public void takeSnapshot() {
     log.takeSnapshot();
@@ -154,12 +183,17 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return log.readPosition(isVerified.getAsBoolean(), store.getState().rollback());
   }
 
-  private void probeCoordinators(int attemptCount) {
+  /** Returns, by index, the positions of the listed coordinators that respond. */
+  CompletableFuture<Map<Integer, QuorumReader.Position>> readPositions(Duration timeout) {
     List<Address> addresses = config.coordinatorAddresses();
-    Futures.collectSuccesses(
-            addresses,
-            address ->
-                transport.sendRequest(address, new QuorumReader.ReadPosition(), PROBE_TIMEOUT))
+    return Futures.collectSuccesses(
+        IntStream.range(0, addresses.size()).boxed().toList(),
+        index ->
+            transport.sendRequest(addresses.get(index), new QuorumReader.ReadPosition(), timeout));
+  }
+
+  private void probeCoordinators(int attemptCount) {
+    readPositions(PROBE_TIMEOUT)
         .thenAccept(
             positions -> {
               if (isClosed || acceptPositions(positions)) {
@@ -168,19 +202,18 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
               if (attemptCount % 200 == 0) {
                 LoggerFactory.getLogger(RatisConsensus.class)
                     .warn(
-                        "The disk is empty, and only {} of {} answer, or they belong to different clusters",
+                        "The disk is empty, and only coordinators {} of {} answer, or they belong to different clusters",
                         positions.keySet(),
-                        addresses);
+                        config.coordinatorAddresses());
               }
               eventLoop.scheduleTask(RETRY_INTERVAL, () -> probeCoordinators(attemptCount + 1));
             });
   }
 
   /** Ignores coordinators of another cluster. An empty disk cannot tell which those are. */
-  private boolean acceptPositions(Map<Address, QuorumReader.Position> positions) {
-    Map<Address, QuorumReader.Position> others = new HashMap<>(positions);
-    QuorumReader.Position own =
-        others.remove(config.coordinatorAddresses().get(config.coordinatorIndex()));
+  private boolean acceptPositions(Map<Integer, QuorumReader.Position> positions) {
+    Map<Integer, QuorumReader.Position> others = new HashMap<>(positions);
+    QuorumReader.Position own = others.remove(config.coordinatorIndex());
     if (own == null) {
       return false;
     }
@@ -193,9 +226,18 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
             .filter(id -> id != 0)
             .distinct()
             .count();
+    QuorumReader.Position latest =
+        others.values().stream()
+            .reduce(
+                own,
+                (first, second) ->
+                    first.status().lastEntry().isBefore(second.status().lastEntry())
+                        ? second
+                        : first);
     return clusterCount <= 1
         && log.getGuard()
-            .acceptStatuses(others.values().stream().map(QuorumReader.Position::status).toList());
+            .acceptStatuses(
+                Maps.transformValues(others, QuorumReader.Position::status), latest.members());
   }
 
   @Override

@@ -6,16 +6,20 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.CoordinatorSet;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -27,8 +31,10 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -48,6 +54,7 @@ final class RatisLog implements AutoCloseable {
   private final RatisStateMachine stateMachine;
   private final RecoveryGuard guard;
   private final HistoryGuard historyGuard;
+  private final int listedCount;
   private final RaftServer server;
   private final RaftServer.Division division;
 
@@ -60,13 +67,10 @@ final class RatisLog implements AutoCloseable {
     this.historyGuard = historyGuard;
     this.stateMachine = stateMachine;
     Path groupDirectory = getGroupDirectory(config);
-    int coordinatorCount = config.coordinatorAddresses().size();
-    RecoveryGuard recoveryGuard = new RecoveryGuard(groupDirectory, coordinatorCount);
+    listedCount = config.coordinatorAddresses().size();
+    RecoveryGuard recoveryGuard = new RecoveryGuard(groupDirectory, config.coordinatorIndex());
     guard = recoveryGuard;
-    List<RaftPeer> peers =
-        IntStream.range(0, coordinatorCount)
-            .mapToObj(index -> RaftPeer.newBuilder().setId(TransportRpc.getPeerId(index)).build())
-            .toList();
+    List<RaftPeer> peers = createPeers(IntStream.range(0, listedCount).boxed().toList());
     RaftProperties properties = RatisSettings.createProperties(groupDirectory.resolveSibling(""));
     server =
         RaftServer.newBuilder()
@@ -92,23 +96,68 @@ final class RatisLog implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
-      checkCoordinatorCount(config);
+      checkMembers(config);
     } catch (IOException | RuntimeException exception) {
       server.close();
       throw exception;
     }
   }
 
-  /** Ratis uses the stored members, while reads would count a majority of the configured ones. */
-  private void checkCoordinatorCount(MetadataConfig config) {
-    int storedCount = division.getRaftConf().getCurrentPeers().size();
-    if (storedCount != config.coordinatorAddresses().size()) {
+  private void checkMembers(MetadataConfig config) throws IOException {
+    CoordinatorSet members = getMembers();
+    // Ratis takes the whole list for the members if a crash has lost its record of them.
+    if (division.getRaftConf().getLogEntryIndex() < 0
+        && !stateMachine.findAppliedMembers().orElse(members).equals(members)) {
+      throw new IOException("the Raft configuration that belongs to the snapshot is missing");
+    }
+    int requiredCount = members.listAllIds().getLast() + 1;
+    if (requiredCount > listedCount) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the cluster in %s has %d coordinators, but --coordinators lists %d"
-              .formatted(config.dataDirectory(), storedCount, config.coordinatorAddresses().size()),
-          "The number of coordinators is fixed. List all of them, in their original order.");
+              .formatted(config.dataDirectory(), requiredCount, listedCount),
+          "List all of them in the order of their ids, including those that were dropped.");
     }
+  }
+
+  /** Returns the last members in the log, committed or not; for an empty log, the whole list. */
+  CoordinatorSet getMembers() {
+    RaftConfiguration configuration = division.getRaftConf();
+    return new CoordinatorSet(
+        parseIds(configuration.getCurrentPeers()), parseIds(configuration.getPreviousPeers()));
+  }
+
+  /** Fails with 57P03 unless this is the leader, and the members are {@code expectedIds}. */
+  void changeMembers(Collection<Integer> expectedIds, Collection<Integer> nextIds) {
+    SetConfigurationRequest.Arguments arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(createPeers(expectedIds))
+            .setServersInNewConf(createPeers(nextIds))
+            .build();
+    try {
+      RaftClientReply reply =
+          server.setConfiguration(
+              new SetConfigurationRequest(
+                  clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), arguments));
+      if (!reply.isSuccess()) {
+        throw reply.getException();
+      }
+    } catch (IOException | CompletionException exception) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    }
+  }
+
+  private static List<RaftPeer> createPeers(Collection<Integer> ids) {
+    return ids.stream()
+        .map(id -> RaftPeer.newBuilder().setId(TransportRpc.getPeerId(id)).build())
+        .toList();
+  }
+
+  private static Set<Integer> parseIds(Collection<RaftPeer> peers) {
+    return peers.stream()
+        .map(peer -> TransportRpc.getCoordinatorIndex(peer.getId()))
+        .collect(Collectors.toSet());
   }
 
   static Path getGroupDirectory(MetadataConfig config) {
@@ -125,7 +174,9 @@ final class RatisLog implements AutoCloseable {
 
   OptionalInt findLeaderIndex() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return leaderId == null || !isRunning()
+    return leaderId == null
+            || !isRunning()
+            || TransportRpc.getCoordinatorIndex(leaderId) >= listedCount
         ? OptionalInt.empty()
         : OptionalInt.of(TransportRpc.getCoordinatorIndex(leaderId));
   }
@@ -179,7 +230,9 @@ final class RatisLog implements AutoCloseable {
           readStatus(),
           historyGuard.readHistory(division).findLastCommand(),
           isVerified,
-          rollback);
+          rollback,
+          getMembers(),
+          listedCount);
     } catch (IOException | IllegalStateException exception) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
     }

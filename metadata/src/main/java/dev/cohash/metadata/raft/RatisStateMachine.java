@@ -4,17 +4,25 @@ import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
+import dev.cohash.metadata.state.CoordinatorSet;
 import dev.cohash.metadata.state.MetadataStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -58,6 +66,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
   RaftDirectory getDirectory() {
     return directory;
+  }
+
+  Optional<CoordinatorSet> findAppliedMembers() {
+    return store.findCoordinators();
   }
 
   long getBytesSinceSnapshot() {
@@ -174,6 +186,27 @@ final class RatisStateMachine extends BaseStateMachine {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    try {
+      directory.syncConfiguration();
+    } catch (IOException exception) {
+      notifyLogFailed(exception, null);
+    }
+    // With a snapshot, Ratis also reports the leader's last configuration, which may not commit.
+    if (index == LogPosition.fromTermIndex(getLastAppliedTermIndex()).index() + 1) {
+      store.setCoordinators(
+          new CoordinatorSet(
+              parseIds(members.getPeersList()), parseIds(members.getOldPeersList())));
+    }
+  }
+
+  private static Set<Integer> parseIds(List<RaftPeerProto> peers) {
+    return peers.stream()
+        .map(peer -> TransportRpc.getCoordinatorIndex(RaftPeerId.valueOf(peer.getId())))
+        .collect(Collectors.toSet());
   }
 
   @Override

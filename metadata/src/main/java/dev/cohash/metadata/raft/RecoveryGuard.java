@@ -3,10 +3,14 @@ package dev.cohash.metadata.raft;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.cohash.metadata.state.CoordinatorSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,29 +31,27 @@ final class RecoveryGuard {
 
   private final Path caughtUpMarker;
   private final Path lostVoteMarker;
-  private final int coordinatorCount;
+  private final int coordinatorIndex;
   private boolean isWiped;
   private boolean isParticipating;
   private long floorTerm;
   private LogPosition floorEntry = LogPosition.NONE;
 
   /** The marker is in the log's directory, so that it does not outlive the log. */
-  RecoveryGuard(Path logDirectory, int coordinatorCount) {
-    this.coordinatorCount = coordinatorCount;
+  RecoveryGuard(Path logDirectory, int coordinatorIndex) {
+    this.coordinatorIndex = coordinatorIndex;
     caughtUpMarker = logDirectory.resolve(CAUGHT_UP_MARKER);
     lostVoteMarker = logDirectory.resolve(LOST_VOTE_MARKER);
     isWiped = !Files.exists(caughtUpMarker) || Files.exists(lostVoteMarker);
   }
 
   /** Sets the floor from the other coordinators' statuses; returns false if they are too few. */
-  synchronized boolean acceptStatuses(Collection<LogStatus> statuses) {
-    long intactCount = statuses.stream().filter(status -> !status.wiped()).count();
-    // Only this many others are certain to include a member of every earlier majority.
-    int requiredCount = coordinatorCount - coordinatorCount / 2;
-    if (isWiped && intactCount < requiredCount && statuses.size() < coordinatorCount - 1) {
+  synchronized boolean acceptStatuses(Map<Integer, LogStatus> statuses, CoordinatorSet members) {
+    if (isWiped
+        && !members.listVotingSets().stream().allMatch(ids -> coversMajorities(statuses, ids))) {
       return false;
     }
-    for (LogStatus status : statuses) {
+    for (LogStatus status : statuses.values()) {
       floorTerm = Math.max(floorTerm, status.currentTerm());
       // An uncommitted floor would block elections if its only holder died, which an intact disk
       // need not risk.
@@ -60,6 +62,13 @@ final class RecoveryGuard {
     LOGGER.info(
         "Participating from term {} and {}; empty disk: {}", floorTerm, floorEntry, isWiped);
     return true;
+  }
+
+  private boolean coversMajorities(Map<Integer, LogStatus> statuses, Set<Integer> memberIds) {
+    Set<Integer> intactIds = Maps.filterValues(statuses, status -> !status.wiped()).keySet();
+    // Only this many others are certain to include a member of every earlier majority.
+    return Sets.intersection(memberIds, intactIds).size() >= Math.ceilDiv(memberIds.size(), 2)
+        || memberIds.stream().allMatch(id -> id == coordinatorIndex || statuses.containsKey(id));
   }
 
   /** Records the local log's position, and returns its status. */

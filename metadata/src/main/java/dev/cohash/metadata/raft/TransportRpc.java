@@ -103,8 +103,11 @@ record TransportRpc(
 
   private byte[] sendCall(Op operation, RaftRpcRequestProto header, MessageLite request)
       throws IOException {
-    Address destination =
-        addresses.get(getCoordinatorIndex(RaftPeerId.valueOf(header.getReplyId())));
+    int index = getCoordinatorIndex(RaftPeerId.valueOf(header.getReplyId()));
+    if (index >= addresses.size()) {
+      throw new CallFailedException("--coordinators has no address for coordinator " + index);
+    }
+    Address destination = addresses.get(index);
     RaftCall call =
         new RaftCall(operation, request.toByteArray(), historyGuard.describeSender(getDivision()));
     try {

@@ -201,7 +201,11 @@ public final class NodeSynchronizer {
       NodeInfo node, MetadataState state, Duration timeout) {
     SyncRequest request =
         new SyncRequest(
-            node.id(), state.revision(), transport.getLocalAddress(), timeout.toMillis() * 3 / 4);
+            node.id(),
+            state.revision(),
+            transport.getLocalAddress(),
+            timeout.toMillis() * 3 / 4,
+            state.getClusterId());
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(

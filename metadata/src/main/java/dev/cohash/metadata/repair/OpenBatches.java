@@ -10,12 +10,12 @@ import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /**
  * Tracks the batches that this coordinator is loading, and, on the leader, aborts the open batches
@@ -34,7 +34,7 @@ public final class OpenBatches {
 
   private final Consensus consensus;
   private final Transport transport;
-  private final List<Address> coordinatorAddresses;
+  private final Supplier<Collection<Address>> coordinatorAddresses;
   private final Set<Long> claimedStagingIds = ConcurrentHashMap.newKeySet();
 
   /** The batches that may be open already, but whose ids this coordinator has yet to learn. */
@@ -43,7 +43,10 @@ public final class OpenBatches {
   // Confined to the event loop.
   private final Map<Long, Integer> unclaimedCheckCounts = new TreeMap<>();
 
-  public OpenBatches(Consensus consensus, Transport transport, List<Address> coordinatorAddresses) {
+  public OpenBatches(
+      Consensus consensus,
+      Transport transport,
+      Supplier<Collection<Address>> coordinatorAddresses) {
     this.consensus = consensus;
     this.transport = transport;
     this.coordinatorAddresses = coordinatorAddresses;
@@ -88,7 +91,7 @@ public final class OpenBatches {
   public CompletableFuture<Set<Long>> findOrphanedBatches(
       Set<Long> openStagingIds, Duration timeout) {
     CompletableFuture<Set<Long>> orphanedIds = CompletableFuture.completedFuture(openStagingIds);
-    for (Address address : coordinatorAddresses) {
+    for (Address address : coordinatorAddresses.get()) {
       orphanedIds =
           orphanedIds.thenCombine(
               transport.sendRequest(address, new ListClaims(true), timeout),
@@ -111,7 +114,7 @@ public final class OpenBatches {
       return;
     }
     Futures.collectSuccesses(
-            coordinatorAddresses,
+            coordinatorAddresses.get(),
             address -> transport.sendRequest(address, new ListClaims(false), REQUEST_TIMEOUT))
         .thenAccept(claims -> abortUnclaimedBatches(openStagingIds, claims.values()));
   }

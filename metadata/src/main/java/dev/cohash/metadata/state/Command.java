@@ -31,6 +31,9 @@ public sealed interface Command {
 
   record SetReplicationFactor(long requestId, int replicationFactor) implements Command {}
 
+  /** Gives a preceding change of the coordinators a version, which the witnesses can store. */
+  record RecordCoordinatorChange() implements Command {}
+
   record RemoveNode(int nodeId) implements Command {}
 
   /** A change of the {@link Witnesses}. Each first has the effect of {@link RecordWitnesses}. */

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param state its manifest has only the load version and the split rows
  * @param entries the manifest's entries: the replicated tables, then the partitions
  * @param replacedNames those replaced at the load version; null in format version 1 or 2
+ * @param coordinators null in a backup, and in format versions 1 to 3
  */
 record MetadataSnapshot(
     MetadataState state,
     List<StoredEntry> entries,
     CommitHistory.Contents history,
-    @Nullable List<ReplacedNames.Name> replacedNames) {
+    @Nullable List<ReplacedNames.Name> replacedNames,
+    @Nullable CoordinatorSet coordinators) {
   private static final RecordFile<MetadataSnapshot> FORMAT =
       new RecordFile<>(0x43484d53, StorageFormat.VERSION, MetadataSnapshot.class);
 
@@ -52,7 +54,10 @@ record MetadataSnapshot(
   }
 
   static MetadataSnapshot createSnapshot(
-      MetadataState state, CommitHistory.Contents history, ReplacedNames replacedNames) {
+      MetadataState state,
+      CommitHistory.Contents history,
+      ReplacedNames replacedNames,
+      @Nullable CoordinatorSet coordinators) {
     List<StoredEntry> entries =
         IntStream.range(PartitionEntry.REPLICATED_PARTITION_INDEX, state.catalog().partitionCount())
             .mapToObj(state.manifest()::getEntry)
@@ -65,7 +70,8 @@ record MetadataSnapshot(
         state.withManifest(emptyManifest),
         entries,
         history,
-        replacedNames.listNames(state.getLoadVersion()));
+        replacedNames.listNames(state.getLoadVersion()),
+        coordinators);
   }
 
   static MetadataSnapshot readFile(Path file) throws IOException {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision increases with every change
  * @param settings with the current replication factor; its cluster id is 0 until the creation
+ * @param catalogVersion also increases with a change of the witnesses, the coordinators or the
+ *     replication factor
  * @param lastTableId the highest table id ever assigned
  * @param witnesses null until {@link Command.RecordWitnesses}, which formats 1 to 3 lack
  * @param transactions null in a snapshot of format 1 or 2

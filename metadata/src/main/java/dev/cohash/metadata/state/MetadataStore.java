@@ -46,11 +46,21 @@ public final class MetadataStore {
   private final ReplacedNames replacedNames = new ReplacedNames();
   private final List<StatisticsTracker> statisticsTrackers = new CopyOnWriteArrayList<>();
   private volatile MetadataState state = MetadataState.INITIAL_STATE;
+  private volatile @Nullable CoordinatorSet coordinators;
   private CommitHistory history =
       new CommitHistory(CommitHistory.Contents.EMPTY, MetadataState.INITIAL_STATE.catalog());
 
   public MetadataState getState() {
     return state;
+  }
+
+  /** Returns the members as of the last applied entry; empty until an entry has named them. */
+  public Optional<CoordinatorSet> findCoordinators() {
+    return Optional.ofNullable(coordinators);
+  }
+
+  public void setCoordinators(CoordinatorSet coordinators) {
+    this.coordinators = coordinators;
   }
 
   /** Returns the manifest of a recent load version, or fails with 22023. */
@@ -176,7 +186,8 @@ public final class MetadataStore {
   }
 
   public synchronized void writeSnapshot(Path file) throws IOException {
-    MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames).writeFile(file);
+    MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames, coordinators)
+        .writeFile(file);
   }
 
   /** A state, and its encoding with the batch ids, for {@link Command.RestoreBackup}. */
@@ -186,7 +197,7 @@ public final class MetadataStore {
     return new EncodedSnapshot(
         state,
         Cbor.encodeValue(
-            MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames)));
+            MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames, null)));
   }
 
   /** Returns whether the tables, views and rows are those of another cluster's encoded snapshot. */
@@ -218,6 +229,7 @@ public final class MetadataStore {
     MetadataSnapshot snapshot = MetadataSnapshot.readFile(file);
     history = new CommitHistory(snapshot.history(), snapshot.state().catalog());
     publishState(snapshot.restoreState());
+    coordinators = snapshot.coordinators();
     if (snapshot.replacedNames() != null) {
       snapshot.replacedNames().forEach(name -> replacedNames.addName(name, state.getLoadVersion()));
     }
@@ -292,6 +304,7 @@ public final class MetadataStore {
         state.checkNoRollback();
         return new CommandResult.BatchOpened(editor.openBatch(randomBits));
       }
+      case Command.RecordCoordinatorChange() -> editor.increaseCatalogVersion();
       case Command.EndRestore() -> editor.endRestore();
       case Command.RestoreBackup(UploadChunk lastChunk, String indexFile) -> {
         return new CommandResult.CommitDecided(

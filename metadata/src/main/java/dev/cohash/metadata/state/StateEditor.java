@@ -199,6 +199,10 @@ final class StateEditor {
     catalogVersion++; // The acknowledgement waits for the witnesses of this version.
   }
 
+  void increaseCatalogVersion() {
+    catalogVersion++;
+  }
+
   void removeNode(int nodeId) {
     if (original.canRemoveNode(nodeId)) {
       Map<Integer, NodeInfo> nodes = Maps.filterKeys(membership.nodes(), id -> id != nodeId);

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -63,7 +64,7 @@ class RaftDurabilityTest {
     stateMachine = new RatisStateMachine(directory, store, _ -> {});
     log = new RatisLog(config, transports.getFirst(), stateMachine, new HistoryGuard(store));
     var emptyStatus = new LogStatus(0, LogPosition.NONE, LogPosition.NONE, -1, true, false);
-    log.getGuard().acceptStatuses(List.of(emptyStatus, emptyStatus));
+    log.getGuard().acceptStatuses(Map.of(1, emptyStatus, 2, emptyStatus), log.getMembers());
     assertThat(getMatchIndex(sendEntries(1, 0, 1))).isZero();
   }
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.cohash.metadata.state.CoordinatorSet;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,22 +18,27 @@ class RecoveryGuardTest {
   private static final LogStatus INTACT = new LogStatus(5, LAST, COMMITTED, 100, true, false);
   private static final LogStatus WIPED =
       new LogStatus(0, LogPosition.NONE, LogPosition.NONE, -1, false, true);
+  private static final CoordinatorSet THREE_MEMBERS = new CoordinatorSet(Set.of(0, 1, 2), Set.of());
+  private static final CoordinatorSet FIVE_MEMBERS =
+      new CoordinatorSet(Set.of(0, 1, 2, 3, 4), Set.of());
 
   @TempDir Path directory;
 
   @Test
   void emptyDiskNeedsAMemberOfEveryEarlierMajority() {
-    RecoveryGuard guard = new RecoveryGuard(directory, 5);
-    assertThat(guard.acceptStatuses(List.of(INTACT, INTACT, WIPED))).isFalse();
+    RecoveryGuard guard = new RecoveryGuard(directory, 0);
+    assertThat(guard.acceptStatuses(Map.of(1, INTACT, 2, INTACT, 3, WIPED), FIVE_MEMBERS))
+        .isFalse();
     assertThatIOException().isThrownBy(() -> guard.checkLeader(9));
     assertThatIOException().isThrownBy(() -> guard.checkCandidate(9, true, LAST));
-    assertThat(guard.acceptStatuses(List.of(INTACT, INTACT, INTACT))).isTrue();
+    assertThat(guard.acceptStatuses(Map.of(1, INTACT, 2, INTACT, 3, INTACT), FIVE_MEMBERS))
+        .isTrue();
   }
 
   @Test
   void emptyDiskContradictsNothingThatItMayHavePromised() throws IOException {
-    RecoveryGuard guard = new RecoveryGuard(directory, 3);
-    guard.acceptStatuses(List.of(INTACT, WIPED));
+    RecoveryGuard guard = new RecoveryGuard(directory, 0);
+    guard.acceptStatuses(Map.of(1, INTACT, 2, WIPED), THREE_MEMBERS);
     assertThatIOException().isThrownBy(() -> guard.checkLeader(4));
     assertThatIOException().isThrownBy(() -> guard.checkCandidate(5, false, LAST));
     assertThatIOException().isThrownBy(() -> guard.checkCandidate(6, false, COMMITTED));
@@ -42,14 +49,15 @@ class RecoveryGuardTest {
 
   @Test
   void diskCountsAsEmptyAcrossRestartsUntilItHasCaughtUp() throws IOException {
-    RecoveryGuard guard = new RecoveryGuard(directory, 3);
-    guard.acceptStatuses(List.of(INTACT, INTACT));
+    RecoveryGuard guard = new RecoveryGuard(directory, 0);
+    guard.acceptStatuses(Map.of(1, INTACT, 2, INTACT), THREE_MEMBERS);
     guard.updateStatus(5, COMMITTED, COMMITTED, 90);
-    assertThat(new RecoveryGuard(directory, 3).acceptStatuses(List.of(INTACT))).isFalse();
+    assertThat(new RecoveryGuard(directory, 0).acceptStatuses(Map.of(1, INTACT), THREE_MEMBERS))
+        .isFalse();
 
     guard.updateStatus(5, LAST, COMMITTED, 100);
-    RecoveryGuard restarted = new RecoveryGuard(directory, 3);
-    assertThat(restarted.acceptStatuses(List.of(INTACT))).isTrue();
+    RecoveryGuard restarted = new RecoveryGuard(directory, 0);
+    assertThat(restarted.acceptStatuses(Map.of(1, INTACT), THREE_MEMBERS)).isTrue();
     assertThatNoException().isThrownBy(() -> restarted.checkCandidate(6, false, COMMITTED));
     assertThatIOException()
         .isThrownBy(() -> restarted.checkCandidate(6, false, new LogPosition(4, 89)));

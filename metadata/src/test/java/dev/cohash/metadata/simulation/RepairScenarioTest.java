@@ -263,7 +263,12 @@ class RepairScenarioTest {
     Map<Integer, NodeReport> reports = new TreeMap<>();
     for (NodeInfo node : state.membership().nodes().values()) {
       SyncRequest request =
-          new SyncRequest(node.id(), state.revision(), transport.getLocalAddress(), 1_000);
+          new SyncRequest(
+              node.id(),
+              state.revision(),
+              transport.getLocalAddress(),
+              1_000,
+              state.getClusterId());
       CompletableFuture<NodeReport> report =
           transport.sendRequest(node.getAddress(), request, TIMEOUT);
       cluster.runUntil(report::isDone, TIMEOUT);

@@ -133,7 +133,7 @@ final class SimulatedCluster {
         new SimulatedConsensus(log, transport, () -> (leaderMask >> index & 1) != 0);
     NodeSynchronizer synchronizer = new NodeSynchronizer(consensus, transport);
     new RepairController(consensus, synchronizer, transport, settings.gracePeriod()).start();
-    OpenBatches openBatches = new OpenBatches(consensus, transport, coordinatorAddresses);
+    OpenBatches openBatches = new OpenBatches(consensus, transport, () -> coordinatorAddresses);
     coordinators.put(
         index,
         new Coordinator(

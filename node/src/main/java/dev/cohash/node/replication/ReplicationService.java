@@ -87,7 +87,7 @@ public final class ReplicationService implements AutoCloseable {
       CompletableFuture<?> readiness,
       Runnable diskCloser) {
     this.context = context;
-    this.coordinatorAddresses = List.copyOf(coordinatorAddresses);
+    this.coordinatorAddresses = new ArrayList<>(coordinatorAddresses);
     this.diskCloser = diskCloser;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
@@ -268,6 +268,10 @@ public final class ReplicationService implements AutoCloseable {
   private CompletableFuture<NodeReport> handleSyncRequest(SyncRequest request) {
     checkRecipient(request.nodeId());
     wasPolled = true;
+    if (request.clusterId() == reconciler.getAssignment().version().clusterId()
+        && !coordinatorAddresses.contains(request.coordinator())) {
+      coordinatorAddresses.add(request.coordinator());
+    }
     CompletableFuture<Void> synced;
     if (request.revision() == reconciler.getAssignment().revision()
         && !reconciler.hasLostDeltas()) {

@@ -9,6 +9,8 @@ import dev.cohash.rpc.Request;
  *
  * @param nodeId the intended recipient; another node may have taken its port
  * @param maxWaitMillis after this time the node reports even if it is still applying
+ * @param clusterId a node of this cluster also uses a {@code coordinator} that it does not list
  */
-public record SyncRequest(int nodeId, long revision, Address coordinator, long maxWaitMillis)
+public record SyncRequest(
+    int nodeId, long revision, Address coordinator, long maxWaitMillis, long clusterId)
     implements Request<NodeReport> {}

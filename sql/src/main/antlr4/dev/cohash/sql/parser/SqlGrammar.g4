@@ -72,6 +72,7 @@ statement
     | UNLISTEN ('*' | name)                                                        # unlisten
     | DECOMMISSION NODE NUMBER                                                     # decommission
     | ALTER SYSTEM SET name ('.' name)* (TO | '=') NUMBER                          # alterSystem
+    | ALTER SYSTEM (ADD | DROP) COORDINATOR NUMBER                                 # alterCoordinator
     | DISCARD ALL                                                                  # discard
     | DISCARD LOST PARTITIONS NUMBER (',' NUMBER)*                                 # discardPartitions
     | ACCEPT METADATA                                                              # acceptMetadata

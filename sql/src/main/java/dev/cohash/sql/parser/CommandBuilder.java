@@ -214,6 +214,8 @@ final class CommandBuilder {
       case SqlGrammar.RestoreContext restore ->
           new Statement.Restore(Tokens.readString(restore.string()));
       case SqlGrammar.AlterSystemContext alter -> buildAlterSystem(alter);
+      case SqlGrammar.AlterCoordinatorContext alter ->
+          new Statement.SetCoordinatorMembership(readInteger(alter.NUMBER()), alter.ADD() != null);
       case SqlGrammar.PurgeContext _ -> new Statement.Purge();
       case SqlGrammar.AcceptMetadataContext _ -> new Statement.AcceptMetadata();
       case SqlGrammar.AcceptPartitionsContext accept ->

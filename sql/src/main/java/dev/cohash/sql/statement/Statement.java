@@ -169,6 +169,8 @@ public sealed interface Statement {
 
   record AcceptMetadata() implements Statement {}
 
+  record SetCoordinatorMembership(int coordinatorId, boolean isMember) implements Statement {}
+
   record SetReplicationFactor(int replicationFactor) implements Statement {}
 
   record AcceptPartitions(List<Integer> partitionIndexes) implements Statement {}

@@ -68,6 +68,7 @@ public record ParsedStatement(
       case Command.Utility(Statement.ChangeRoles _),
           Command.Utility(Statement.DecommissionNode _),
           Command.Utility(Statement.AcceptMetadata _),
+          Command.Utility(Statement.SetCoordinatorMembership _),
           Command.Utility(Statement.SetReplicationFactor _),
           Command.Utility(Statement.DiscardPartitions _),
           Command.Utility(Statement.Backup _),

@@ -1,0 +1,80 @@
+package dev.cohash.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CoordinatorMembershipTest {
+  @TempDir Path directory;
+
+  @Test
+  void addedCoordinatorsReplaceTheOnlyOneThatTheNodesList() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 4)) {
+      cluster.loadBatch(0, "first");
+      cluster.extendCoordinatorList(2);
+      cluster.getCoordinator(0).setCoordinatorMembership(1, true);
+      cluster.getCoordinator(0).takeSnapshot();
+      cluster.getCoordinator(1).setCoordinatorMembership(2, true);
+      cluster.getCoordinator(2).setCoordinatorMembership(0, false);
+      cluster.loadBatch(1, "second");
+
+      cluster.getCoordinator(1).takeSnapshot();
+      List.of(0, 1, 2).forEach(cluster::stopCoordinator);
+      cluster.wipeCoordinator(2);
+      List.of(1, 2).forEach(cluster::startCoordinator);
+      cluster.awaitReady();
+      cluster.loadBatch(2, "third");
+
+      assertThat(cluster.getCoordinator(2).listCoordinators()).containsOnlyKeys(1, 2);
+      cluster.assertReplicas(1, "first", "second", "third");
+    }
+  }
+
+  @Test
+  void onlyMembersCountTowardAQuorum() {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 2, 4)) {
+      assertThatThrownBy(() -> cluster.getCoordinator(0).setCoordinatorMembership(3, true))
+          .hasMessageContaining("lack one of these addresses");
+      cluster.extendCoordinatorList(1);
+      cluster.stopCoordinator(2);
+      assertThatThrownBy(() -> cluster.getCoordinator(0).setCoordinatorMembership(1, false))
+          .hasMessageContaining("would be [0, 2], but [2] are down");
+      cluster.getCoordinator(0).setCoordinatorMembership(2, false);
+      cluster.getCoordinator(0).setCoordinatorMembership(3, true);
+      cluster.awaitReady();
+
+      cluster.isolateCoordinators(1, 2);
+      cluster.startCoordinator(2);
+      cluster.loadBatch(3, "first");
+
+      for (int index : List.of(1, 2)) {
+        assertThat(cluster.getCoordinator(index).readState(Duration.ofSeconds(2)).linearizable())
+            .isFalse();
+      }
+      cluster.assertReplicas(0, "first");
+    }
+  }
+
+  @Test
+  void copyFromBeforeAnAdditionIsNotConfirmed() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 4)) {
+      cluster.stopCoordinator(0);
+      cluster.backUpCoordinator(0);
+      cluster.startCoordinator(0);
+      cluster.extendCoordinatorList(1);
+      cluster.getCoordinator(0).setCoordinatorMembership(1, true);
+
+      List.of(0, 1).forEach(cluster::stopCoordinator);
+      cluster.restoreCoordinator(0);
+      cluster.startCoordinator(0);
+
+      assertThatThrownBy(() -> cluster.loadBatch(0, "first")).hasMessageContaining("lost metadata");
+    }
+  }
+}
