@@ -119,6 +119,7 @@ No second model has reviewed these yet.
 | `restored_log_omits_schema_change.py` | After an `08007`, one node runs while the statement is repeated | It required an acknowledgement that no rule can make safe. The change must still be acknowledged, and the final check is the same. |
 | `given_up_nodes_confirm_restored_log.py` | It requires the notice, and erases one of the three disks that the notice names | With all three unchanged, the restore is [indistinguishable](witnesses.md#what-no-system-can-notice) from a restart. The final check is the same. |
 | `copied_log_omits_added_nodes.py` | The sleep of 30 s is removed | `cluster wait` now waits for the witnesses. |
+| `dropped_table_stalls_commit.py` | The `DROP TABLE` runs in a thread, and the nodes resume 3 s after it is visible | Paused nodes cannot store its version. It used to return after a poll of 2 s, followed by 1 s, so the order and the pause are the same. It must still be acknowledged. |
 | `CoordinatorCountTest` | A list of two for three members replaces the list of three for one | A longer list is now the first step of an addition. `CoordinatorMembershipTest` checks that its further entries count toward no quorum. |
 | `RecoveryGuardTest`, `RaftDurabilityTest` | Statuses are passed by id, with the members | A signature changed. The assertions are the same. |
 ## Overload through the queue of waves

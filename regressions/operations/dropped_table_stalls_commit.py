@@ -1,7 +1,7 @@
 """LOAD-5: a COMMIT beside a DROP TABLE does not wait 60 s and then report lost replicas of a healthy cluster.
 
 A transaction moves an order to another customer. While its COMMIT looks up the keys, another session drops
-`notes`, a descendant table that the transaction never named. The nodes are paused for a second to fix that order.
+`notes`, a descendant table that the transaction never named. The nodes are paused for three seconds to fix that order.
 
 Expected: the COMMIT ends within 20 s, with success or 40001. --control drops no table.
 """
@@ -22,7 +22,7 @@ def commit_transaction(connection):
 
 
 with start_cluster() as cluster, ThreadPoolExecutor() as executor:
-    writer, admin = cluster.open_connection(), cluster.open_connection()
+    writer, admin, observer = cluster.open_connection(), cluster.open_connection(), cluster.open_connection()
     admin.execute("""
         CREATE TABLE customers (id integer PRIMARY KEY) DISTRIBUTED BY (id);
         CREATE TABLE orders (id integer PRIMARY KEY, customer_id integer) COLOCATE WITH customers (customer_id);
@@ -35,9 +35,14 @@ with start_cluster() as cluster, ThreadPoolExecutor() as executor:
         commit = executor.submit(commit_transaction, writer)
         time.sleep(0.5)
         if not IS_CONTROL:
-            admin.execute("DROP TABLE notes")
+            drop = executor.submit(admin.execute, "DROP TABLE notes")
+            while not drop.done() and observer.execute("SELECT 1 FROM pg_tables WHERE tablename = 'notes'").fetchall():
+                time.sleep(0.1)
+            time.sleep(2)
         time.sleep(1)
     start_time = time.monotonic()
     outcome = commit.result()
     seconds = time.monotonic() - start_time
+    if not IS_CONTROL:
+        drop.result()
     report_result(seconds < 20, f"after {seconds:.0f} s: {outcome}")
