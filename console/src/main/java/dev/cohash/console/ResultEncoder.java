@@ -157,7 +157,7 @@ final class ResultEncoder {
 
   private Result encodeRows(
       StatementResult.Rows result, List<String> notices, @Nullable Label label, ZoneId timeZone) {
-    int rowCount = result.rows().rowCount();
+    int rowCount = result.rows().getRowCount();
     result.columns().forEach(column -> reserveMetadata(column.name()));
     List<List<@Nullable String>> rows = formatRows(result, timeZone);
     List<String> rowStatuses =
@@ -197,7 +197,7 @@ final class ResultEncoder {
   private List<List<@Nullable String>> formatRows(StatementResult.Rows result, ZoneId timeZone) {
     long reservedChars = remainingStatementCount * reservedCharsPerStatement;
     List<List<@Nullable String>> rows = new ArrayList<>();
-    while (rows.size() < Math.min(rowLimit, result.rows().rowCount()) && remainingChars > 0) {
+    while (rows.size() < Math.min(rowLimit, result.rows().getRowCount()) && remainingChars > 0) {
       List<@Nullable String> row = formatRow(result, rows.size(), timeZone);
       long charCount = (long) VALUE_OVERHEAD_CHARS * row.size();
       for (String text : row) {

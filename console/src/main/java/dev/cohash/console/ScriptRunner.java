@@ -1,5 +1,7 @@
 package dev.cohash.console;
 
+import dev.cohash.common.query.ResultRows;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.Checkpoints;
@@ -108,15 +110,12 @@ final class ScriptRunner implements AutoCloseable {
           statement.decodeParameters(receiptNanos, () -> parseParameters(types, parameters));
       checkCancellation();
       StatementResult result = statement.execute(values, receiptNanos);
-      results.add(
-          Checkpoints.runWithCheck(
-              this::checkCancellation,
-              () ->
-                  encoder.encodeResult(
-                      result,
-                      takeNotices(notices),
-                      takeNotices(labelNotices),
-                      session.getTimeZone())));
+      try {
+      results.add(Checkpoints.runWithCheck(this::checkCancellation,
+              () -> encoder.encodeResult(result, takeNotices(notices), takeNotices(labelNotices), session.getTimeZone())));
+      } finally {
+        (result instanceof StatementResult.DeclareCursor cursor ? cursor.rows() : result).findRows().ifPresent(ResultRows::close);
+      }
       receiptNanos = System.nanoTime();
       for (String name : fixedSettingNames) { // Opening the session has validated the names.
         session

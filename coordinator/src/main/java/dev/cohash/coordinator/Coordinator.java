@@ -1,5 +1,7 @@
 package dev.cohash.coordinator;
 
+import dev.cohash.storage.spill.SpillStore;
+
 import com.google.common.io.Closer;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.memory.MemoryPool;
@@ -121,7 +123,8 @@ public final class Coordinator implements AutoCloseable {
         new QueryDispatcher(transport, health),
         loader,
         monitoring,
-        new SessionRegistry(
+        SpillStore.openStore(config.dataDirectory().resolve("spill")),
+new SessionRegistry(
             transport,
             config.coordinatorAddresses(),
             config.coordinatorIndex(),

@@ -1,5 +1,7 @@
 package dev.cohash.estimation;
 
+import dev.cohash.common.query.ResultRows;
+
 import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.vector.Batch;
@@ -17,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Answer(
     List<ResultColumn> columns,
-    Batch rows,
+    ResultRows result,
     @Nullable AnswerLabel label,
     AnswerLayout layout,
     List<RoundStatistics> rounds,
     double relativeError,
-    double medianError) {}
+    double medianError) {
+  /** Returns {@code result} in memory. */
+  public Batch rows() {
+    return result.toBatch();
+  }
+}

@@ -1,5 +1,10 @@
 package dev.cohash.estimation;
 
+import dev.cohash.common.query.ResultRows;
+import dev.cohash.common.query.ResultSpooler;
+import java.util.Iterator;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -49,15 +54,8 @@ public record AnswerBuilder(
           stage
               .createContext(0)
               .executePlan(Plans.selectOutputs(result.node(), plan.root().getOutputs()));
-      rows =
-          assembleRows(
-              label,
-              values.rowCount(),
-              column ->
-                  column.role() == ColumnRole.STATUS
-                      ? repeatValue(
-                          DataType.TEXT, RowStatus.PRESENT.getSqlName(), values.rowCount())
-                      : values.columns().get(column.outputIndex()));
+      reserveLabelColumns(values.rowCount());
+rows = assembleExactRows(label, values);
     } else {
       ApproximateRows approximation =
           new ApproximateRows(plan, shape, stage, result, hasHardBounds);
@@ -70,14 +68,14 @@ public record AnswerBuilder(
       if (columns.getRowCount() == 0) {
         columns.appendNullRow();
       }
-      rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
+      reserveLabelColumns(columns.getRowCount());
+rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
       if (mode == AnswerMode.EXPLICIT) {
         rowStatuses = columns.getStatuses();
       }
     }
     return new Answer(
-        shape.getDescriptions(),
-        rows,
+        shape.getDescriptions(), ResultRows.fromBatch(rows),
         plan.readsUserTable() ? label : null,
         new AnswerLayout(AnswerShape.classifyColumns(plan), rowStatuses),
         rounds,
@@ -85,14 +83,40 @@ public record AnswerBuilder(
         medianError);
   }
 
+  /** Returns the exact answer whose values, the outputs of the plan, are {@code pages}. */
+  public Answer spoolAnswer(Iterator<Batch> pages, AnswerLabel label, List<RoundStatistics> rounds, ResultSpooler spooler) {
+    checkArgument(label.isExact(), "label is not exact: %s", label);
+    List<ResultColumn> columns = shape.getDescriptions();
+    return new Answer(
+        columns,
+        spooler.spoolRows(pages, columns.stream().map(ResultColumn::type).toList(), values -> assembleExactRows(label, values)),
+        label,
+        new AnswerLayout(AnswerShape.classifyColumns(plan), List.of()),
+        rounds,
+        0,
+        0);
+  }
+
+  private Batch assembleExactRows(AnswerLabel label, Batch values) {
+    return assembleRows(
+        label,
+        values.rowCount(),
+        column ->
+            column.role() == ColumnRole.STATUS
+                ? repeatValue(DataType.TEXT, RowStatus.PRESENT.getSqlName(), values.rowCount())
+                : values.columns().get(column.outputIndex()));
+  }
+
+  private void reserveLabelColumns(int rowCount) {
+    long labelCount =
+        shape.columns().stream().filter(column -> column.role().getLabelType() != null).count();
+    new ExecutionLimits(context.cancellation(), context.memory())
+        .reserveBytes(Long.BYTES * labelCount * rowCount);
+  }
+
   /** {@code rowColumns} supplies the columns that vary by row. */
   private Batch assembleRows(
       AnswerLabel label, int rowCount, Function<AnswerShape.Column, Vector> rowColumns) {
-    long labelCount =
-        shape.columns().stream().filter(column -> column.role().getLabelType() != null).count();
-
-    new ExecutionLimits(context.cancellation(), context.memory())
-        .reserveBytes(Long.BYTES * labelCount * rowCount);
     List<Vector> vectors = new ArrayList<>();
     for (AnswerShape.Column column : shape.columns()) {
       Object constant =

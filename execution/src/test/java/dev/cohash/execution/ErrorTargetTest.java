@@ -1,5 +1,7 @@
 package dev.cohash.execution;
 
+import dev.cohash.common.query.ResultRows;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlException;
@@ -72,7 +74,7 @@ final class ErrorTargetTest {
               }
               return new Answer(
                   List.of(),
-                  Batch.fromRows(List.of(), List.of()),
+                  ResultRows.fromBatch(Batch.fromRows(List.of(), List.of())),
                   null,
                   AnswerLayout.EMPTY,
                   List.of(),

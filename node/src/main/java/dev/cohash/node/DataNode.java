@@ -27,13 +27,7 @@ import java.util.concurrent.Executors;
 
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
-  /** Spill files leave this part of the disk, up to the maximum, to loads and compaction. */
-  private static final double DISK_RESERVE_FRACTION = 0.05;
-
-  private static final long MAX_DISK_RESERVE_BYTES = 4L << 30;
-
-  /** The spill files of one role may occupy this part of the disk. */
-  private static final double ROLE_SPILL_FRACTION = 0.5;
+  
 
   private final Closer resources;
 
@@ -72,11 +66,7 @@ public final class DataNode implements AutoCloseable {
         StagingService.registerHandler(transport, config.id(), store, replication::isRegistered);
     resources.register(
         new MaintenanceService(transport, config.id(), store, replication, staging)::close);
-    long diskBytes = config.dataDirectory().toFile().getTotalSpace();
-    SpillStore spillStore =
-        SpillStore.openStore(
-            config.dataDirectory().resolve("spill"),
-            Math.min(MAX_DISK_RESERVE_BYTES, (long) (diskBytes * DISK_RESERVE_FRACTION)));
+    SpillStore spillStore = SpillStore.openStore(config.dataDirectory().resolve("spill"));
     MetricsService.registerHandler(transport, config.dataDirectory(), spillStore);
     KeyLookupService.registerHandler(transport, store, replication::awaitVersion);
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
@@ -91,7 +81,7 @@ public final class DataNode implements AutoCloseable {
             transport,
             exchangeWorkers,
             MemoryPool.getProcessPool(),
-            role -> spillStore.openSpace(role, (long) (diskBytes * ROLE_SPILL_FRACTION)),
+            spillStore::openSpace,
             coreCount,
             random.split());
     EngineBackend backend = new EngineBackend(store, replication::awaitVersion, exchanges);
@@ -101,7 +91,7 @@ public final class DataNode implements AutoCloseable {
             ::close);
     resources.register(transport::close);
     QueryService queries = new QueryService(transport, backend, random, config.faultInjection());
-    new RangeService(transport, exchanges, queries, backend);
+    new RangeService(transport, exchanges, queries, backend, random);
     if (config.faultInjection()) {
       transport.registerBlockingHandler(PauseInjection.class, ProcessPauser::pauseProcess);
     }

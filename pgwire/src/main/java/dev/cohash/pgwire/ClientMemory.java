@@ -1,11 +1,12 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.query.ResultRows;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.SessionMemory;
-import dev.cohash.common.vector.Batch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -98,7 +99,7 @@ public final class ClientMemory {
     }
 
     /** Reserves the memory of {@code rows}, and returns its size. */
-    public long reserveRows(Batch rows) {
+    public long reserveRows(ResultRows rows) {
       long byteCount = rows.estimateSendBytes();
       reserveBytes(byteCount);
       return byteCount;

@@ -1,5 +1,8 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.vector.Batch;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -44,14 +47,14 @@ final class DataRowEncoder {
   private byte[] buffer = new byte[1024];
   private int size;
 
-  DataRowEncoder(StatementResult.Rows result, ValueFormats formats, ZoneId timeZone) {
+  DataRowEncoder(List<ResultColumn> descriptions, Batch rows, ValueFormats formats, ZoneId timeZone) {
     this.timeZone = timeZone;
-    List<Vector> vectors = result.rows().columns();
-    columns = new Column[result.columns().size()];
+    List<Vector> vectors = rows.columns();
+    columns = new Column[descriptions.size()];
     for (int index = 0; index < columns.length; index++) {
       Column column =
           new Column(
-              result.columns().get(index).type(), vectors.get(index), formats.isBinary(index));
+              descriptions.get(index).type(), vectors.get(index), formats.isBinary(index));
       column.original =
           Arrays.stream(columns, 0, index).filter(column::isCopyOf).findFirst().orElse(null);
       columns[index] = column;

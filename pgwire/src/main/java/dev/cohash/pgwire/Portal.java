@@ -2,13 +2,11 @@ package dev.cohash.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.CursorMotion;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +72,7 @@ final class Portal {
   /** Executes FETCH or MOVE on a portal that has its result. */
   StatementResult fetchRows(StatementResult.FetchRows fetch) {
     StatementResult.Rows all = requireNonNull(result);
-    int rowCount = all.rows().rowCount();
+    int rowCount = all.rows().getRowCount();
     long count = fetch.motion().count();
     long target =
         switch (fetch.motion().kind()) {
@@ -99,10 +97,12 @@ final class Portal {
     if (fetch.discardsRows()) {
       return new StatementResult.Command("MOVE " + (end - start));
     }
-    int[] rowIndexes = IntStream.range(start, end).toArray();
-    if (target < first) {
-      Ints.reverse(rowIndexes);
+    return new StatementResult.Rows("FETCH", all.columns(), all.rows().selectRows(start, end, target < first));
+  }
+
+  void closeResult() {
+    if (result != null) {
+      result.rows().close();
     }
-    return new StatementResult.Rows("FETCH", all.columns(), all.rows().selectRows(rowIndexes));
   }
 }

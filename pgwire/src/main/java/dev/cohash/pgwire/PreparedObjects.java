@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import java.util.function.Consumer;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.HashMap;
@@ -22,14 +24,19 @@ final class PreparedObjects<T> {
   private final SqlState duplicateState;
   private final int maxCount;
   private final ClientMemory.Account memory;
-  private final Map<String, Entry<T>> entries = new HashMap<>();
+  
+/** Releases an object when it is removed. */
+private final Consumer<T> closer;
+
+private final Map<String, Entry<T>> entries = new HashMap<>();
 
   PreparedObjects(
       String kind,
       SqlState undefinedState,
       SqlState duplicateState,
       int maxCount,
-      ClientMemory.Account memory) {
+      ClientMemory.Account memory, Consumer<T> closer) {
+this.closer = closer;
     this.kind = kind;
     this.undefinedState = undefinedState;
     this.duplicateState = duplicateState;
@@ -91,6 +98,7 @@ final class PreparedObjects<T> {
     Entry<T> entry = entries.remove(name);
     if (entry != null) {
       memory.releaseBytes(entry.byteCount());
+closer.accept(entry.object());
     }
   }
 

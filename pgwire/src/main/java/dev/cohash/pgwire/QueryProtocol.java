@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.query.ResultRows;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -71,18 +73,24 @@ final class QueryProtocol {
             "prepared statement",
             SqlState.INVALID_SQL_STATEMENT_NAME,
             SqlState.DUPLICATE_PREPARED_STATEMENT,
-            MAX_STATEMENT_COUNT,
-            memory);
+            MAX_STATEMENT_COUNT, memory, _ -> {});
     portals =
         new PreparedObjects<>(
             "portal",
             SqlState.INVALID_CURSOR_NAME,
             SqlState.DUPLICATE_CURSOR,
-            MAX_PORTAL_COUNT,
-            memory);
+            MAX_PORTAL_COUNT, memory, Portal::closeResult);
   }
 
   void serveMessages() throws IOException {
+    try {
+      receiveMessages();
+    } finally {
+      portals.listObjects().forEach(Portal::closeResult);
+    }
+  }
+
+  private void receiveMessages() throws IOException {
     sendReady();
     for (char type = reader.readType(); type != 'X'; type = reader.readType()) {
       int length = reader.readBodyLength();
@@ -306,8 +314,8 @@ final class QueryProtocol {
       writer.writeCommandComplete(transferResult(outcome, portal.resultFormats, false));
       return;
     }
-    int start = Math.min(portal.position, result.rows().rowCount());
-    int remainingCount = result.rows().rowCount() - start;
+    int start = Math.min(portal.position, result.rows().getRowCount());
+    int remainingCount = result.rows().getRowCount() - start;
     boolean isSuspended = maxRowCount > 0 && maxRowCount <= remainingCount;
     int end = start + (isSuspended ? maxRowCount : remainingCount);
     portal.position = isSuspended ? end : end + 1;
@@ -320,11 +328,11 @@ final class QueryProtocol {
     if (!isSuspended && !portal.isScrollable) {
       // The portal may last as long as its transaction, and needs its rows no more.
       portals.resizeObject(name, -result.rows().estimateSendBytes());
-      portal.result =
-          new StatementResult.Rows(
+      portal.closeResult();
+portal.result = new StatementResult.Rows(
               result.commandName(),
               result.columns(),
-              Batch.fromRows(result.rows().types(), List.of()));
+              Batch.fromRows(result.rows().getTypes(), List.of()));
       portal.position = 1;
       portals.resizeObject(name, portal.result.rows().estimateSendBytes());
     }
@@ -356,10 +364,19 @@ final class QueryProtocol {
     portal.hasStarted = true;
     StatementResult result = executeStatement(requireNonNull(portal.statement), portal.parameters);
     if (result instanceof StatementResult.Rows rows) {
-      portals.resizeObject(name, rows.rows().estimateSendBytes());
+      closeOnFailure(rows.rows(), () -> portals.resizeObject(name, rows.rows().estimateSendBytes()));
       portal.result = rows;
     }
     return result;
+  }
+
+  private static void closeOnFailure(ResultRows rows, Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      rows.close();
+      throw e;
+    }
   }
 
   /** Any portal of a query is a cursor, also one that Bind created. */
@@ -421,19 +438,16 @@ final class QueryProtocol {
   /** Transfers all of {@code result}, and returns its command tag. */
   private String transferResult(StatementResult result, ValueFormats formats, boolean describesRows)
       throws IOException {
-    long byteCount =
-        switch (result) {
-          case StatementResult.Rows rows -> memory.reserveRows(rows.rows());
-          case StatementResult.CopyOut copy -> memory.reserveRows(copy.rows());
-          default -> 0;
-        };
+    Optional<ResultRows> resultRows = result.findRows();
+    long byteCount = 0;
     try {
+      byteCount = resultRows.map(memory::reserveRows).orElse(0L);
       watcher.checkTermination();
       if (describesRows && result instanceof StatementResult.Rows rows) {
         writer.writeRowDescription(rows.columns(), formats);
       }
-      return applyResult(result, formats);
-    } finally {
+      return applyResult(result, formats); } finally {
+resultRows.ifPresent(ResultRows::close);
       memory.releaseBytes(byteCount);
     }
   }
@@ -442,7 +456,7 @@ final class QueryProtocol {
     return switch (result) {
       case StatementResult.Command command -> command.tag();
       case StatementResult.Rows rows ->
-          sender.sendRows(rows, 0, rows.rows().rowCount(), formats, session.getTimeZone());
+          sender.sendRows(rows, 0, rows.rows().getRowCount(), formats, session.getTimeZone());
       case StatementResult.CopyIn copy -> sender.receiveCopyData(copy);
       case StatementResult.CopyOut copy -> sender.sendCopyData(copy);
       case StatementResult.Deallocate(String tag, String statementName) -> {
@@ -461,12 +475,9 @@ final class QueryProtocol {
         yield "DISCARD ALL";
       }
       case StatementResult.DeclareCursor cursor -> {
-        portals.addObject(
-            cursor.name(),
-            new Portal(cursor, savepointCount),
-            cursor.rows().rows().estimateSendBytes()
-                + 2L * cursor.name().length()
-                + estimateDescriptionBytes(Optional.of(cursor.rows().columns())));
+        ResultRows rows = cursor.rows().rows();
+        long byteCount = rows.estimateSendBytes() + 2L * cursor.name().length() + estimateDescriptionBytes(Optional.of(cursor.rows().columns()));
+        closeOnFailure(rows, () -> portals.addObject(cursor.name(), new Portal(cursor, savepointCount), byteCount));
         yield "DECLARE CURSOR";
       }
       case StatementResult.FetchRows _ ->

@@ -1,5 +1,9 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.query.ResultRows;
+import dev.cohash.common.vector.Batch;
+import java.util.Iterator;
+
 import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,7 +25,15 @@ final class ResultSender {
       StatementResult.Rows result, int start, int end, ValueFormats formats, ZoneId timeZone)
       throws IOException {
     formats.checkValueCount(result.columns().size());
-    writer.writeDataRows(new DataRowEncoder(result, formats, timeZone), start, end);
+    ResultRows rows = result.rows();
+    if (rows.isSpooled()) {
+      for (Iterator<Batch> pages = rows.selectRows(start, end, false).readPages().iterator(); pages.hasNext(); ) {
+        Batch page = pages.next();
+        writer.writeDataRows(new DataRowEncoder(result.columns(), page, formats, timeZone), 0, page.rowCount());
+      }
+    } else {
+      writer.writeDataRows(new DataRowEncoder(result.columns(), rows.toBatch(), formats, timeZone), start, end);
+    }
     return Set.of("SELECT", "FETCH").contains(result.commandName())
         ? result.commandName() + " " + (end - start)
         : result.commandName();
@@ -42,11 +54,11 @@ final class ResultSender {
   }
 
   String sendCopyData(StatementResult.CopyOut copy) throws IOException {
-    writer.writeCopyOutResponse(copy.rows().columns().size(), copy.isBinary());
+    writer.writeCopyOutResponse(copy.rows().getTypes().size(), copy.isBinary());
     while (copy.messages().hasNext()) {
       writer.writeCopyData(copy.messages().next());
     }
     writer.writeSignal(Signal.COPY_DONE);
-    return "COPY " + copy.rows().rowCount();
+    return "COPY " + copy.rows().getRowCount();
   }
 }

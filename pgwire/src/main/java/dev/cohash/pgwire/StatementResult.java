@@ -1,5 +1,8 @@
 package dev.cohash.pgwire;
 
+import dev.cohash.common.query.ResultRows;
+import java.util.Optional;
+
 import dev.cohash.common.query.CursorMotion;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.vector.Batch;
@@ -9,19 +12,22 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The outcome of a statement, or for COPY the exchange that completes it. */
+/** The outcome of a statement, or for COPY the exchange that completes it. Its receiver closes its rows. */
 public sealed interface StatementResult {
   /** A statement without rows; {@code tag} is PostgreSQL's command tag. */
   record Command(String tag) implements StatementResult {}
 
   /** {@code commandName} is SELECT, FETCH, SHOW or EXPLAIN. */
-  record Rows(String commandName, List<ResultColumn> columns, Batch rows)
-      implements StatementResult {}
+  record Rows(String commandName, List<ResultColumn> columns, ResultRows rows) implements StatementResult {
+    public Rows(String commandName, List<ResultColumn> columns, Batch rows) {
+      this(commandName, columns, ResultRows.fromBatch(rows));
+    }
+  }
 
   record CopyIn(int columnCount, boolean isBinary, CopyReader reader) implements StatementResult {}
 
   /** {@code messages} formats the header, if any, and {@code rows}. */
-  record CopyOut(Batch rows, boolean isBinary, Iterator<byte[]> messages)
+  record CopyOut(ResultRows rows, boolean isBinary, Iterator<byte[]> messages)
       implements StatementResult {}
 
   /**
@@ -50,6 +56,14 @@ public sealed interface StatementResult {
 
   /** DISCARD ALL, which ends every portal and every named prepared statement. */
   record Discard() implements StatementResult {}
+
+  default Optional<ResultRows> findRows() {
+    return switch (this) {
+      case Rows rows -> Optional.of(rows.rows());
+      case CopyOut copy -> Optional.of(copy.rows());
+      default -> Optional.empty();
+    };
+  }
 
   /** Consumes the data of COPY FROM STDIN. */
   interface CopyReader {

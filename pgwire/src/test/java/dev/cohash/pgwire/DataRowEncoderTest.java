@@ -54,7 +54,7 @@ class DataRowEncoderTest {
         batch.types().stream().map(type -> new ResultColumn("name", type)).toList();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-    new DataRowEncoder(new StatementResult.Rows("SELECT", columns, batch), formats, ZoneOffset.UTC)
+    new DataRowEncoder(columns, batch, formats, ZoneOffset.UTC)
         .writeRows(1, ROW_COUNT, output);
 
     ByteBuffer expected = ByteBuffer.allocate(output.size());

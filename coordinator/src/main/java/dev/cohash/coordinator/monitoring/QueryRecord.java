@@ -46,7 +46,7 @@ record QueryRecord(
         (long) label.includedPartitionCount(),
         (long) label.totalPartitionCount(),
         label.loadVersion(),
-        (long) answer.rows().rowCount(),
+        (long) answer.result().getRowCount(),
         null,
         label.isExact() ? null : label.formatReasons(),
         query.sql());

@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.storage.spill.SpillStore;
+
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;
@@ -11,4 +13,4 @@ public record SessionServices(
     QueryDispatcher dispatcher,
     LoadService loader,
     Monitoring monitoring,
-    SessionRegistry sessions) {}
+    SpillStore spillStore, SessionRegistry sessions) {}

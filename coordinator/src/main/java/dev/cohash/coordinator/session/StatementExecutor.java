@@ -288,7 +288,7 @@ final class StatementExecutor {
   private StatementResult.Rows selectRows(QueryPlan plan, Execution execution) {
     Answer answer =
         announceLabel(queryRunner.runQuery(plan, execution.read(), execution.receiptNanos()));
-    return new StatementResult.Rows("SELECT", answer.columns(), answer.rows());
+    return new StatementResult.Rows("SELECT", answer.columns(), answer.result());
   }
 
   private Answer announceLabel(Answer answer) {
@@ -306,11 +306,10 @@ final class StatementExecutor {
                 ? queryRunner.runExactQuery(copy.plan(), execution.read())
                 : queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
     List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
-    return new StatementResult.CopyOut(
-        answer.rows(),
+    return new StatementResult.CopyOut(answer.result(),
         copy.options().isBinary(),
         new CopyFormatter(copy.options(), settings.getTimeZone())
-            .formatMessages(columnNames, answer.rows())
+            .formatMessages(columnNames, answer.result())
             .iterator());
   }
 

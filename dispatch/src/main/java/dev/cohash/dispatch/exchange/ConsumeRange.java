@@ -15,7 +15,12 @@ import java.util.List;
  */
 public record ConsumeRange(Task task, List<GenerationId> inputIds, int rangeIndex)
     implements Request<ConsumeRange.Response>, Bulk {
-  /** {@code rows} is an encoded batch: the result of the plan, or the receipt of its sink. */
+  /**
+   * The result of the plan, or the receipt of its sink.
+   *
+   * @param rows an encoded batch, without rows if there are {@code pages}
+   * @param pages the requests that read a large result, in its order
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  public record Response(byte[] rows) {}
+  public record Response(byte[] rows, List<ReadPage> pages) {}
 }

@@ -1,5 +1,8 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.query.ResultRows;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Shorts;
@@ -69,14 +72,17 @@ final class BinaryCopy {
    * Returns a message for each row, and one for the end marker. Clients expect the header inside
    * the first.
    */
-  static Stream<byte[]> formatMessages(Batch rows) {
-    return IntStream.rangeClosed(0, rows.rowCount())
-        .mapToObj(rowIndex -> formatMessage(rows, rowIndex));
+  static Stream<byte[]> formatMessages(ResultRows rows) {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    return Stream.concat(
+        rows.readPages()
+            .flatMap(page -> IntStream.range(0, page.rowCount()).mapToObj(rowIndex -> formatMessage(page, rowIndex, isFirst.getAndSet(false)))),
+        Stream.of(formatMessage(Batch.fromRows(rows.getTypes(), List.of()), 0, rows.getRowCount() == 0)));
   }
 
-  private static byte[] formatMessage(Batch rows, int rowIndex) {
+  private static byte[] formatMessage(Batch rows, int rowIndex, boolean hasHeader) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
-    if (rowIndex == 0) {
+    if (hasHeader) {
       output.write(SIGNATURE);
       output.writeLong(0); // No flags or extension.
     }

@@ -1,5 +1,7 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.query.ResultRows;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.format.TextFormat;
@@ -22,14 +24,14 @@ public final class CopyFormatter {
   }
 
   /** Returns the contents of the CopyData messages. */
-  public Stream<byte[]> formatMessages(List<String> columnNames, Batch rows) {
+  public Stream<byte[]> formatMessages(List<String> columnNames, ResultRows rows) {
     return options.isBinary()
         ? BinaryCopy.formatMessages(rows)
         : formatLines(columnNames, rows).map(line -> line.getBytes(UTF_8));
   }
 
   /** Returns the header, if the options ask for one, and a line per row. */
-  Stream<String> formatLines(List<String> columnNames, Batch rows) {
+  Stream<String> formatLines(List<String> columnNames, ResultRows rows) {
     Stream<String> header =
         options.header() == CopyOptions.Header.ABSENT
             ? Stream.empty()
@@ -40,7 +42,7 @@ public final class CopyFormatter {
                     + "\n");
     return Stream.concat(
         header,
-        IntStream.range(0, rows.rowCount()).mapToObj(rowIndex -> formatRow(rows, rowIndex)));
+        rows.readPages().flatMap(page -> IntStream.range(0, page.rowCount()).mapToObj(rowIndex -> formatRow(page, rowIndex))));
   }
 
   private String formatRow(Batch rows, int rowIndex) {

@@ -1,5 +1,7 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.query.ResultRows;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,7 +47,7 @@ class BinaryCopyTest {
             .mapToObj(id -> Arrays.<Object>asList(id, id == 3 ? null : "é"))
             .toList();
     ByteArrayOutputStream data = new ByteArrayOutputStream();
-    BinaryCopy.formatMessages(Batch.fromRows(TABLE.getColumnTypes(), rows))
+    BinaryCopy.formatMessages(ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
         .forEach(data::writeBytes);
 
     List<CopyBlock.ParsedRows> blocks = parseBlocks(HexFormat.of().formatHex(data.toByteArray()));

@@ -1,5 +1,7 @@
 package dev.cohash.load.copy;
 
+import dev.cohash.common.query.ResultRows;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,7 +92,7 @@ class CopyParserTest {
     String text =
         new CopyFormatter(options, ZoneOffset.UTC)
             .formatLines(
-                List.of("product_id", "name"), Batch.fromRows(TABLE.getColumnTypes(), rows))
+                List.of("product_id", "name"), ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
             .collect(Collectors.joining());
 
     assertThat(parseRows(text.getBytes(UTF_8), options)).isEqualTo(rows);
@@ -188,7 +190,7 @@ class CopyParserTest {
 
     String text =
         new CopyFormatter(options, ZoneOffset.UTC)
-            .formatLines(List.of("tag"), Batch.fromRows(table.getColumnTypes(), rows))
+            .formatLines(List.of("tag"), ResultRows.fromBatch(Batch.fromRows(table.getColumnTypes(), rows)))
             .collect(Collectors.joining());
 
     assertThat(parseRows(table, text.getBytes(UTF_8), options)).isEqualTo(rows);
@@ -248,7 +250,7 @@ class CopyParserTest {
     List<List<Object>> rows = List.of(List.of(1L, value));
     String text =
         new CopyFormatter(options, ZoneOffset.UTC)
-            .formatLines(List.of(), Batch.fromRows(TABLE.getColumnTypes(), rows))
+            .formatLines(List.of(), ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
             .collect(Collectors.joining());
 
     assertThat(parseRows(text.getBytes(UTF_8), options).equals(rows)).isTrue();

@@ -194,6 +194,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
    * Executes {@code task} over {@code ranges} as the only step of {@code worker}.
    *
    * @param replicated null if this node lacks the replicated tables of {@code task}
+   * @param pageConsumer receives the pages of a large result, whose returned batch is then empty
    */
   CompletableFuture<byte[]> consumeRange(
       Worker worker,
@@ -201,7 +202,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       List<EncodedRows> ranges,
       @Nullable Replica replicated,
       MemoryAccount jobMemory,
-      SpillSpace spillSpace) {
+      SpillSpace spillSpace, Consumer<byte[]> pageConsumer) {
     MemoryAccount memory = jobMemory.openChild();
     ExecutionContext context = ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
     Supplier<byte[]> computation =
@@ -220,8 +221,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           Batch rows =
               collectRows(
                   fragment.decodePlan().getOutputs(),
-                  fragment.sink(),
-                  context,
+                  fragment.sink(), pageConsumer, context,
                   consumer ->
                       Engine.streamRanges(fragment, ranges, tables, context, spillSpace, consumer));
           OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
@@ -233,12 +233,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   /** Returns the rows of {@code producer}, or their receipt if {@code sink} is not null. */
   private Batch collectRows(
       List<Variable> outputs,
-      @Nullable ExchangeSink sink,
+      @Nullable ExchangeSink sink, @Nullable Consumer<byte[]> pageConsumer,
       ExecutionContext context,
       Consumer<ChunkConsumer> producer) {
     try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
       return store.readSnapshots(
           () -> {
+            if (sink == null && pageConsumer != null) {
+              PageWriter pages = new PageWriter(Layouts.getTypes(outputs), limits, pageConsumer);
+              producer.accept(pages);
+              return pages.finishWriter();
+            }
             if (sink == null) {
               RowAppender rows = new RowAppender(Layouts.getTypes(outputs), limits);
               producer.accept(rows::appendRows);
@@ -339,8 +344,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     private Batch executePlan(PreparedFragment plan, UnitSource source) {
       return collectRows(
           plan.getOutputs(),
-          fragment.get().sink(),
-          context,
+          fragment.get().sink(), null, context,
           consumer -> plan.streamRows(source, consumer));
     }
   }

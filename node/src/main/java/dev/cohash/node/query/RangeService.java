@@ -1,5 +1,12 @@
 package dev.cohash.node.query;
 
+import dev.cohash.dispatch.exchange.ReadPage;
+import dev.cohash.storage.spill.SpillFile;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -36,6 +43,7 @@ public final class RangeService {
   private static final class RangeJob {
     final Job job;
     final MemoryAccount memory;
+final List<Long> resultIds = new ArrayList<>();
     final Map<StepQueue, CompletableFuture<byte[]>> results = new HashMap<>();
 
     /** Retained, because a load may replace these tables between two ranges. */
@@ -55,13 +63,16 @@ public final class RangeService {
   private final CoreScheduler scheduler;
   private final EngineBackend backend;
   private final Map<JobKey, RangeJob> jobs = new HashMap<>();
+private final Map<Long, SpillFile> resultFiles = new ConcurrentHashMap<>();
+private final RandomGenerator random;
 
   /** Registers the handler on {@code transport}. */
   public RangeService(
       Transport transport,
       ExchangeEndpoint exchanges,
       QueryService queries,
-      EngineBackend backend) {
+      EngineBackend backend, RandomGenerator random) {
+this.random = random;
     this.exchanges = exchanges;
     this.queries = queries;
     this.backend = backend;
@@ -73,11 +84,20 @@ public final class RangeService {
             backend
                 .awaitVersion(request.task().loadVersion())
                 .handleAsync((_, _) -> request, eventLoop)
-                .thenCompose(this::consumeRange)
-                .thenApply(ConsumeRange.Response::new));
+                .thenCompose(this::consumeRange));
+    transport.registerBlockingHandler(ReadPage.class, this::readPage);
   }
 
-  private CompletableFuture<byte[]> consumeRange(ConsumeRange request) {
+  /** Runs off the event loop. */
+  private ReadPage.Response readPage(ReadPage request) {
+    SpillFile file = resultFiles.get(request.resultId());
+    if (file == null) {
+      throw new SqlException(SqlState.CONNECTION_FAILURE, "the node has no result " + request.resultId());
+    }
+    return new ReadPage.Response(requireNonNull(file.readBlock(request.offset())));
+  }
+
+  private CompletableFuture<ConsumeRange.Response> consumeRange(ConsumeRange request) {
     List<CompletableFuture<EncodedRows>> ranges =
         request.inputIds().stream()
             .map(id -> exchanges.getGeneration(id).exchange().getRanges())
@@ -92,7 +112,7 @@ public final class RangeService {
             _ -> enqueueRange(request, ranges.stream().map(CompletableFuture::join).toList()));
   }
 
-  private CompletableFuture<byte[]> enqueueRange(ConsumeRange request, List<EncodedRows> ranges) {
+  private CompletableFuture<ConsumeRange.Response> enqueueRange(ConsumeRange request, List<EncodedRows> ranges) {
     Task task = request.task();
     RangeJob job =
         jobs.computeIfAbsent(
@@ -102,11 +122,15 @@ public final class RangeService {
     }
     QueryBackend.Replica replicated = job.replicated;
     SpillSpace spillSpace = exchanges.getGeneration(request.inputIds().getFirst()).spillSpace();
-    StepQueue queue =
+    SpillFile file = spillSpace.createFile();
+long resultId = random.nextLong();
+List<ReadPage> pages = new ArrayList<>();
+Consumer<byte[]> pageConsumer = page -> pages.add(new ReadPage(resultId, file.appendBlock(page)));
+StepQueue queue =
         StepQueue.fromPartitions(
             new int[] {0},
             worker ->
-                backend.consumeRange(worker, task, ranges, replicated, job.memory, spillSpace));
+                backend.consumeRange(worker, task, ranges, replicated, job.memory, spillSpace, pageConsumer));
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     job.results.put(queue, result);
     var _ =
@@ -124,7 +148,9 @@ public final class RangeService {
                 eventLoop);
     scheduler.addQueue(job.job, queue);
     scheduler.assignCores();
-    return result;
+    resultFiles.put(resultId, file);
+    job.resultIds.add(resultId);
+    return result.thenApply(rows -> new ConsumeRange.Response(rows, pages));
   }
 
   private RangeJob createJob(JobKey key, Task task) {
@@ -154,7 +180,8 @@ public final class RangeService {
           scheduler.cancelQueue(job.job, queue);
           result.completeExceptionally(error);
         });
-    // Each canceled worker closes its child account at its next checkpoint.
+    job.resultIds.forEach(resultFiles::remove);
+// Each canceled worker closes its child account at its next checkpoint.
     job.memory.announceClose();
   }
 }

@@ -26,6 +26,14 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SpillStore {
   private static final String FILE_SUFFIX = ".spill";
 
+  /** Spill files leave this part of the disk, up to the maximum, to loads and compaction. */
+  private static final double DISK_RESERVE_FRACTION = 0.05;
+
+  private static final long MAX_DISK_RESERVE_BYTES = 4L << 30;
+
+  /** The spill files of one role may occupy this part of the disk. */
+  private static final double ROLE_QUOTA_FRACTION = 0.5;
+
   /** The file system of the directory. */
   interface Volume {
     FileChannel createFile(Path path) throws IOException;
@@ -47,7 +55,8 @@ public final class SpillStore {
 
   private final Path directory;
   private final long minFreeBytes;
-  private final Volume volume;
+  private final long defaultQuotaBytes;
+private final Volume volume;
   private final AtomicLong fileCount = new AtomicLong();
   private final Map<String, Long> bytesByRole = new HashMap<>();
   private long writtenBytes;
@@ -56,6 +65,7 @@ public final class SpillStore {
     this.directory = directory;
     this.minFreeBytes = minFreeBytes;
     this.volume = volume;
+defaultQuotaBytes = (long) (measureDisk(directory) * ROLE_QUOTA_FRACTION);
   }
 
   /**
@@ -77,6 +87,25 @@ public final class SpillStore {
     } catch (IOException exception) {
       throw Disk.translateException(directory, exception);
     }
+  }
+
+  /** Opens a store that leaves the default reserve of the disk. */
+  public static SpillStore openStore(Path directory) {
+    long reserveBytes = (long) (measureDisk(directory) * DISK_RESERVE_FRACTION);
+    return openStore(directory, Math.min(MAX_DISK_RESERVE_BYTES, reserveBytes));
+  }
+
+  private static long measureDisk(Path directory) {
+    try {
+      return Files.getFileStore(Files.createDirectories(directory)).getTotalSpace();
+    } catch (IOException exception) {
+      throw Disk.translateException(directory, exception);
+    }
+  }
+
+  /** Returns an empty space with the default quota of a role. */
+  public SpillSpace openSpace(String roleName) {
+    return openSpace(roleName, defaultQuotaBytes);
   }
 
   /**
