@@ -180,7 +180,7 @@ public final class MemoryAccount implements AutoCloseable {
     return roleName == null ? root : roleName;
   }
 
-  boolean isRevoked() {
+  public boolean isRevoked() {
     return root.isRevoked;
   }
 

@@ -43,7 +43,7 @@ public final class AttemptGroup {
   private final IntToLongFunction contentIds;
   private final Listener listener;
   private final DisjointResults results = new DisjointResults();
-  private final ResultMemory resultMemory = new ResultMemory(MemoryPool.getProcessPool());
+  private final ResultMemory resultMemory;
   private final List<Attempt> activeAttempts = new ArrayList<>();
   private final List<Attempt> allAttempts = new ArrayList<>();
   private PartitionSet required = PartitionSet.EMPTY;
@@ -60,6 +60,7 @@ public final class AttemptGroup {
     this.task = task;
     this.deadlineNanos = deadlineNanos;
     this.contentIds = contentIds;
+resultMemory = new ResultMemory(MemoryPool.getProcessPool(), task, "partial results", requester.getTransport().getEventLoop(), this::failGroup);
     this.listener = listener;
     eventLoop = requester.getTransport().getEventLoop();
     downTimeout = new RoundBudget(eventLoop.getTimeNanos(), deadlineNanos).getDownTimeout();
@@ -229,7 +230,12 @@ public final class AttemptGroup {
     listener.handleChange();
   }
 
-  private void reserveResults() {
+  private void failGroup(RemoteError cause) {
+error = cause;
+listener.handleChange();
+}
+
+private void reserveResults() {
     RemoteError memoryError =
         resultMemory.setByteCount(
             results.getResults().stream().mapToLong(result -> result.rows().length).sum());

@@ -1,5 +1,9 @@
 package dev.cohash.dispatch.attempt;
 
+import dev.cohash.dispatch.protocol.Task;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.rpc.RemoteError;
@@ -17,14 +21,17 @@ public final class ResultMemory {
 
   private final String description;
 
-  public ResultMemory(MemoryPool pool) {
-    this(pool, "partial results");
-  }
-
-  /** For other encoded rows of a task, which errors call {@code description}. */
-  public ResultMemory(MemoryPool pool, String description) {
+  /**
+   * Opens an account of the role of {@code task}.
+   *
+   * @param description names the bytes in errors
+   * @param revocationListener runs on {@code eventLoop} if the pool revokes the bytes while they are
+   *     held. It must fail the task with its argument, which releases them.
+   */
+  public ResultMemory(
+      MemoryPool pool, Task task, String description, Executor eventLoop, Consumer<RemoteError> revocationListener) {
     this.description = description;
-    account = pool.openAccount();
+    account = pool.openAccount(task.policy().user(), () -> eventLoop.execute(() -> reportRevocation(revocationListener)));
   }
 
   /** Sets the size of the results; returns an error, and changes nothing, if they do not fit. */
@@ -32,12 +39,24 @@ public final class ResultMemory {
     long addedBytes = Math.max(0, byteCount - FREE_BYTES) - account.getReservedBytes();
     if (addedBytes < 0) {
       account.releaseBytes(-addedBytes);
-    } else if (addedBytes > 0 && !account.tryReserveBytes(addedBytes)) {
-      return RemoteError.fromThrowable(
-          MemoryPool.createLimitError(
-              "%s of %d bytes do not fit into the %d bytes of query memory of a process"
-                  .formatted(description, byteCount, account.getPool().getCapacityBytes())));
+    } else if (addedBytes > 0 && (account.isRevoked() || !account.tryReserveBytes(addedBytes))) {
+      return createError(byteCount);
     }
     return null;
+  }
+
+  private void reportRevocation(Consumer<RemoteError> listener) {
+    if (account.getReservedBytes() > 0) {
+      // Other requests wait for these bytes, instead of revoking a second query.
+      account.announceClose();
+      listener.accept(createError(account.getReservedBytes() + FREE_BYTES));
+    }
+  }
+
+  private RemoteError createError(long byteCount) {
+    return RemoteError.fromThrowable(
+        MemoryPool.createLimitError(
+            "%s of %d bytes do not fit into the %d bytes of query memory of a process"
+                .formatted(description, byteCount, account.getPool().getCapacityBytes())));
   }
 }

@@ -57,7 +57,7 @@ final class RangeDispatch {
   private final Multiset<Address> activeOwners = HashMultiset.create();
   private final SetMultimap<Address, Address> reportersBySuspect = LinkedHashMultimap.create();
   private final SortedMap<Integer, byte[]> rowsByRange = new TreeMap<>();
-  private final ResultMemory resultMemory = new ResultMemory(MemoryPool.getProcessPool());
+  private final ResultMemory resultMemory;
   private final Set<Address> lostHolders = new HashSet<>();
   private int requestedCount;
   private long byteCount;
@@ -74,6 +74,7 @@ final class RangeDispatch {
     this.task = task;
     this.budget = budget;
     this.owners = owners;
+resultMemory = new ResultMemory(MemoryPool.getProcessPool(), task, "partial results", requester.getTransport().getEventLoop(), error -> completion.completeExceptionally(error.toException()));
     client = new RangeClient(requester);
   }
 

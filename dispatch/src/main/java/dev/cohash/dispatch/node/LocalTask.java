@@ -77,7 +77,7 @@ final class LocalTask {
     job =
         scheduler.createJob(
             task.policy(), new RoundBudget(nowNanos, nowNanos + assignment.timeoutNanos()));
-    resultMemory = new ResultMemory(backend.getMemoryPool());
+    resultMemory = new ResultMemory(backend.getMemoryPool(), task, "partial results", eventLoop, this::revokeResults);
   }
 
   Task getTask() {
@@ -171,6 +171,17 @@ final class LocalTask {
       dropResults();
     }
     return isExpired;
+  }
+
+  private void revokeResults(RemoteError error) {
+    List<Subtask> finished = subtasks.stream().filter(subtask -> subtask.result != null).toList();
+    for (Subtask subtask : finished) {
+      subtask.result = null;
+      subtask.error = error;
+    }
+    subtasks.removeAll(finished);
+    resultMemory.setByteCount(0);
+    finished.forEach(LocalTask::notifySubscribers);
   }
 
   private void dropResults() {

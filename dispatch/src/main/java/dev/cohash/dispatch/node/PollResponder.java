@@ -109,7 +109,13 @@ final class PollResponder {
     }
   }
 
-  private void reportIfReady() {
+  /** Reports {@code error}, after which the requester cancels the attempt. */
+void failAttempt(RemoteError error) {
+mergeError = error;
+reportIfReady();
+}
+
+private void reportIfReady() {
     if (isAnswered || isClosed) {
       return;
     }

@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -134,7 +136,7 @@ public final class QueryService {
     int byteCount = assignment.task().fragment().length;
     MemoryPool pool =
         byteCount <= fragmentPool.getAvailableBytes() ? fragmentPool : backend.getMemoryPool();
-    ResultMemory memory = new ResultMemory(pool, "a plan and its broadcast rows");
+    ResultMemory memory = new ResultMemory(pool, assignment.task(), "a plan and its broadcast rows", transport.getEventLoop(), cause -> requireNonNull(responders.get(poll.attemptId())).failAttempt(cause));
     RemoteError error = memory.setByteCount(byteCount);
     if (error != null) {
       Progress progress = Progress.createIdle(PartitionSet.EMPTY, Usage.NONE);
