@@ -1,7 +1,5 @@
 package dev.cohash.console;
 
-import dev.cohash.common.query.ResultRows;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.Checkpoints;
@@ -9,6 +7,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.pgwire.Client;
@@ -111,10 +110,19 @@ final class ScriptRunner implements AutoCloseable {
       checkCancellation();
       StatementResult result = statement.execute(values, receiptNanos);
       try {
-      results.add(Checkpoints.runWithCheck(this::checkCancellation,
-              () -> encoder.encodeResult(result, takeNotices(notices), takeNotices(labelNotices), session.getTimeZone())));
+        results.add(
+            Checkpoints.runWithCheck(
+                this::checkCancellation,
+                () ->
+                    encoder.encodeResult(
+                        result,
+                        takeNotices(notices),
+                        takeNotices(labelNotices),
+                        session.getTimeZone())));
       } finally {
-        (result instanceof StatementResult.DeclareCursor cursor ? cursor.rows() : result).findRows().ifPresent(ResultRows::close);
+        (result instanceof StatementResult.DeclareCursor cursor ? cursor.rows() : result)
+            .findRows()
+            .ifPresent(ResultRows::close);
       }
       receiptNanos = System.nanoTime();
       for (String name : fixedSettingNames) { // Opening the session has validated the names.

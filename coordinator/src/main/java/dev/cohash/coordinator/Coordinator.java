@@ -1,7 +1,5 @@
 package dev.cohash.coordinator;
 
-import dev.cohash.storage.spill.SpillStore;
-
 import com.google.common.io.Closer;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.memory.MemoryPool;
@@ -30,6 +28,7 @@ import dev.cohash.pgwire.SessionFactory;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.cluster.Location;
+import dev.cohash.storage.spill.SpillStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -124,7 +123,7 @@ public final class Coordinator implements AutoCloseable {
         loader,
         monitoring,
         SpillStore.openStore(config.dataDirectory().resolve("spill")),
-new SessionRegistry(
+        new SessionRegistry(
             transport,
             config.coordinatorAddresses(),
             config.coordinatorIndex(),

@@ -146,7 +146,8 @@ final class QueryWarmUp {
                 AnswerMode.BEST_EFFORT,
                 1,
                 VersionStatus.COMPLETE,
-                CONTEXT));
+                CONTEXT,
+                null));
     executor.computeAnswer();
     executor.computeFallback(SAMPLE_BYTE_COUNT);
     executor.computeSmallestAnswer(SAMPLE_BYTE_COUNT, true);

@@ -1,9 +1,8 @@
 package dev.cohash.estimation;
 
-import dev.cohash.common.query.ResultRows;
-
 import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package dev.cohash.estimation;
 
-import dev.cohash.common.query.ResultRows;
-import dev.cohash.common.query.ResultSpooler;
-import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.common.plan.ColumnRole;
@@ -10,6 +7,8 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.AnswerLayout;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ResultRows;
+import dev.cohash.common.query.ResultSpooler;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextVector;
@@ -19,6 +18,7 @@ import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.round.StageEstimator;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 
@@ -55,7 +55,7 @@ public record AnswerBuilder(
               .createContext(0)
               .executePlan(Plans.selectOutputs(result.node(), plan.root().getOutputs()));
       reserveLabelColumns(values.rowCount());
-rows = assembleExactRows(label, values);
+      rows = assembleExactRows(label, values);
     } else {
       ApproximateRows approximation =
           new ApproximateRows(plan, shape, stage, result, hasHardBounds);
@@ -69,13 +69,14 @@ rows = assembleExactRows(label, values);
         columns.appendNullRow();
       }
       reserveLabelColumns(columns.getRowCount());
-rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
+      rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
       if (mode == AnswerMode.EXPLICIT) {
         rowStatuses = columns.getStatuses();
       }
     }
     return new Answer(
-        shape.getDescriptions(), ResultRows.fromBatch(rows),
+        shape.getDescriptions(),
+        ResultRows.fromBatch(rows),
         plan.readsUserTable() ? label : null,
         new AnswerLayout(AnswerShape.classifyColumns(plan), rowStatuses),
         rounds,
@@ -84,12 +85,19 @@ rows = assembleRows(label, columns.getRowCount(), columns::buildColumn);
   }
 
   /** Returns the exact answer whose values, the outputs of the plan, are {@code pages}. */
-  public Answer spoolAnswer(Iterator<Batch> pages, AnswerLabel label, List<RoundStatistics> rounds, ResultSpooler spooler) {
+  public Answer spoolAnswer(
+      Iterator<Batch> pages,
+      AnswerLabel label,
+      List<RoundStatistics> rounds,
+      ResultSpooler spooler) {
     checkArgument(label.isExact(), "label is not exact: %s", label);
     List<ResultColumn> columns = shape.getDescriptions();
     return new Answer(
         columns,
-        spooler.spoolRows(pages, columns.stream().map(ResultColumn::type).toList(), values -> assembleExactRows(label, values)),
+        spooler.spoolRows(
+            pages,
+            columns.stream().map(ResultColumn::type).toList(),
+            values -> assembleExactRows(label, values)),
         label,
         new AnswerLayout(AnswerShape.classifyColumns(plan), List.of()),
         rounds,

@@ -14,7 +14,9 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.ResultSpooler;
 import dev.cohash.common.query.ShuffleCosts;
+import dev.cohash.common.query.ShuffleRunner;
 import dev.cohash.dispatch.wave.ExecutionPhase;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerBuilder;
@@ -42,7 +44,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Runs planned queries and labels their answers. */
@@ -95,24 +96,45 @@ public final class QueryExecutor {
       phase = ExecutionPhase.BROADCASTING;
     }
     ShuffledQuery shuffled =
-        environment
-            .runner()
-            .findShuffleRunner()
-            .map(runner -> new ShuffledQuery(createShuffleContext(), runner))
-            .orElse(null);
+        environment.runner().findShuffleRunner().map(this::createShuffledQuery).orElse(null);
     if (shuffled == null) {
       return gatherAnswer();
     }
-    Function<ShuffledQuery.Result, Answer> answers =
-        result -> createAnswer(result.stage(), result.rounds(), false);
+
     try {
-      return shuffled.runIfLarge().map(answers).orElseGet(this::gatherAnswer);
+      return shuffled.runIfLarge().orElseGet(this::gatherAnswer);
     } catch (SqlException error) {
       if (!SizeErrors.isSizeError(error)) {
         throw error;
       }
-      return shuffled.runPessimistically().map(answers).orElseThrow(() -> error);
+      return shuffled.runPessimistically().orElseThrow(() -> error);
     }
+  }
+
+  private ShuffledQuery createShuffledQuery(ShuffleRunner runner) {
+    ResultSpooler spooler = environment.spooler();
+    return new ShuffledQuery(
+        createShuffleContext(),
+        runner,
+        (stage, rounds) -> createAnswer(stage, rounds, false),
+        spooler == null || !createLabel(List.of()).isExact()
+            ? null
+            : (pages, rounds) ->
+                createBuilder()
+                    .spoolAnswer(
+                        pages,
+                        createLabel(rounds),
+                        rounds.stream().map(RoundResult::toStatistics).toList(),
+                        spooler));
+  }
+
+  private AnswerBuilder createBuilder() {
+    return new AnswerBuilder(
+        plan,
+        environment.answerMode(),
+        shape,
+        environment.maxMissingGroups(),
+        environment.executionContext());
   }
 
   private ShuffleContext createShuffleContext() {
@@ -206,7 +228,8 @@ public final class QueryExecutor {
         new ArrayList<>(
             PlanExplainer.explainQuery(
                 plan, StagePlanner.planStages(plan.root(), scope.createPropertyDeriver()), scope));
-    ShuffleChooser chooser = new ShuffleChooser(plan, catalog, manifest, costs, !needsEstimates);
+    ShuffleChooser chooser =
+        new ShuffleChooser(plan, catalog, manifest, costs, !needsEstimates, true);
     if (chooser.needsShuffle(_ -> OptionalDouble.empty())) {
       lines.addAll(
           ShuffleExplainer.explainShuffle(chooser.planShuffle(false, _ -> OptionalDouble.empty())));
@@ -265,12 +288,7 @@ public final class QueryExecutor {
 
   private Answer createAnswer(
       StageEstimator stage, List<RoundResult> rounds, boolean hasHardBounds) {
-    return new AnswerBuilder(
-            plan,
-            environment.answerMode(),
-            shape,
-            environment.maxMissingGroups(),
-            environment.executionContext())
+    return createBuilder()
         .createAnswer(
             stage,
             createLabel(rounds),

@@ -1,7 +1,5 @@
 package dev.cohash.execution;
 
-import dev.cohash.common.query.ResultRows;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlException;
@@ -10,6 +8,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.AnswerLayout;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.Answer;

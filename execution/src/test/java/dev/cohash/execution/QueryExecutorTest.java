@@ -103,7 +103,8 @@ final class QueryExecutorTest {
                 mode,
                 20,
                 VersionStatus.COMPLETE,
-                ExecutionContext.createSerial(() -> false, 1 << 24)))
+                ExecutionContext.createSerial(() -> false, 1 << 24),
+                null))
         .computeAnswer();
   }
 }

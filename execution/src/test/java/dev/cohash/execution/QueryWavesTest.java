@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.query.AnswerLayout;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.wave.WaveAnswer;
 import dev.cohash.estimation.Answer;
@@ -34,7 +35,7 @@ final class QueryWavesTest {
         QueryWaves.assessAnswer(
             new Answer(
                 List.of(),
-                Batch.fromRows(List.of(), List.of()),
+                ResultRows.fromBatch(Batch.fromRows(List.of(), List.of())),
                 label,
                 new AnswerLayout(List.of(), List.of()),
                 List.of(),

@@ -27,7 +27,6 @@ import java.util.concurrent.Executors;
 
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
-  
 
   private final Closer resources;
 

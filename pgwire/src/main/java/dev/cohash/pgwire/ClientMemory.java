@@ -1,12 +1,11 @@
 package dev.cohash.pgwire;
 
-import dev.cohash.common.query.ResultRows;
-
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.SessionMemory;
+import dev.cohash.common.query.ResultRows;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,15 +1,14 @@
 package dev.cohash.pgwire;
 
-import dev.cohash.common.query.ResultColumn;
-import dev.cohash.common.vector.Batch;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.format.BinaryFormat;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
@@ -47,14 +46,14 @@ final class DataRowEncoder {
   private byte[] buffer = new byte[1024];
   private int size;
 
-  DataRowEncoder(List<ResultColumn> descriptions, Batch rows, ValueFormats formats, ZoneId timeZone) {
+  DataRowEncoder(
+      List<ResultColumn> descriptions, Batch rows, ValueFormats formats, ZoneId timeZone) {
     this.timeZone = timeZone;
     List<Vector> vectors = rows.columns();
     columns = new Column[descriptions.size()];
     for (int index = 0; index < columns.length; index++) {
       Column column =
-          new Column(
-              descriptions.get(index).type(), vectors.get(index), formats.isBinary(index));
+          new Column(descriptions.get(index).type(), vectors.get(index), formats.isBinary(index));
       column.original =
           Arrays.stream(columns, 0, index).filter(column::isCopyOf).findFirst().orElse(null);
       columns[index] = column;

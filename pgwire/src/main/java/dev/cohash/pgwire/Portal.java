@@ -97,7 +97,8 @@ final class Portal {
     if (fetch.discardsRows()) {
       return new StatementResult.Command("MOVE " + (end - start));
     }
-    return new StatementResult.Rows("FETCH", all.columns(), all.rows().selectRows(start, end, target < first));
+    return new StatementResult.Rows(
+        "FETCH", all.columns(), all.rows().selectRows(start, end, target < first));
   }
 
   void closeResult() {

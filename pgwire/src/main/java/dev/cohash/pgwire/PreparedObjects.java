@@ -1,7 +1,5 @@
 package dev.cohash.pgwire;
 
-import java.util.function.Consumer;
-
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.HashMap;
@@ -9,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /**
  * The prepared statements or the portals of a connection, and the memory that each holds. The empty
@@ -24,19 +23,20 @@ final class PreparedObjects<T> {
   private final SqlState duplicateState;
   private final int maxCount;
   private final ClientMemory.Account memory;
-  
-/** Releases an object when it is removed. */
-private final Consumer<T> closer;
 
-private final Map<String, Entry<T>> entries = new HashMap<>();
+  /** Releases an object when it is removed. */
+  private final Consumer<T> closer;
+
+  private final Map<String, Entry<T>> entries = new HashMap<>();
 
   PreparedObjects(
       String kind,
       SqlState undefinedState,
       SqlState duplicateState,
       int maxCount,
-      ClientMemory.Account memory, Consumer<T> closer) {
-this.closer = closer;
+      ClientMemory.Account memory,
+      Consumer<T> closer) {
+    this.closer = closer;
     this.kind = kind;
     this.undefinedState = undefinedState;
     this.duplicateState = duplicateState;
@@ -98,7 +98,7 @@ this.closer = closer;
     Entry<T> entry = entries.remove(name);
     if (entry != null) {
       memory.releaseBytes(entry.byteCount());
-closer.accept(entry.object());
+      closer.accept(entry.object());
     }
   }
 

@@ -1,12 +1,11 @@
 package dev.cohash.pgwire;
 
-import dev.cohash.common.query.ResultRows;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
@@ -73,13 +72,17 @@ final class QueryProtocol {
             "prepared statement",
             SqlState.INVALID_SQL_STATEMENT_NAME,
             SqlState.DUPLICATE_PREPARED_STATEMENT,
-            MAX_STATEMENT_COUNT, memory, _ -> {});
+            MAX_STATEMENT_COUNT,
+            memory,
+            _ -> {});
     portals =
         new PreparedObjects<>(
             "portal",
             SqlState.INVALID_CURSOR_NAME,
             SqlState.DUPLICATE_CURSOR,
-            MAX_PORTAL_COUNT, memory, Portal::closeResult);
+            MAX_PORTAL_COUNT,
+            memory,
+            Portal::closeResult);
   }
 
   void serveMessages() throws IOException {
@@ -329,7 +332,8 @@ final class QueryProtocol {
       // The portal may last as long as its transaction, and needs its rows no more.
       portals.resizeObject(name, -result.rows().estimateSendBytes());
       portal.closeResult();
-portal.result = new StatementResult.Rows(
+      portal.result =
+          new StatementResult.Rows(
               result.commandName(),
               result.columns(),
               Batch.fromRows(result.rows().getTypes(), List.of()));
@@ -364,7 +368,8 @@ portal.result = new StatementResult.Rows(
     portal.hasStarted = true;
     StatementResult result = executeStatement(requireNonNull(portal.statement), portal.parameters);
     if (result instanceof StatementResult.Rows rows) {
-      closeOnFailure(rows.rows(), () -> portals.resizeObject(name, rows.rows().estimateSendBytes()));
+      closeOnFailure(
+          rows.rows(), () -> portals.resizeObject(name, rows.rows().estimateSendBytes()));
       portal.result = rows;
     }
     return result;
@@ -446,8 +451,9 @@ portal.result = new StatementResult.Rows(
       if (describesRows && result instanceof StatementResult.Rows rows) {
         writer.writeRowDescription(rows.columns(), formats);
       }
-      return applyResult(result, formats); } finally {
-resultRows.ifPresent(ResultRows::close);
+      return applyResult(result, formats);
+    } finally {
+      resultRows.ifPresent(ResultRows::close);
       memory.releaseBytes(byteCount);
     }
   }
@@ -476,8 +482,13 @@ resultRows.ifPresent(ResultRows::close);
       }
       case StatementResult.DeclareCursor cursor -> {
         ResultRows rows = cursor.rows().rows();
-        long byteCount = rows.estimateSendBytes() + 2L * cursor.name().length() + estimateDescriptionBytes(Optional.of(cursor.rows().columns()));
-        closeOnFailure(rows, () -> portals.addObject(cursor.name(), new Portal(cursor, savepointCount), byteCount));
+        long byteCount =
+            rows.estimateSendBytes()
+                + 2L * cursor.name().length()
+                + estimateDescriptionBytes(Optional.of(cursor.rows().columns()));
+        closeOnFailure(
+            rows,
+            () -> portals.addObject(cursor.name(), new Portal(cursor, savepointCount), byteCount));
         yield "DECLARE CURSOR";
       }
       case StatementResult.FetchRows _ ->

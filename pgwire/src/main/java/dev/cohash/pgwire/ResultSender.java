@@ -2,12 +2,11 @@ package dev.cohash.pgwire;
 
 import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
-import java.util.Iterator;
-
 import dev.cohash.pgwire.MessageWriter.Signal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
+import java.util.Iterator;
 import java.util.Set;
 
 /** Transfers the rows of a result. Each method returns the command tag that completes it. */
@@ -27,12 +26,15 @@ final class ResultSender {
     formats.checkValueCount(result.columns().size());
     ResultRows rows = result.rows();
     if (rows.isSpooled()) {
-      for (Iterator<Batch> pages = rows.selectRows(start, end, false).readPages().iterator(); pages.hasNext(); ) {
+      for (Iterator<Batch> pages = rows.selectRows(start, end, false).readPages().iterator();
+          pages.hasNext(); ) {
         Batch page = pages.next();
-        writer.writeDataRows(new DataRowEncoder(result.columns(), page, formats, timeZone), 0, page.rowCount());
+        writer.writeDataRows(
+            new DataRowEncoder(result.columns(), page, formats, timeZone), 0, page.rowCount());
       }
     } else {
-      writer.writeDataRows(new DataRowEncoder(result.columns(), rows.toBatch(), formats, timeZone), start, end);
+      writer.writeDataRows(
+          new DataRowEncoder(result.columns(), rows.toBatch(), formats, timeZone), start, end);
     }
     return Set.of("SELECT", "FETCH").contains(result.commandName())
         ? result.commandName() + " " + (end - start)

@@ -1,24 +1,27 @@
 package dev.cohash.pgwire;
 
-import dev.cohash.common.query.ResultRows;
-import java.util.Optional;
-
 import dev.cohash.common.query.CursorMotion;
 import dev.cohash.common.query.ResultColumn;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The outcome of a statement, or for COPY the exchange that completes it. Its receiver closes its rows. */
+/**
+ * The outcome of a statement, or for COPY the exchange that completes it. Its receiver closes its
+ * rows.
+ */
 public sealed interface StatementResult {
   /** A statement without rows; {@code tag} is PostgreSQL's command tag. */
   record Command(String tag) implements StatementResult {}
 
   /** {@code commandName} is SELECT, FETCH, SHOW or EXPLAIN. */
-  record Rows(String commandName, List<ResultColumn> columns, ResultRows rows) implements StatementResult {
+  record Rows(String commandName, List<ResultColumn> columns, ResultRows rows)
+      implements StatementResult {
     public Rows(String commandName, List<ResultColumn> columns, Batch rows) {
       this(commandName, columns, ResultRows.fromBatch(rows));
     }

@@ -54,8 +54,7 @@ class DataRowEncoderTest {
         batch.types().stream().map(type -> new ResultColumn("name", type)).toList();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
 
-    new DataRowEncoder(columns, batch, formats, ZoneOffset.UTC)
-        .writeRows(1, ROW_COUNT, output);
+    new DataRowEncoder(columns, batch, formats, ZoneOffset.UTC).writeRows(1, ROW_COUNT, output);
 
     ByteBuffer expected = ByteBuffer.allocate(output.size());
     for (int rowIndex = 1; rowIndex < ROW_COUNT; rowIndex++) {

@@ -1,5 +1,7 @@
 package dev.cohash.common.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -13,7 +15,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The rows of a result, in pages. A small result is one page in memory, and a large one is spooled
@@ -31,7 +32,8 @@ public final class ResultRows implements AutoCloseable {
   /** Null unless the rows are spooled. */
   private final @Nullable Runnable closer;
 
-  private ResultRows(List<DataType> types, List<Page> pages, LongSupplier sendBytes, @Nullable Runnable closer) {
+  private ResultRows(
+      List<DataType> types, List<Page> pages, LongSupplier sendBytes, @Nullable Runnable closer) {
     this.types = types;
     this.sendBytes = sendBytes;
     this.closer = closer;
@@ -44,11 +46,16 @@ public final class ResultRows implements AutoCloseable {
   }
 
   public static ResultRows fromBatch(Batch rows) {
-    return new ResultRows(rows.types(), List.of(new Page(rows.rowCount(), () -> rows)), rows::estimateSendBytes, null);
+    return new ResultRows(
+        rows.types(),
+        List.of(new Page(rows.rowCount(), () -> rows)),
+        rows::estimateSendBytes,
+        null);
   }
 
   /** {@code sendBytes} is the memory that reading and sending one of {@code pages} takes. */
-  public static ResultRows fromSpool(List<DataType> types, List<Page> pages, long sendBytes, Runnable closer) {
+  public static ResultRows fromSpool(
+      List<DataType> types, List<Page> pages, long sendBytes, Runnable closer) {
     return new ResultRows(types, pages, () -> sendBytes, closer);
   }
 
@@ -90,9 +97,15 @@ public final class ResultRows implements AutoCloseable {
     for (int row = start; row < end; row += pages.getLast().rowCount()) {
       Map.Entry<Integer, Page> entry = requireNonNull(pagesByFirstRow.floorEntry(row));
       Page page = entry.getValue();
-      pages.add(selectPageRows(page, row - entry.getKey(), Math.min(end - entry.getKey(), page.rowCount()), isReversed));
+      pages.add(
+          selectPageRows(
+              page,
+              row - entry.getKey(),
+              Math.min(end - entry.getKey(), page.rowCount()),
+              isReversed));
     }
-    ResultRows view = new ResultRows(types, isReversed ? pages.reversed() : pages, sendBytes, () -> {});
+    ResultRows view =
+        new ResultRows(types, isReversed ? pages.reversed() : pages, sendBytes, () -> {});
     return isSpooled() ? view : fromBatch(view.toBatch());
   }
 

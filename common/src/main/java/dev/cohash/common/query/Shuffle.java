@@ -6,6 +6,7 @@ import dev.cohash.common.vector.Batch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * One attempt to run the hash and range exchanges of a query, on a fixed set of nodes. A range
@@ -27,12 +28,20 @@ public interface Shuffle extends AutoCloseable {
   CompletableFuture<?> commitExchange(long exchangeId, List<Batch> receipts);
 
   /**
-   * Runs a fragment on each of {@code rangeIndexes}, and returns the results in that order.
+   * Runs a fragment on each of {@code rangeIndexes}, and returns the results in that order. A large
+   * one is several batches.
    *
    * @param fragments by range index
    * @param exchangeIds their ranges are the inputs of a plan that follow those of its fragment
    */
   CompletableFuture<List<Batch>> consumeRanges(
+      List<Integer> rangeIndexes, IntFunction<Fragment> fragments, List<Long> exchangeIds);
+
+  /**
+   * As {@link #consumeRanges}, but the results stay on the nodes. Returns their pages in order,
+   * each of which reads an encoded batch of a few megabytes until the shuffle is closed.
+   */
+  CompletableFuture<List<Supplier<CompletableFuture<byte[]>>>> holdRanges(
       List<Integer> rangeIndexes, IntFunction<Fragment> fragments, List<Long> exchangeIds);
 
   /** Stops all work of the shuffle, and releases its memory and spill files. */

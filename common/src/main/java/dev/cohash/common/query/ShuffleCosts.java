@@ -23,6 +23,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   private static final double MAX_BROADCAST_VALUE_COUNT = 24e6;
 
   private static final double MAX_ROWS_PER_NODE = 1e9;
+  private static final double MIN_LARGE_RESULT_BYTES = 64 << 20;
   private static final double TARGET_RANGE_BYTES = 16 << 20;
   private static final double MIN_RANGE_ROW_COUNT = 50_000;
   private static final int RANGES_PER_NODE = 4;
@@ -50,6 +51,11 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   /** Returns whether so many rows would only fill the disks before the query fails. */
   public boolean isExcessive(double rowCount) {
     return rowCount > MAX_ROWS_PER_NODE * nodeCount;
+  }
+
+  /** Returns whether a result is sorted on the nodes and spooled, instead of held in memory. */
+  public boolean isLargeResult(double rowCount, double rowBytes) {
+    return minRowCount == 0 || (isLarge(rowCount) && rowCount * rowBytes >= MIN_LARGE_RESULT_BYTES);
   }
 
   /** Returns whether a join exchanges both inputs, instead of broadcasting its build input. */

@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultRows;
@@ -13,10 +15,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
- * Spools results to the files of {@code space}.
+ * Spools results to the files of {@code space}, which is closed with a result.
  *
  * @param cancellationCheck runs on the thread of the session before it reads a page from the disk
  */
@@ -28,7 +29,8 @@ record FileSpooler(SpillSpace space, Runnable cancellationCheck) implements Resu
   private static final int PAGE_COPY_COUNT = 3;
 
   @Override
-  public ResultRows spoolRows(Iterator<Batch> batches, List<DataType> types, UnaryOperator<Batch> finisher) {
+  public ResultRows spoolRows(
+      Iterator<Batch> batches, List<DataType> types, UnaryOperator<Batch> finisher) {
     SpillFile file = space.createFile();
     PageCache cache = new PageCache(file, finisher, cancellationCheck);
     List<ResultRows.Page> pages = new ArrayList<>();
@@ -40,7 +42,8 @@ record FileSpooler(SpillSpace space, Runnable cancellationCheck) implements Resu
         rowCount += batch.rowCount();
         if (rowCount > MAX_ROW_COUNT) {
           throw new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED, "the result has more than %d rows".formatted(MAX_ROW_COUNT));
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the result has more than %d rows".formatted(MAX_ROW_COUNT));
         }
         long offset = file.appendBlock(batch.toPackedBytes());
         pages.add(new ResultRows.Page(batch.rowCount(), () -> cache.readPage(offset)));
@@ -50,7 +53,7 @@ record FileSpooler(SpillSpace space, Runnable cancellationCheck) implements Resu
       file.close();
       throw error;
     }
-    return ResultRows.fromSpool(types, pages, PAGE_COPY_COUNT * maxPageBytes, file::close);
+    return ResultRows.fromSpool(types, pages, PAGE_COPY_COUNT * maxPageBytes, space::close);
   }
 
   /** Keeps the last page, from which a cursor fetches many times. */

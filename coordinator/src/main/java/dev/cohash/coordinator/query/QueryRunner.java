@@ -10,6 +10,7 @@ import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
+import dev.cohash.common.query.ResultSpooler;
 import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.monitoring.QueryLog;
@@ -32,6 +33,8 @@ import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.planner.Planner;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.context.QueryEvaluator;
+import dev.cohash.storage.spill.SpillSpace;
+import dev.cohash.storage.spill.SpillStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +80,7 @@ public final class QueryRunner {
   private final SessionSettings settings;
   private final String user;
   private final ClientMemory.Account memory;
+  private final SpillStore spillStore;
 
   /** Makes a query see the uncommitted writes of the session. */
   private final WriteOverlayFunction writeOverlay;
@@ -90,6 +94,10 @@ public final class QueryRunner {
   private String statementSql = "";
   private long statementReceiptNanos;
   private boolean isInRequest;
+
+  /** Not null while a query runs whose result may be spooled. */
+  private volatile @Nullable ResultSpooler spooler;
+
   private volatile boolean cancelled;
   private volatile @Nullable QueryWaves runningQuery;
 
@@ -100,6 +108,7 @@ public final class QueryRunner {
       SessionSettings settings,
       String user,
       ClientMemory.Account memory,
+      SpillStore spillStore,
       WriteOverlayFunction writeOverlay,
       UnaryOperator<ClusterState> schemaOverlay,
       Function<Catalog, Role> roleResolver) {
@@ -113,6 +122,7 @@ public final class QueryRunner {
     this.settings = settings;
     this.user = user;
     this.memory = memory;
+    this.spillStore = spillStore;
   }
 
   /** Reads the latest state, within the part of the deadline that a query can spare. */
@@ -126,7 +136,7 @@ public final class QueryRunner {
     return metadata.readVisibleState(MAX_QUORUM_WAIT);
   }
 
-  /** Answers an analyst's query. */
+  /** Answers an analyst's query. The caller closes the result. */
   public Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     TimedRead pinned = openRead(query, Set.of(), read, receiptNanos);
     return executeWithSettings(
@@ -223,13 +233,14 @@ public final class QueryRunner {
     if (analyze) {
       long startNanos = System.nanoTime();
       Answer answer = executeWithSettings(plan, pinned, receiptNanos);
+      answer.result().close();
       lines.add("Planning time: " + formatMillis(plannedNanos - receiptNanos));
       answer.rounds().forEach(round -> lines.add(formatRound(round)));
       lines.add("Execution time: " + formatMillis(System.nanoTime() - startNanos));
       if (answer.label() != null) {
         lines.add(
             "Result: %d rows, %s"
-                .formatted(answer.rows().rowCount(), answer.label().formatNotice()));
+                .formatted(answer.result().getRowCount(), answer.label().formatNotice()));
       }
     }
     return lines;
@@ -242,6 +253,10 @@ public final class QueryRunner {
   public void beginStatement(String sql, long receiptNanos) {
     statementSql = QueryLog.truncateText(sql);
     statementReceiptNanos = receiptNanos;
+    beginRequest();
+  }
+
+  private void beginRequest() {
     if (!isInRequest) {
       isInRequest = true;
       cancelled = false;
@@ -407,6 +422,28 @@ public final class QueryRunner {
   }
 
   private Answer executeWithSettings(QueryPlan plan, StateRead read, long receiptNanos) {
+    SpillSpace space = spillStore.openSpace(user);
+    spooler =
+        new FileSpooler(
+            space,
+            () -> {
+              beginRequest();
+              checkCancellation();
+            });
+    boolean isSpooled = false;
+    try {
+      Answer answer = executeSamples(plan, read, receiptNanos);
+      isSpooled = answer.result().isSpooled();
+      return answer;
+    } finally {
+      spooler = null;
+      if (!isSpooled) {
+        space.close(); // An execution that missed the deadline may still be writing.
+      }
+    }
+  }
+
+  private Answer executeSamples(QueryPlan plan, StateRead read, long receiptNanos) {
     AnswerMode mode = settings.getAnswerMode();
     long deadlineNanos = getDeadlineNanos(receiptNanos);
     ErrorTarget.SampleRunner runner =
@@ -473,7 +510,8 @@ public final class QueryRunner {
                   mode,
                   Math.min(maxMissingGroups, sessionMaxMissingGroups),
                   versionStatus,
-                  rounds.getExecutionContext()));
+                  rounds.getExecutionContext(),
+                  spooler));
         };
     Demand demand =
         new Demand(

@@ -137,6 +137,7 @@ public final class Session implements ClientSession {
             settings,
             user,
             client.memory(),
+            services.spillStore(),
             new OwnWrites(),
             this::applySchemaChanges,
             current -> resolveCurrentRole(current).role());

@@ -1,11 +1,10 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.storage.spill.SpillStore;
-
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.storage.spill.SpillStore;
 
 /** The services of a coordinator that its sessions share. */
 public record SessionServices(
@@ -13,4 +12,5 @@ public record SessionServices(
     QueryDispatcher dispatcher,
     LoadService loader,
     Monitoring monitoring,
-    SpillStore spillStore, SessionRegistry sessions) {}
+    SpillStore spillStore,
+    SessionRegistry sessions) {}

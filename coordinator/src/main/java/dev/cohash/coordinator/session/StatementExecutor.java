@@ -306,7 +306,8 @@ final class StatementExecutor {
                 ? queryRunner.runExactQuery(copy.plan(), execution.read())
                 : queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));
     List<String> columnNames = answer.columns().stream().map(ResultColumn::name).toList();
-    return new StatementResult.CopyOut(answer.result(),
+    return new StatementResult.CopyOut(
+        answer.result(),
         copy.options().isBinary(),
         new CopyFormatter(copy.options(), settings.getTimeZone())
             .formatMessages(columnNames, answer.result())

@@ -60,7 +60,13 @@ public final class AttemptGroup {
     this.task = task;
     this.deadlineNanos = deadlineNanos;
     this.contentIds = contentIds;
-resultMemory = new ResultMemory(MemoryPool.getProcessPool(), task, "partial results", requester.getTransport().getEventLoop(), this::failGroup);
+    resultMemory =
+        new ResultMemory(
+            MemoryPool.getProcessPool(),
+            task,
+            "partial results",
+            requester.getTransport().getEventLoop(),
+            this::failGroup);
     this.listener = listener;
     eventLoop = requester.getTransport().getEventLoop();
     downTimeout = new RoundBudget(eventLoop.getTimeNanos(), deadlineNanos).getDownTimeout();
@@ -231,11 +237,11 @@ resultMemory = new ResultMemory(MemoryPool.getProcessPool(), task, "partial resu
   }
 
   private void failGroup(RemoteError cause) {
-error = cause;
-listener.handleChange();
-}
+    error = cause;
+    listener.handleChange();
+  }
 
-private void reserveResults() {
+  private void reserveResults() {
     RemoteError memoryError =
         resultMemory.setByteCount(
             results.getResults().stream().mapToLong(result -> result.rows().length).sum());

@@ -1,12 +1,11 @@
 package dev.cohash.dispatch.attempt;
 
-import dev.cohash.dispatch.protocol.Task;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.rpc.RemoteError;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +24,20 @@ public final class ResultMemory {
    * Opens an account of the role of {@code task}.
    *
    * @param description names the bytes in errors
-   * @param revocationListener runs on {@code eventLoop} if the pool revokes the bytes while they are
-   *     held. It must fail the task with its argument, which releases them.
+   * @param revocationListener runs on {@code eventLoop} if the pool revokes the bytes while they
+   *     are held. It must fail the task with its argument, which releases them.
    */
   public ResultMemory(
-      MemoryPool pool, Task task, String description, Executor eventLoop, Consumer<RemoteError> revocationListener) {
+      MemoryPool pool,
+      Task task,
+      String description,
+      Executor eventLoop,
+      Consumer<RemoteError> revocationListener) {
     this.description = description;
-    account = pool.openAccount(task.policy().user(), () -> eventLoop.execute(() -> reportRevocation(revocationListener)));
+    account =
+        pool.openAccount(
+            task.policy().user(),
+            () -> eventLoop.execute(() -> reportRevocation(revocationListener)));
   }
 
   /** Sets the size of the results; returns an error, and changes nothing, if they do not fit. */

@@ -9,12 +9,15 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.exchange.WriterReceipt;
 import dev.cohash.engine.Engine;
 import dev.cohash.rpc.EventLoop;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Encodes and decodes for a {@link ShuffleDispatch}, off the event loop. Thread-safe.
@@ -45,6 +48,42 @@ record DispatchedShuffle(
   @Override
   public CompletableFuture<List<Batch>> consumeRanges(
       List<Integer> rangeIndexes, IntFunction<Fragment> fragments, List<Long> exchangeIds) {
+    return runRanges(rangeIndexes, fragments, exchangeIds, false, this::decodePages);
+  }
+
+  @Override
+  public CompletableFuture<List<Supplier<CompletableFuture<byte[]>>>> holdRanges(
+      List<Integer> rangeIndexes, IntFunction<Fragment> fragments, List<Long> exchangeIds) {
+    return runRanges(
+        rangeIndexes,
+        fragments,
+        exchangeIds,
+        true,
+        (_, pages) -> CompletableFuture.completedFuture(pages));
+  }
+
+  /** Reads one page at a time, so that the memory of the query bounds those in flight. */
+  private CompletableFuture<List<Batch>> decodePages(
+      byte[] rows, List<Supplier<CompletableFuture<byte[]>>> pages) {
+    List<Batch> batches = new ArrayList<>();
+    CompletableFuture<Void> reads = query.decodeResult(rows).thenAccept(batches::add);
+    for (Supplier<CompletableFuture<byte[]>> page : pages) {
+      reads =
+          reads
+              .thenCompose(_ -> page.get())
+              .thenCompose(query::decodeResult)
+              .thenAccept(batches::add);
+    }
+    return reads.thenApply(_ -> batches);
+  }
+
+  private <T> CompletableFuture<List<T>> runRanges(
+      List<Integer> rangeIndexes,
+      IntFunction<Fragment> fragments,
+      List<Long> exchangeIds,
+      boolean holdsResults,
+      BiFunction<byte[], List<Supplier<CompletableFuture<byte[]>>>, CompletableFuture<List<T>>>
+          decoder) {
     IdentityHashMap<Fragment, byte[]> encodings = new IdentityHashMap<>();
     Map<Integer, byte[]> fragmentsByRange =
         Maps.toMap(
@@ -54,7 +93,8 @@ record DispatchedShuffle(
                     fragments.apply(index),
                     fragment -> Engine.optimizeFragment(fragment).toBytes()));
     return runStep(
-        started -> started.consumeRanges(fragmentsByRange, exchangeIds, query::decodeResult));
+            started -> started.consumeRanges(fragmentsByRange, exchangeIds, holdsResults, decoder))
+        .thenApply(results -> results.stream().flatMap(List::stream).toList());
   }
 
   @Override

@@ -74,7 +74,13 @@ final class RangeDispatch {
     this.task = task;
     this.budget = budget;
     this.owners = owners;
-resultMemory = new ResultMemory(MemoryPool.getProcessPool(), task, "partial results", requester.getTransport().getEventLoop(), error -> completion.completeExceptionally(error.toException()));
+    resultMemory =
+        new ResultMemory(
+            MemoryPool.getProcessPool(),
+            task,
+            "partial results",
+            requester.getTransport().getEventLoop(),
+            error -> completion.completeExceptionally(error.toException()));
     client = new RangeClient(requester);
   }
 

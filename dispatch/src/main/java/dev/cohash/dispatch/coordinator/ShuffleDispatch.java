@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -22,6 +23,7 @@ import dev.cohash.dispatch.exchange.ExchangeSettings;
 import dev.cohash.dispatch.exchange.Generation;
 import dev.cohash.dispatch.exchange.GenerationId;
 import dev.cohash.dispatch.exchange.OpenExchange;
+import dev.cohash.dispatch.exchange.ReadPage;
 import dev.cohash.dispatch.exchange.RenewExchanges;
 import dev.cohash.dispatch.exchange.WriterReceipt;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
@@ -46,7 +48,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -92,6 +94,11 @@ final class ShuffleDispatch {
   /** Completes only exceptionally. */
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
+  /** Not dependents of {@link #failure}, which would retain the page that a step returns. */
+  private final Map<Long, CompletableFuture<?>> pendingSteps = new LinkedHashMap<>();
+
+  private long stepCount;
+
   private Map<Integer, Integer> coreCounts = Map.of();
   private long renewalNanos;
 
@@ -123,13 +130,18 @@ final class ShuffleDispatch {
 
   /** Starts {@code step} unless the shuffle has failed. The result fails when the shuffle does. */
   <T> CompletableFuture<T> runStep(Supplier<CompletableFuture<T>> step) {
-    CompletableFuture<T> result = failure.thenCompose(_ -> new CompletableFuture<>());
-    if (!hasEnded()) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    if (hasEnded()) {
+      result.completeExceptionally(failure.exceptionNow());
+    } else {
+      long stepId = stepCount++;
+      pendingSteps.put(stepId, result);
       var _ =
           step.get()
               .whenCompleteAsync(
                   (value, error) -> {
                     if (error == null) {
+                      pendingSteps.remove(stepId);
                       result.complete(value);
                     } else {
                       failDispatch(error);
@@ -197,11 +209,14 @@ final class ShuffleDispatch {
   /**
    * Returns the decoded results in the order of {@code fragmentsByRange}. A node has one request
    * for each of its cores, unless those would not fit into the write queue.
+   *
+   * @param decoder receives the rows of a response, and the readers of the pages that follow them
    */
   <T> CompletableFuture<List<T>> consumeRanges(
       Map<Integer, byte[]> fragmentsByRange,
       List<Long> exchangeIds,
-      Function<byte[], CompletableFuture<T>> decoder) {
+      boolean holdsResults,
+      BiFunction<byte[], List<Supplier<CompletableFuture<byte[]>>>, CompletableFuture<T>> decoder) {
     List<GenerationId> inputIds = exchangeIds.stream().map(id -> getGeneration(id).id()).toList();
     List<Generation.Route> routes = getGeneration(exchangeIds.getFirst()).computeRoutes();
     long taskId = requester.getRandom().nextLong();
@@ -211,7 +226,7 @@ final class ShuffleDispatch {
         (rangeIndex, fragment) -> {
           int nodeId = routes.get(rangeIndex).consumerId();
           ConsumeRange request =
-              new ConsumeRange(createTask(taskId, fragment), inputIds, rangeIndex);
+              new ConsumeRange(createTask(taskId, fragment), inputIds, rangeIndex, holdsResults);
           queues
               .computeIfAbsent(nodeId, _ -> new ArrayDeque<>())
               .add(
@@ -220,7 +235,10 @@ final class ShuffleDispatch {
                           rangeIndex,
                           _ ->
                               sendRequest(nodeId, request, FailureDetector.NO_TIMEOUT)
-                                  .thenCompose(response -> decoder.apply(response.rows()))));
+                                  .thenCompose(
+                                      response ->
+                                          decoder.apply(
+                                              response.rows(), listPages(nodeId, response)))));
         });
     int fragmentBytes = fragmentsByRange.values().iterator().next().length;
     int maxRequestCount = Math.max(1, Transport.MAX_MESSAGE_BYTES / 2 / fragmentBytes);
@@ -238,6 +256,18 @@ final class ShuffleDispatch {
                     .toList());
   }
 
+  /** Any thread may call the results. */
+  private List<Supplier<CompletableFuture<byte[]>>> listPages(
+      int nodeId, ConsumeRange.Response response) {
+    return Lists.transform(
+        response.pages(), page -> () -> Futures.composeOn(eventLoop, () -> readPage(nodeId, page)));
+  }
+
+  private CompletableFuture<byte[]> readPage(int nodeId, ReadPage page) {
+    return runStep(() -> sendRequest(nodeId, page, FIRST_REQUEST_TIMEOUT))
+        .thenApply(ReadPage.Response::rows);
+  }
+
   boolean hasEnded() {
     return failure.isDone();
   }
@@ -249,6 +279,7 @@ final class ShuffleDispatch {
   /** Fails all steps with {@code error}, unless the shuffle has ended, and closes its exchanges. */
   void failDispatch(Throwable error) {
     if (failure.completeExceptionally(error)) {
+      List.copyOf(pendingSteps.values()).forEach(step -> step.completeExceptionally(error));
       CloseExchanges close =
           new CloseExchanges(generations.values().stream().map(Generation::id).toList());
       nodeIds.forEach(nodeId -> requester.getTransport().sendMessage(getAddress(nodeId), close));

@@ -12,8 +12,10 @@ import java.util.List;
  *
  * @param inputIds committed generations with equal routes. Their rows, with the columns that were
  *     written, are the inputs of the plan that follow those of the fragment.
+ * @param holdsResult whether even a small result stays on the node, as a page
  */
-public record ConsumeRange(Task task, List<GenerationId> inputIds, int rangeIndex)
+public record ConsumeRange(
+    Task task, List<GenerationId> inputIds, int rangeIndex, boolean holdsResult)
     implements Request<ConsumeRange.Response>, Bulk {
   /**
    * The result of the plan, or the receipt of its sink.

@@ -4,8 +4,8 @@ import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
 
 /**
- * Reads a page of the result of a {@link ConsumeRange}. Idempotent. It fails with SQLSTATE 08006 once
- * the inputs of that request are closed.
+ * Reads a page of the result of a {@link ConsumeRange}. Idempotent. It fails with SQLSTATE 08006
+ * once the inputs of that request are closed.
  *
  * @param resultId random, so that a restarted node has no other result with this id
  */

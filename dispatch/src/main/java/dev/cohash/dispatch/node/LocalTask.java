@@ -77,7 +77,9 @@ final class LocalTask {
     job =
         scheduler.createJob(
             task.policy(), new RoundBudget(nowNanos, nowNanos + assignment.timeoutNanos()));
-    resultMemory = new ResultMemory(backend.getMemoryPool(), task, "partial results", eventLoop, this::revokeResults);
+    resultMemory =
+        new ResultMemory(
+            backend.getMemoryPool(), task, "partial results", eventLoop, this::revokeResults);
   }
 
   Task getTask() {

@@ -110,12 +110,12 @@ final class PollResponder {
   }
 
   /** Reports {@code error}, after which the requester cancels the attempt. */
-void failAttempt(RemoteError error) {
-mergeError = error;
-reportIfReady();
-}
+  void failAttempt(RemoteError error) {
+    mergeError = error;
+    reportIfReady();
+  }
 
-private void reportIfReady() {
+  private void reportIfReady() {
     if (isAnswered || isClosed) {
       return;
     }

@@ -136,7 +136,13 @@ public final class QueryService {
     int byteCount = assignment.task().fragment().length;
     MemoryPool pool =
         byteCount <= fragmentPool.getAvailableBytes() ? fragmentPool : backend.getMemoryPool();
-    ResultMemory memory = new ResultMemory(pool, assignment.task(), "a plan and its broadcast rows", transport.getEventLoop(), cause -> requireNonNull(responders.get(poll.attemptId())).failAttempt(cause));
+    ResultMemory memory =
+        new ResultMemory(
+            pool,
+            assignment.task(),
+            "a plan and its broadcast rows",
+            transport.getEventLoop(),
+            cause -> requireNonNull(responders.get(poll.attemptId())).failAttempt(cause));
     RemoteError error = memory.setByteCount(byteCount);
     if (error != null) {
       Progress progress = Progress.createIdle(PartitionSet.EMPTY, Usage.NONE);

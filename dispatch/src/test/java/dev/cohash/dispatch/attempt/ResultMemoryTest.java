@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.attempt;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
@@ -9,7 +11,6 @@ import dev.cohash.rpc.RemoteError;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ResultMemoryTest {
   private static final long MIB = 1 << 20;
@@ -17,7 +18,12 @@ class ResultMemoryTest {
   private final MemoryPool pool = new MemoryPool(10 * MIB);
   private final List<RemoteError> errors = new ArrayList<>();
   private final ResultMemory results =
-      new ResultMemory(pool, new Task(1, new byte[0], 0, 0, false, SchedulingPolicy.createInternal()), "partial results", Runnable::run, this::failTask);
+      new ResultMemory(
+          pool,
+          new Task(1, new byte[0], 0, 0, false, SchedulingPolicy.createInternal()),
+          "partial results",
+          Runnable::run,
+          this::failTask);
 
   @Test
   void revocationFailsTheTaskInsteadOfASmallerQuery() {

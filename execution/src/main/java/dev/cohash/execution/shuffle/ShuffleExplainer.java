@@ -59,6 +59,13 @@ public final class ShuffleExplainer implements ShuffleBackend {
   }
 
   @Override
+  public PlanNode streamRows(List<Part> parts) {
+    return new PlanNode.Input(
+        describeStage(parts, "a result file on the coordinator"),
+        parts.getFirst().plan().getOutputs());
+  }
+
+  @Override
   public KeySample sampleKeys(List<Part> parts, List<SortKey> keys) {
     List<DataType> types = keys.stream().map(key -> key.variable().type()).toList();
     return new KeySample(Batch.fromRows(types, List.of()), ImmutableDoubleArray.of());

@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,8 @@ final class ShuffleStages implements ShuffleBackend {
 
   /** A part that runs several times must read the same broadcast rows each time. */
   private final Map<PlanNode, Batch> coordinatorResults = new HashMap<>();
+
+  private @Nullable ResultStream resultStream;
 
   ShuffleStages(ShuffleContext context, Shuffle shuffle) {
     this.context = context;
@@ -90,6 +94,27 @@ final class ShuffleStages implements ShuffleBackend {
   @Override
   public PlanNode collectRows(List<Part> parts) {
     return concatenateResults(parts.getFirst().plan().getOutputs(), runParts(parts, null));
+  }
+
+  @Override
+  public PlanNode streamRows(List<Part> parts) {
+    List<Supplier<CompletableFuture<byte[]>>> pages = new ArrayList<>();
+    for (Part part : parts) {
+      PartFragment fragment = createFragment(part, null);
+      pages.addAll(
+          awaitResult(
+              shuffle.holdRanges(
+                  IntStream.range(0, ((Part.Ranges) part.site()).rangeCount()).boxed().toList(),
+                  fragment::getFragment,
+                  fragment.getExchangeIndexes().stream().map(exchangeIds::get).toList())));
+    }
+    resultStream = new ResultStream(pages, context.execution());
+    return new PlanNode.Input(0, parts.getFirst().plan().getOutputs());
+  }
+
+  /** Returns the rows of {@link #streamRows}, which are readable until the shuffle is closed. */
+  @Nullable ResultStream findResultStream() {
+    return resultStream;
   }
 
   static PlanNode concatenateResults(List<Variable> outputs, List<Batch> results) {

@@ -18,6 +18,8 @@ import dev.cohash.common.query.Shuffle;
 import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.common.query.ShuffleRunner;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.round.StageEstimator;
 import dev.cohash.execution.stage.RoundResult;
 import dev.cohash.planner.shuffle.ShuffleChooser;
@@ -25,36 +27,49 @@ import dev.cohash.planner.shuffle.ShufflePlan;
 import dev.cohash.planner.shuffle.ShufflePlanner;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a query exactly through hash and range exchanges, if it moves many rows and every
  * partition responds. In any other case the caller runs the query's usual plan, which can estimate.
  */
 public final class ShuffledQuery {
-  /** The final stage of an exact answer, and the rounds before it. */
-  public record Result(StageEstimator stage, List<RoundResult> rounds) {}
+  /** Builds an exact answer from a final stage or from pages of rows, and the rounds before. */
+  public interface AnswerFactory<T> {
+    Answer createAnswer(T rows, List<RoundResult> rounds);
+  }
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
   private final ShuffleContext context;
   private final ShuffleRunner runner;
+  private final AnswerFactory<StageEstimator> answers;
+  private final @Nullable AnswerFactory<Iterator<Batch>> spooledAnswers;
   private final Map<PlanNode, Double> measuredRowCounts = new HashMap<>();
 
   /** Whether every partition responded to the last pilot. */
   private boolean hasAllPartitions = true;
 
-  public ShuffledQuery(ShuffleContext context, ShuffleRunner runner) {
+  /** {@code spooledAnswers} is null if the result must be in memory. */
+  public ShuffledQuery(
+      ShuffleContext context,
+      ShuffleRunner runner,
+      AnswerFactory<StageEstimator> answers,
+      @Nullable AnswerFactory<Iterator<Batch>> spooledAnswers) {
+    this.answers = answers;
+    this.spooledAnswers = spooledAnswers;
     this.context = context;
     this.runner = runner;
   }
 
   /** Returns empty unless the estimated and then the measured row counts call for an exchange. */
-  public Optional<Result> runIfLarge() {
+  public Optional<Answer> runIfLarge() {
     ShuffleChooser chooser = createChooser(runner.getCosts());
     return chooser.needsShuffle(_ -> OptionalDouble.empty())
             && chooser.needsShuffle(this::measureRowCount)
@@ -66,7 +81,7 @@ public final class ShuffledQuery {
    * For a query that has failed for its size, against the estimates. Returns empty unless it has an
    * operator that an exchange can divide.
    */
-  public Optional<Result> runPessimistically() {
+  public Optional<Answer> runPessimistically() {
     ShufflePlan plan =
         createChooser(runner.getCosts().toPessimistic())
             .planShuffle(true, this::findMeasuredRowCount);
@@ -80,10 +95,15 @@ public final class ShuffledQuery {
 
   private ShuffleChooser createChooser(ShuffleCosts costs) {
     return new ShuffleChooser(
-        context.plan(), context.catalog(), context.manifest(), costs, context.requiresExact());
+        context.plan(),
+        context.catalog(),
+        context.manifest(),
+        costs,
+        context.requiresExact(),
+        spooledAnswers != null);
   }
 
-  private Optional<Result> runAttempts(ShufflePlan plan) {
+  private Optional<Answer> runAttempts(ShufflePlan plan) {
     boolean hasRecentPilot = !measuredRowCounts.isEmpty();
     for (Duration delay = MIN_RETRY_DELAY;
         ;
@@ -113,14 +133,19 @@ public final class ShuffledQuery {
     }
   }
 
-  private Result runAttempt(ShufflePlan plan) {
+  private Answer runAttempt(ShufflePlan plan) {
     ShuffleStages stages;
     PlanNode finalPlan;
     try (Shuffle shuffle = runner.openShuffle()) {
       stages = new ShuffleStages(context, shuffle);
       finalPlan = ShufflePlanner.shuffleOperators(plan, stages);
+      ResultStream stream = stages.findResultStream();
+      if (stream != null) {
+        return requireNonNull(spooledAnswers)
+            .createAnswer(stream.openPlan(finalPlan), stages.getRounds());
+      }
     }
-    return new Result(stages.runRounds(finalPlan), stages.getRounds());
+    return answers.createAnswer(stages.runRounds(finalPlan), stages.getRounds());
   }
 
   /** A Gather that waits for a broadcast is too costly to measure. */

@@ -1,8 +1,5 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.query.ResultRows;
-import java.util.concurrent.atomic.AtomicBoolean;
-
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Shorts;
@@ -11,6 +8,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.BinaryFormat;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
@@ -24,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -76,8 +75,13 @@ final class BinaryCopy {
     AtomicBoolean isFirst = new AtomicBoolean(true);
     return Stream.concat(
         rows.readPages()
-            .flatMap(page -> IntStream.range(0, page.rowCount()).mapToObj(rowIndex -> formatMessage(page, rowIndex, isFirst.getAndSet(false)))),
-        Stream.of(formatMessage(Batch.fromRows(rows.getTypes(), List.of()), 0, rows.getRowCount() == 0)));
+            .flatMap(
+                page ->
+                    IntStream.range(0, page.rowCount())
+                        .mapToObj(
+                            rowIndex -> formatMessage(page, rowIndex, isFirst.getAndSet(false)))),
+        Stream.of(
+            formatMessage(Batch.fromRows(rows.getTypes(), List.of()), 0, rows.getRowCount() == 0)));
   }
 
   private static byte[] formatMessage(Batch rows, int rowIndex, boolean hasHeader) {

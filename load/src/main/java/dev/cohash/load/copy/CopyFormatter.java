@@ -1,11 +1,10 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.query.ResultRows;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.load.CopyOptions;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import java.time.ZoneId;
 import java.util.List;
@@ -42,7 +41,11 @@ public final class CopyFormatter {
                     + "\n");
     return Stream.concat(
         header,
-        rows.readPages().flatMap(page -> IntStream.range(0, page.rowCount()).mapToObj(rowIndex -> formatRow(page, rowIndex))));
+        rows.readPages()
+            .flatMap(
+                page ->
+                    IntStream.range(0, page.rowCount())
+                        .mapToObj(rowIndex -> formatRow(page, rowIndex))));
   }
 
   private String formatRow(Batch rows, int rowIndex) {

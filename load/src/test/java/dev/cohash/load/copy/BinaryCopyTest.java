@@ -1,7 +1,5 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.query.ResultRows;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.memory.SessionMemory;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.ByteArrayInputStream;

@@ -1,7 +1,5 @@
 package dev.cohash.load.copy;
 
-import dev.cohash.common.query.ResultRows;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +15,7 @@ import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.CopyOptions.Format;
 import dev.cohash.common.load.CopyOptions.Header;
 import dev.cohash.common.memory.SessionMemory;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import java.io.BufferedReader;
@@ -92,7 +91,8 @@ class CopyParserTest {
     String text =
         new CopyFormatter(options, ZoneOffset.UTC)
             .formatLines(
-                List.of("product_id", "name"), ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
+                List.of("product_id", "name"),
+                ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
             .collect(Collectors.joining());
 
     assertThat(parseRows(text.getBytes(UTF_8), options)).isEqualTo(rows);
@@ -190,7 +190,8 @@ class CopyParserTest {
 
     String text =
         new CopyFormatter(options, ZoneOffset.UTC)
-            .formatLines(List.of("tag"), ResultRows.fromBatch(Batch.fromRows(table.getColumnTypes(), rows)))
+            .formatLines(
+                List.of("tag"), ResultRows.fromBatch(Batch.fromRows(table.getColumnTypes(), rows)))
             .collect(Collectors.joining());
 
     assertThat(parseRows(table, text.getBytes(UTF_8), options)).isEqualTo(rows);
@@ -250,7 +251,8 @@ class CopyParserTest {
     List<List<Object>> rows = List.of(List.of(1L, value));
     String text =
         new CopyFormatter(options, ZoneOffset.UTC)
-            .formatLines(List.of(), ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
+            .formatLines(
+                List.of(), ResultRows.fromBatch(Batch.fromRows(TABLE.getColumnTypes(), rows)))
             .collect(Collectors.joining());
 
     assertThat(parseRows(text.getBytes(UTF_8), options).equals(rows)).isTrue();

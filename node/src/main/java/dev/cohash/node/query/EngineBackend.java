@@ -16,8 +16,10 @@ import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.GroupSample;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.SplitBatches;
+import dev.cohash.dispatch.exchange.ConsumeRange;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
 import dev.cohash.dispatch.node.QueryBackend;
 import dev.cohash.dispatch.protocol.Task;
@@ -30,7 +32,6 @@ import dev.cohash.engine.PreparedFragment;
 import dev.cohash.engine.RangePlan;
 import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ExecutionLimits;
-import dev.cohash.engine.column.RowAppender;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.engine.slice.EncodedRows;
@@ -44,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -191,18 +193,20 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   }
 
   /**
-   * Executes {@code task} over {@code ranges} as the only step of {@code worker}.
+   * Executes {@code request} over {@code ranges} as the only step of {@code worker}.
    *
-   * @param replicated null if this node lacks the replicated tables of {@code task}
+   * @param replicated null if this node lacks the replicated tables of the task
    * @param pageConsumer receives the pages of a large result, whose returned batch is then empty
    */
   CompletableFuture<byte[]> consumeRange(
       Worker worker,
-      Task task,
+      ConsumeRange request,
       List<EncodedRows> ranges,
       @Nullable Replica replicated,
       MemoryAccount jobMemory,
-      SpillSpace spillSpace, Consumer<byte[]> pageConsumer) {
+      SpillSpace spillSpace,
+      Consumer<byte[]> pageConsumer) {
+    Task task = request.task();
     MemoryAccount memory = jobMemory.openChild();
     ExecutionContext context = ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
     Supplier<byte[]> computation =
@@ -221,7 +225,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           Batch rows =
               collectRows(
                   fragment.decodePlan().getOutputs(),
-                  fragment.sink(), pageConsumer, context,
+                  fragment.sink(),
+                  (types, limits) ->
+                      new PageWriter(types, request.holdsResult(), limits, pageConsumer),
+                  context,
                   consumer ->
                       Engine.streamRanges(fragment, ranges, tables, context, spillSpace, consumer));
           OutOfMemoryHandler.runSharedUpdate(worker::finishStep).join();
@@ -233,23 +240,17 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   /** Returns the rows of {@code producer}, or their receipt if {@code sink} is not null. */
   private Batch collectRows(
       List<Variable> outputs,
-      @Nullable ExchangeSink sink, @Nullable Consumer<byte[]> pageConsumer,
+      @Nullable ExchangeSink sink,
+      BiFunction<List<DataType>, ExecutionLimits, ResultWriter> rowWriterFactory,
       ExecutionContext context,
       Consumer<ChunkConsumer> producer) {
     try (ExecutionLimits limits = new ExecutionLimits(context.cancellation(), context.memory())) {
+      ResultWriter writer =
+          sink == null
+              ? rowWriterFactory.apply(Layouts.getTypes(outputs), limits)
+              : new SinkWriter(requireNonNull(exchanges), sink, outputs, limits);
       return store.readSnapshots(
           () -> {
-            if (sink == null && pageConsumer != null) {
-              PageWriter pages = new PageWriter(Layouts.getTypes(outputs), limits, pageConsumer);
-              producer.accept(pages);
-              return pages.finishWriter();
-            }
-            if (sink == null) {
-              RowAppender rows = new RowAppender(Layouts.getTypes(outputs), limits);
-              producer.accept(rows::appendRows);
-              return rows.getBatch();
-            }
-            SinkWriter writer = new SinkWriter(requireNonNull(exchanges), sink, outputs, limits);
             producer.accept(writer);
             return writer.finishWriter();
           });
@@ -344,7 +345,9 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     private Batch executePlan(PreparedFragment plan, UnitSource source) {
       return collectRows(
           plan.getOutputs(),
-          fragment.get().sink(), null, context,
+          fragment.get().sink(),
+          ResultWriter::createBatchWriter,
+          context,
           consumer -> plan.streamRows(source, consumer));
     }
   }

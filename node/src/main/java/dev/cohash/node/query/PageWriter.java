@@ -2,7 +2,6 @@ package dev.cohash.node.query;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.column.GatheredColumns;
@@ -10,8 +9,8 @@ import dev.cohash.engine.column.RowAppender;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Collects the result of a range, and writes it to a spill file if it exceeds one page. */
-final class PageWriter implements ChunkConsumer {
+/** Collects the result of a range, and passes it on in pages if it is large. */
+final class PageWriter implements ResultWriter {
   private static final int PAGE_BYTES = 2 << 20;
 
   private final List<DataType> types;
@@ -20,8 +19,14 @@ final class PageWriter implements ChunkConsumer {
   private long byteCount;
   private boolean hasPages;
 
-  PageWriter(List<DataType> types, ExecutionLimits limits, Consumer<byte[]> pageConsumer) {
+  /** If {@code holdsResult} is true, even a small result becomes a page. */
+  PageWriter(
+      List<DataType> types,
+      boolean holdsResult,
+      ExecutionLimits limits,
+      Consumer<byte[]> pageConsumer) {
     this.types = types;
+    hasPages = holdsResult;
     this.pageConsumer = pageConsumer;
     rows = new RowAppender(types, limits);
   }
@@ -31,8 +36,9 @@ final class PageWriter implements ChunkConsumer {
     appendRows(columns.toBatch(types, rowCount));
   }
 
-  /** Returns all rows if they fit into a page, and otherwise none. */
-  Batch finishWriter() {
+  /** Returns all rows, or none if they were passed on as pages. */
+  @Override
+  public Batch finishWriter() {
     if (hasPages && rows.getRowCount() > 0) {
       flushPage();
     }

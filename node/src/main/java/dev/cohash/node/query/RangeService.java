@@ -1,12 +1,5 @@
 package dev.cohash.node.query;
 
-import dev.cohash.dispatch.exchange.ReadPage;
-import dev.cohash.storage.spill.SpillFile;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -16,6 +9,7 @@ import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.exchange.ConsumeRange;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
 import dev.cohash.dispatch.exchange.GenerationId;
+import dev.cohash.dispatch.exchange.ReadPage;
 import dev.cohash.dispatch.node.QueryBackend;
 import dev.cohash.dispatch.node.QueryService;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
@@ -26,12 +20,17 @@ import dev.cohash.dispatch.scheduler.StepQueue;
 import dev.cohash.engine.slice.EncodedRows;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Transport;
+import dev.cohash.storage.spill.SpillFile;
 import dev.cohash.storage.spill.SpillSpace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Executes {@link ConsumeRange} requests on scheduled cores. Confined to the event loop. */
@@ -43,7 +42,7 @@ public final class RangeService {
   private static final class RangeJob {
     final Job job;
     final MemoryAccount memory;
-final List<Long> resultIds = new ArrayList<>();
+    final List<Long> resultIds = new ArrayList<>();
     final Map<StepQueue, CompletableFuture<byte[]>> results = new HashMap<>();
 
     /** Retained, because a load may replace these tables between two ranges. */
@@ -63,16 +62,17 @@ final List<Long> resultIds = new ArrayList<>();
   private final CoreScheduler scheduler;
   private final EngineBackend backend;
   private final Map<JobKey, RangeJob> jobs = new HashMap<>();
-private final Map<Long, SpillFile> resultFiles = new ConcurrentHashMap<>();
-private final RandomGenerator random;
+  private final Map<Long, SpillFile> resultFiles = new ConcurrentHashMap<>();
+  private final RandomGenerator random;
 
   /** Registers the handler on {@code transport}. */
   public RangeService(
       Transport transport,
       ExchangeEndpoint exchanges,
       QueryService queries,
-      EngineBackend backend, RandomGenerator random) {
-this.random = random;
+      EngineBackend backend,
+      RandomGenerator random) {
+    this.random = random;
     this.exchanges = exchanges;
     this.queries = queries;
     this.backend = backend;
@@ -92,7 +92,8 @@ this.random = random;
   private ReadPage.Response readPage(ReadPage request) {
     SpillFile file = resultFiles.get(request.resultId());
     if (file == null) {
-      throw new SqlException(SqlState.CONNECTION_FAILURE, "the node has no result " + request.resultId());
+      throw new SqlException(
+          SqlState.CONNECTION_FAILURE, "the node has no result " + request.resultId());
     }
     return new ReadPage.Response(requireNonNull(file.readBlock(request.offset())));
   }
@@ -112,7 +113,8 @@ this.random = random;
             _ -> enqueueRange(request, ranges.stream().map(CompletableFuture::join).toList()));
   }
 
-  private CompletableFuture<ConsumeRange.Response> enqueueRange(ConsumeRange request, List<EncodedRows> ranges) {
+  private CompletableFuture<ConsumeRange.Response> enqueueRange(
+      ConsumeRange request, List<EncodedRows> ranges) {
     Task task = request.task();
     RangeJob job =
         jobs.computeIfAbsent(
@@ -123,14 +125,16 @@ this.random = random;
     QueryBackend.Replica replicated = job.replicated;
     SpillSpace spillSpace = exchanges.getGeneration(request.inputIds().getFirst()).spillSpace();
     SpillFile file = spillSpace.createFile();
-long resultId = random.nextLong();
-List<ReadPage> pages = new ArrayList<>();
-Consumer<byte[]> pageConsumer = page -> pages.add(new ReadPage(resultId, file.appendBlock(page)));
-StepQueue queue =
+    long resultId = random.nextLong();
+    List<ReadPage> pages = new ArrayList<>();
+    Consumer<byte[]> pageConsumer =
+        page -> pages.add(new ReadPage(resultId, file.appendBlock(page)));
+    StepQueue queue =
         StepQueue.fromPartitions(
             new int[] {0},
             worker ->
-                backend.consumeRange(worker, task, ranges, replicated, job.memory, spillSpace, pageConsumer));
+                backend.consumeRange(
+                    worker, request, ranges, replicated, job.memory, spillSpace, pageConsumer));
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     job.results.put(queue, result);
     var _ =
@@ -181,7 +185,7 @@ StepQueue queue =
           result.completeExceptionally(error);
         });
     job.resultIds.forEach(resultFiles::remove);
-// Each canceled worker closes its child account at its next checkpoint.
+    // Each canceled worker closes its child account at its next checkpoint.
     job.memory.announceClose();
   }
 }

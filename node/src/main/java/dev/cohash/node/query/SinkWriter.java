@@ -9,7 +9,6 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
 import dev.cohash.dispatch.exchange.ExchangeWriter;
 import dev.cohash.dispatch.exchange.GenerationId;
-import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ColumnSource;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.Layouts;
@@ -24,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 
 /** Writes the rows of one execution to an exchange, and blocks while its streams lack credit. */
-final class SinkWriter implements ChunkConsumer {
+final class SinkWriter implements ResultWriter {
   /** Long enough that the scheduler reassigns the core, and too short to count as a stall. */
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(200);
 
@@ -70,7 +69,8 @@ final class SinkWriter implements ChunkConsumer {
   }
 
   /** Returns the receipt, once the relays have all rows. */
-  Batch finishWriter() {
+  @Override
+  public Batch finishWriter() {
     flushBuffer();
     awaitResult(lastWrite);
     return awaitResult(writer.finishWriter()).toBatch();

@@ -79,10 +79,12 @@ record Relation(List<Part> parts, List<Variable> outputs, double rowCount) {
   }
 
   int chooseRangeCount(ShuffleCosts costs) {
-    return costs.chooseRangeCount(
-        rowCount,
-        outputs.stream()
-            .mapToInt(output -> output.type().hasLongEncoding() ? Long.BYTES : VARIABLE_WIDTH_BYTES)
-            .sum());
+    return costs.chooseRangeCount(rowCount, estimateRowBytes(outputs));
+  }
+
+  static int estimateRowBytes(List<Variable> outputs) {
+    return outputs.stream()
+        .mapToInt(output -> output.type().hasLongEncoding() ? Long.BYTES : VARIABLE_WIDTH_BYTES)
+        .sum();
   }
 }

@@ -20,6 +20,12 @@ public interface ShuffleBackend {
   /** Returns a leaf for any site with all rows of {@code parts}, in the order of their ranges. */
   PlanNode collectRows(List<Part> parts);
 
+  /**
+   * Returns an Input with all rows of {@code parts}, which are in ranges, in the order of those. It
+   * is the only leaf of the final plan, which has only projections, filters and limits.
+   */
+  PlanNode streamRows(List<Part> parts);
+
   /** Returns a sample of the values of {@code keys} in {@code parts}, sorted by them. */
   KeySample sampleKeys(List<Part> parts, List<SortKey> keys);
 }

@@ -4,6 +4,7 @@ import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.planner.Planner;
@@ -24,6 +25,7 @@ public final class ShuffleChooser {
   private final PlannerContext context;
   private final ShuffleCosts costs;
   private final boolean requiresExact;
+  private final boolean canSpoolResult;
 
   /**
    * Creates a chooser for {@code plan}, which the planner has returned.
@@ -36,7 +38,9 @@ public final class ShuffleChooser {
       Catalog catalog,
       Manifest manifest,
       ShuffleCosts costs,
-      boolean requiresExact) {
+      boolean requiresExact,
+      boolean canSpoolResult) {
+    this.canSpoolResult = canSpoolResult;
     this.plan = plan;
     this.costs = costs;
     this.requiresExact = requiresExact;
@@ -51,7 +55,8 @@ public final class ShuffleChooser {
    * @param measurements returns the row count of a Gather that is estimated to be large, if known
    */
   public boolean needsShuffle(Function<PlanNode.Gather, OptionalDouble> measurements) {
-    return needsShuffle(plan.root(), createEstimator(false, measurements));
+    SizeEstimator sizes = createEstimator(false, measurements);
+    return needsShuffle(plan.root(), sizes) || (requiresExact && streamsResult(sizes));
   }
 
   /** Plans the query for a shuffle. See {@link SizeEstimator} for the arguments. */
@@ -67,7 +72,17 @@ public final class ShuffleChooser {
                   (build, probe) -> prefersExchange(build, probe, sizes));
               return shuffleContext;
             });
-    return new ShufflePlan(root, costs, sizes, context);
+    return new ShufflePlan(root, costs, sizes, context, streamsResult(sizes));
+  }
+
+  private boolean streamsResult(SizeEstimator sizes) {
+    PlanNode root = plan.root();
+    return canSpoolResult
+        && !root.getOutputs().isEmpty()
+        && costs.isLargeResult(
+            sizes.estimateRowCount(root), Relation.estimateRowBytes(root.getOutputs()))
+        && Plans.containsMatch(
+            root, node -> node instanceof PlanNode.Gather && gathersManyRows(node, sizes));
   }
 
   private SizeEstimator createEstimator(

@@ -8,6 +8,12 @@ import dev.cohash.planner.support.SizeEstimator;
 /**
  * The input of a {@link ShufflePlanner}: a distributed plan that gathers both inputs of each join
  * whose broadcast would cost more than an exchange. It has the outputs of the query's usual plan.
+ *
+ * @param streamsResult whether the final plan should read {@link ShuffleBackend#streamRows}
  */
 public record ShufflePlan(
-    PlanNode root, ShuffleCosts costs, SizeEstimator sizes, PlannerContext context) {}
+    PlanNode root,
+    ShuffleCosts costs,
+    SizeEstimator sizes,
+    PlannerContext context,
+    boolean streamsResult) {}

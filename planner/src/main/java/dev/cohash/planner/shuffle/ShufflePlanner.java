@@ -39,7 +39,43 @@ public final class ShufflePlanner {
    */
   public static PlanNode shuffleOperators(ShufflePlan plan, ShuffleBackend backend) {
     Exchanges exchanges = new Exchanges(backend, plan.costs(), plan.context());
-    return new ShufflePlanner(exchanges, plan.sizes()).planForCoordinator(plan.root());
+    ShufflePlanner planner = new ShufflePlanner(exchanges, plan.sizes());
+    List<Variable> outputs = plan.root().getOutputs();
+    return plan.streamsResult()
+        ? Plans.selectOutputs(planner.planResult(plan.root(), outputs), outputs)
+        : planner.planForCoordinator(plan.root());
+  }
+
+  /** Leaves to the coordinator only the operators that follow the last sort, or a limit. */
+  private PlanNode planResult(PlanNode node, Collection<Variable> required) {
+    Set<Variable> read = new HashSet<>(required);
+    read.addAll(Plans.getReferencedVariables(node));
+    if (readsOrderedRows(node)) {
+      return Plans.mapInputs(node, input -> planResult(input, read));
+    }
+    PlanNode.Sort sort =
+        node instanceof PlanNode.Sort found && !found.keys().isEmpty() ? found : null;
+    Relation rows = planNode(sort == null ? node : sort.input(), read);
+    if (rows.isOnCoordinator() || rows.outputs().isEmpty()) {
+      return exchanges.gatherRows(sort == null ? rows : exchanges.applyOnCoordinator(sort, rows));
+    }
+    if (sort != null) {
+      rows = sortInRanges(sort, rows);
+    } else if (!rows.parts().stream().allMatch(part -> part.site() instanceof Part.Ranges)) {
+      rows = exchanges.colocateKeys(rows, rows.outputs());
+    }
+    return exchanges.backend().streamRows(rows.projectParts());
+  }
+
+  private static boolean readsOrderedRows(PlanNode node) {
+    if (node instanceof PlanNode.Limit && !Barriers.isBarrier(node)) {
+      return true;
+    }
+    return (node instanceof PlanNode.Project
+            || node instanceof PlanNode.Filter
+            || node instanceof PlanNode.Limit)
+        && node.getInputs().stream()
+            .anyMatch(input -> input instanceof PlanNode.Sort || readsOrderedRows(input));
   }
 
   private PlanNode planForCoordinator(PlanNode node) {
@@ -120,11 +156,14 @@ public final class ShufflePlanner {
         || input.parts().stream().noneMatch(part -> part.site() instanceof Part.Ranges)) {
       return exchanges.applyOnCoordinator(sort, input);
     }
-    Relation sorted =
-        exchanges
-            .exchangeByOrder(input, sort.keys(), exchanges.sampleKeys(input, sort.keys()))
-            .mapPlans(plan -> new PlanNode.Sort(plan, sort.keys()));
-    return Relation.createSingle(new Part.Coordinator(), exchanges.gatherRows(sorted), 0);
+    return Relation.createSingle(
+        new Part.Coordinator(), exchanges.gatherRows(sortInRanges(sort, input)), 0);
+  }
+
+  private Relation sortInRanges(PlanNode.Sort sort, Relation input) {
+    return exchanges
+        .exchangeByOrder(input, sort.keys(), exchanges.sampleKeys(input, sort.keys()))
+        .mapPlans(plan -> new PlanNode.Sort(plan, sort.keys()));
   }
 
   private Relation planLimit(PlanNode.Limit limit, Set<Variable> read) {

@@ -56,7 +56,7 @@ public final class SpillStore {
   private final Path directory;
   private final long minFreeBytes;
   private final long defaultQuotaBytes;
-private final Volume volume;
+  private final Volume volume;
   private final AtomicLong fileCount = new AtomicLong();
   private final Map<String, Long> bytesByRole = new HashMap<>();
   private long writtenBytes;
@@ -65,7 +65,7 @@ private final Volume volume;
     this.directory = directory;
     this.minFreeBytes = minFreeBytes;
     this.volume = volume;
-defaultQuotaBytes = (long) (measureDisk(directory) * ROLE_QUOTA_FRACTION);
+    defaultQuotaBytes = (long) (measureDisk(directory) * ROLE_QUOTA_FRACTION);
   }
 
   /**

@@ -493,7 +493,8 @@ public final class InProcessWarehouse implements AutoCloseable {
                   mode,
                   MAX_MISSING_GROUPS,
                   VersionStatus.COMPLETE,
-                  ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES)));
+                  ExecutionContext.createSerial(() -> false, MEMORY_LIMIT_BYTES),
+                  null));
       return computation.apply(executor);
     }
   }
