@@ -20,6 +20,9 @@ public interface Shuffle extends AutoCloseable {
   /** As {@link FragmentRunner#runFragment}, for a fragment whose sink is an open exchange. */
   CompletableFuture<FragmentResult> runProducer(Fragment fragment, long deadlineNanos);
 
+  /** Runs {@code fragment} as a pilot on a random {@code share} of the partitions. */
+  CompletableFuture<FragmentResult> runSample(Fragment fragment, double share, long deadlineNanos);
+
   /**
    * Makes the ranges of an exchange readable, with the rows of exactly the given writers.
    *

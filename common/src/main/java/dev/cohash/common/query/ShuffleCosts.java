@@ -1,5 +1,6 @@
 package dev.cohash.common.query;
 
+import java.time.Duration;
 /**
  * Decides which rows move between the nodes, and not through the coordinator.
  *
@@ -24,6 +25,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
 
   private static final double MAX_ROWS_PER_NODE = 1e9;
   private static final double MIN_LARGE_RESULT_BYTES = 64 << 20;
+ private static final double MAX_ROWS_PER_NODE_MILLISECOND = 50_000;
   private static final double TARGET_RANGE_BYTES = 16 << 20;
   private static final double MIN_RANGE_ROW_COUNT = 50_000;
   private static final int RANGES_PER_NODE = 4;
@@ -48,9 +50,9 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
     return rowCount >= minRowCount;
   }
 
-  /** Returns whether so many rows would only fill the disks before the query fails. */
-  public boolean isExcessive(double rowCount) {
-    return rowCount > MAX_ROWS_PER_NODE * nodeCount;
+  /** Returns whether an exchange of {@code rowCount} would only fill the disks or time out. */
+  public boolean isExcessive(double rowCount, Duration timeout) {
+    return rowCount / nodeCount > Math.min(MAX_ROWS_PER_NODE, MAX_ROWS_PER_NODE_MILLISECOND * timeout.toMillis());
   }
 
   /** Returns whether a result is sorted on the nodes and spooled, instead of held in memory. */

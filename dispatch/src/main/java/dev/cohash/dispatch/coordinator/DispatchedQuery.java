@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -279,6 +280,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   CompletableFuture<Batch> decodeResult(byte[] encodedRows) {
     return CompletableFuture.supplyAsync(
         () -> decodeRows(List.of(encodedRows)).getFirst(), decoder);
+  }
+
+  /** See {@link QueryRounds#avoidNodes}. Call it on the event loop. */
+  void avoidNodes(Collection<Address> addresses) {
+    rounds.avoidNodes(addresses);
   }
 
   /** Call it before the first fragment, and only if the sample is all of the data. */

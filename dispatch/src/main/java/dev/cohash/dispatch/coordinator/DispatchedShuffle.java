@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.function.DoubleFunction;
 import com.google.common.collect.Maps;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.FragmentResult;
@@ -23,9 +24,10 @@ import java.util.function.Supplier;
  * Encodes and decodes for a {@link ShuffleDispatch}, off the event loop. Thread-safe.
  *
  * @param query runs the producers, and is closed with the shuffle
+ * @param queries opens rounds on a share of the partitions
  */
 record DispatchedShuffle(
-    CompletableFuture<ShuffleDispatch> dispatch, DispatchedQuery query, EventLoop eventLoop)
+    CompletableFuture<ShuffleDispatch> dispatch, DispatchedQuery query, DoubleFunction<DispatchedQuery> queries, EventLoop eventLoop)
     implements Shuffle {
   @Override
   public CompletableFuture<Long> openExchange(List<DataType> types, int rangeCount) {
@@ -36,6 +38,13 @@ record DispatchedShuffle(
   public CompletableFuture<FragmentResult> runProducer(Fragment fragment, long deadlineNanos) {
     CompletableFuture<FragmentResult> result = query.runFragment(fragment, deadlineNanos);
     return runStep(_ -> result);
+  }
+
+  @Override
+  public CompletableFuture<FragmentResult> runSample(Fragment fragment, double share, long deadlineNanos) {
+    DispatchedQuery sample = queries.apply(share);
+    CompletableFuture<FragmentResult> result = sample.runFragment(fragment.toPilot(), deadlineNanos);
+    return runStep(_ -> result).whenComplete((_, _) -> sample.close());
   }
 
   @Override

@@ -80,14 +80,13 @@ public final class QueryDispatcher {
                 : prefix,
             activityListener);
     if (wave instanceof Wave.Last last && last.share() == 1) {
-      WaveSample all = new WaveSample(1, null, true);
       query.enableShuffles(
           new QueryShuffles(
               requester,
               health,
               state,
               demand,
-              () -> openRounds(state, demand, all, new SamplePrefix(), activityListener)));
+              (current, share) -> openRounds(current, demand, new WaveSample(share, null, true), new SamplePrefix(), activityListener)));
     }
     return query;
   }

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -118,6 +119,11 @@ final class QueryRounds {
     return (double) downCount <= MAX_DOWN_SHARE * partitionCount
         ? OptionalInt.of(sampleSize)
         : OptionalInt.empty();
+  }
+
+  /** Makes later rounds ask {@code addresses} only for partitions that no other node returns. */
+  void avoidNodes(Collection<Address> addresses) {
+    lostHolders.addAll(addresses);
   }
 
   void allowExtraPartitions() {

@@ -1,5 +1,11 @@
 package dev.cohash.dispatch.coordinator;
 
+import dev.cohash.rpc.cluster.NodeInfo;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.DoubleFunction;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.Shuffle;
 import dev.cohash.common.query.ShuffleCosts;
@@ -27,23 +33,25 @@ import org.jspecify.annotations.Nullable;
 final class QueryShuffles implements ShuffleRunner {
   private final Requester requester;
   private final HealthMonitor health;
-  private final ClusterState state;
+  
   private final Demand demand;
-  private final Supplier<DispatchedQuery> queries;
+  private final BiFunction<ClusterState, Double, DispatchedQuery> queries;
   private final EventLoop eventLoop;
+ private final AtomicBoolean hasOpenedShuffle = new AtomicBoolean();
+ private volatile ClusterState state;
 
   // Confined to the event loop.
   private final List<ShuffleDispatch> dispatches = new ArrayList<>();
   private final SequencedSet<Integer> lostNodeIds = new LinkedHashSet<>();
   private @Nullable SqlException failure;
 
-  /** {@code queries} opens the rounds of one shuffle, which end with it. */
+  /** {@code queries} opens further rounds of the query, on a share of the partitions. */
   QueryShuffles(
       Requester requester,
       HealthMonitor health,
       ClusterState state,
       Demand demand,
-      Supplier<DispatchedQuery> queries) {
+      BiFunction<ClusterState, Double, DispatchedQuery> queries) {
     this.requester = requester;
     this.health = health;
     this.state = state;
@@ -59,9 +67,15 @@ final class QueryShuffles implements ShuffleRunner {
 
   @Override
   public Shuffle openShuffle() {
-    CompletableFuture<ShuffleDispatch> dispatch =
-        CompletableFuture.supplyAsync(this::startDispatch, eventLoop);
-    return new DispatchedShuffle(dispatch, queries.get(), eventLoop);
+    if (hasOpenedShuffle.getAndSet(true)) {
+      // A node that has restarted may have another port.
+      Map<Integer, NodeInfo> nodes = new HashMap<>(state.nodes());
+      nodes.replaceAll(health.getLatestNodes()::getOrDefault);
+      state = new ClusterState(state.catalog(), state.manifest(), state.placement(), nodes);
+    }
+    DispatchedQuery producers = queries.apply(state, 1.0);
+CompletableFuture<ShuffleDispatch> dispatch = CompletableFuture.supplyAsync(() -> startDispatch(producers), eventLoop);
+    return new DispatchedShuffle(dispatch, producers, share -> queries.apply(state, share), eventLoop);
   }
 
   /** Fails running and later shuffles with {@code exception}. Call it on the event loop. */
@@ -70,12 +84,14 @@ final class QueryShuffles implements ShuffleRunner {
     dispatches.forEach(dispatch -> dispatch.failDispatch(exception));
   }
 
-  private ShuffleDispatch startDispatch() {
+  private ShuffleDispatch startDispatch(DispatchedQuery producers) {
     if (failure != null) {
       throw failure;
     }
-    ShuffleDispatch dispatch =
-        new ShuffleDispatch(requester, state, chooseCells(), demand.user(), lostNodeIds::addFirst);
+    Set<Integer> omittedIds = chooseOmittedNodes();
+producers.avoidNodes(omittedIds.stream().map(id -> state.getNode(id).getAddress()).toList());
+List<List<Integer>> cells = state.placement().cells().stream() .map(cell -> cell.stream().filter(id -> !omittedIds.contains(id)).toList()) .filter(cell -> !cell.isEmpty()) .toList();
+ShuffleDispatch dispatch = new ShuffleDispatch(requester, state, cells, demand.user(), lostNodeIds::addFirst);
     dispatches.removeIf(ShuffleDispatch::hasEnded);
     dispatches.add(dispatch);
     return dispatch;
@@ -85,7 +101,7 @@ final class QueryShuffles implements ShuffleRunner {
    * Omits the unresponsive nodes, and then those that earlier shuffles have lost. Only a chosen
    * node can produce rows, so each partition keeps one of its replicas.
    */
-  private List<List<Integer>> chooseCells() {
+  private Set<Integer> chooseOmittedNodes() {
     Placement placement = state.placement();
     Set<Integer> omittedIds = new HashSet<>();
     Stream<Integer> unresponsiveIds =
@@ -97,10 +113,7 @@ final class QueryShuffles implements ShuffleRunner {
         omittedIds.remove(nodeId);
       }
     }
-    return placement.cells().stream()
-        .map(cell -> cell.stream().filter(nodeId -> !omittedIds.contains(nodeId)).toList())
-        .filter(cell -> !cell.isEmpty())
-        .toList();
+    return omittedIds;
   }
 
   private boolean isUnresponsive(int nodeId) {

@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
+import dev.cohash.storage.replica.Replica;
+import java.util.function.BiFunction;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryAccount;
@@ -60,7 +62,10 @@ final class SimulatedBackend implements QueryBackend {
   /** If not null, results have these groups instead of one row per step. */
   @Nullable SimulatedGroups groups;
 
-  long rangeNanos = 1_000_000;
+  /** If not null, it converts the rows of each execution to its result. */
+@Nullable BiFunction<Task, Batch, CompletableFuture<Batch>> sink;
+
+long rangeNanos = 1_000_000;
 
   /** The time at which this node applies the version that queries read. */
   long applyTimeNanos;
@@ -179,7 +184,11 @@ final class SimulatedBackend implements QueryBackend {
     }
 
     void startStep(@Nullable Step step) {
-      if (step == null) {
+      if (step == null && sink != null) {
+        CompletableFuture.completedFuture(sink)
+            .thenCompose(writer -> writer.apply(task, Batch.fromRows(TYPES, rows)))
+            .handle((receipt, error) -> error == null ? result.complete(receipt.toBytes()) : result.completeExceptionally(error));
+      } else if (step == null) {
         result.complete(
             encodeResult(
                 groups == null ? Batch.fromRows(TYPES, rows) : SimulatedGroups.createRows(rows)));

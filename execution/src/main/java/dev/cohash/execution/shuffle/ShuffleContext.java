@@ -40,11 +40,9 @@ public record ShuffleContext(
 
   /** Runs {@code fragment} on a few buckets of each large partition, and on the small ones. */
   FragmentResult runPilot(Fragment fragment) {
-    long nowNanos = System.nanoTime();
-    return awaitResult(
-        runner.runFragment(
-            fragment.toPilot(), nowNanos + (deadlineNanos - nowNanos) / PILOT_TIME_DIVISOR));
-  }
+    return awaitResult(runner.runFragment(fragment.toPilot(), getPilotEndNanos())); }
+
+long getPilotEndNanos() { long nowNanos = System.nanoTime(); return nowNanos + (deadlineNanos - nowNanos) / PILOT_TIME_DIVISOR; }
 
   /** Returns the share of all buckets that {@code result} counts, but at least that of one. */
   double getCountedShare(FragmentResult result) {
@@ -53,10 +51,10 @@ public record ShuffleContext(
         / catalog.partitionCount();
   }
 
-  static SqlException createTimeoutError() {
+  static SqlException createTimeoutError(String reason) {
     return new SqlException(
         SqlState.INSUFFICIENT_RESOURCES,
-        "not all partitions responded before the deadline; an exact answer needs all of them",
+        "the exchanges of the query did not finish before the deadline, because " + reason,
         "Increase cohash.deadline, or retry later.");
   }
 }

@@ -36,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * with SQLSTATE 53000.
  */
 final class ShuffleStages implements ShuffleBackend {
-  private static final int MIN_SAMPLED_RANGE_COUNT = 4;
-  private static final int SAMPLED_RANGE_DIVISOR = 16;
+  private static final int MIN_SAMPLE_SIZE = 4;  private static final int SAMPLE_DIVISOR = 32;
 
   private final ShuffleContext context;
   private final Shuffle shuffle;
@@ -74,7 +73,7 @@ final class ShuffleStages implements ShuffleBackend {
                 recordRound(
                     round.isPartitioned(), round.result(), round.elapsedTime(), round.rowCount()));
     if (!stage.isExact()) {
-      throw ShuffleContext.createTimeoutError();
+      throw ShuffleContext.createTimeoutError("a round was incomplete");
     }
     return stage;
   }
@@ -134,14 +133,13 @@ final class ShuffleStages implements ShuffleBackend {
     return switch (part.site()) {
       case Part.Coordinator _ -> sampler.weightResults(runPart(sampled.apply(1), null), 1);
       case Part.Partitions _ -> {
-        FragmentResult result =
-            context.runPilot(
-                createFragment(sampled.apply(context.catalog().partitionCount()), null)
-                    .getFragment());
+        int partitionCount = context.catalog().partitionCount();
+ int sampleSize = getSampleSize(partitionCount);
+ FragmentResult result = awaitResult(shuffle.runSample(createFragment(sampled.apply(sampleSize), null).getFragment(), (double) sampleSize / partitionCount, context.getPilotEndNanos()));
         yield sampler.weightResults(result.partialResults(), context.getCountedShare(result));
       }
       case Part.Ranges(int rangeCount, _) -> {
-        int step = Math.clamp(rangeCount / MIN_SAMPLED_RANGE_COUNT, 1, SAMPLED_RANGE_DIVISOR);
+        int step = rangeCount / getSampleSize(rangeCount);
         List<Integer> indexes =
             IntStream.iterate(0, index -> index < rangeCount, index -> index + step)
                 .boxed()
@@ -151,6 +149,11 @@ final class ShuffleStages implements ShuffleBackend {
             (double) indexes.size() / rangeCount);
       }
     };
+  }
+
+  /** Returns how many of {@code count} partitions or ranges a sample of keys reads. */
+  private static int getSampleSize(int count) {
+    return Math.min(count, Math.max(MIN_SAMPLE_SIZE, count / SAMPLE_DIVISOR));
   }
 
   private List<Batch> runParts(List<Part> parts, @Nullable ExchangeSink sink) {
@@ -179,7 +182,7 @@ final class ShuffleStages implements ShuffleBackend {
     int completeCount = result.getCompletePartitions().cardinality();
     if (completeCount < partitionCount) {
       throw new ResultLostException(
-          "%d of %d partitions were read completely".formatted(completeCount, partitionCount));
+          "only %d of %d partitions were read completely".formatted(completeCount, partitionCount));
     }
     recordRound(
         part.site() instanceof Part.Partitions,

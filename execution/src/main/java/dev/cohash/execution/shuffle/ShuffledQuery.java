@@ -1,5 +1,7 @@
 package dev.cohash.execution.shuffle;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -44,7 +46,8 @@ public final class ShuffledQuery {
     Answer createAnswer(T rows, List<RoundResult> rounds);
   }
 
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
+  private static final Logger LOG = LoggerFactory.getLogger(ShuffledQuery.class);
+private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
   private final ShuffleContext context;
@@ -85,10 +88,7 @@ public final class ShuffledQuery {
     ShufflePlan plan =
         createChooser(runner.getCosts().toPessimistic())
             .planShuffle(true, this::findMeasuredRowCount);
-    boolean isExcessive =
-        Plans.containsMatch(
-            plan.root(), node -> plan.costs().isExcessive(plan.sizes().estimateRowCount(node)));
-    return isExcessive || ShuffleExplainer.explainShuffle(plan).isEmpty()
+    return ShuffleExplainer.explainShuffle(plan).isEmpty()
         ? Optional.empty()
         : runAttempts(plan);
   }
@@ -104,6 +104,10 @@ public final class ShuffledQuery {
   }
 
   private Optional<Answer> runAttempts(ShufflePlan plan) {
+    Duration remainingTime = Duration.ofNanos(context.deadlineNanos() - System.nanoTime());
+    if (plan.costs().isExcessive(plan.estimateMaxRowCount(), remainingTime)) {
+      return Optional.empty();
+    }
     boolean hasRecentPilot = !measuredRowCounts.isEmpty();
     for (Duration delay = MIN_RETRY_DELAY;
         ;
@@ -118,7 +122,11 @@ public final class ShuffledQuery {
       }
       try {
         return Optional.of(runAttempt(plan));
-      } catch (ResultLostException _) {
+      } catch (ResultLostException loss) {
+        LOG.info("A shuffle starts again, because {}", loss.getMessage());
+        if (context.deadlineNanos() - System.nanoTime() < delay.toNanos()) {
+          throw ShuffleContext.createTimeoutError(requireNonNull(loss.getMessage()));
+        }
         hasRecentPilot = false;
       } catch (SqlException error) {
         if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
@@ -126,9 +134,7 @@ public final class ShuffledQuery {
         }
         return Optional.empty();
       }
-      if (context.deadlineNanos() - System.nanoTime() < delay.toNanos()) {
-        throw ShuffleContext.createTimeoutError();
-      }
+      
       Uninterruptibles.sleepUninterruptibly(delay);
     }
   }

@@ -34,13 +34,14 @@ public final class BroadcastAggregation {
   /** About as many rows of a few columns as one fragment can hold. */
   private static final double MAX_BROADCAST_ROW_COUNT = 8_000_000;
 
+  /** Exchanging the rows of smaller groups costs less than grouping them in two phases. */
+  private static final int MIN_EXCHANGED_GROUP_SIZE = 16;
+
   /**
    * {@code maxLocalGroupCount} is infinite if the groups span partitions or have no known bound.
    */
   private record Candidate(PlanNode plan, double groupCount, double maxLocalGroupCount) {
-    boolean isBetterThanRows(double rowCount) {
-      return rowCount > MAX_BROADCAST_ROW_COUNT
-          ? groupCount < rowCount
+    boolean isBetterThanRows(double rowCount, boolean canExchangeRows) { return rowCount > MAX_BROADCAST_ROW_COUNT ? groupCount * (canExchangeRows ? MIN_EXCHANGED_GROUP_SIZE : 1) < rowCount
           : 2 * maxLocalGroupCount < rowCount;
     }
   }
@@ -79,7 +80,7 @@ public final class BroadcastAggregation {
             index ->
                 new BroadcastAggregation(join.getInputs().get(index), context)
                     .rewriteAggregate(aggregate, project, join, index).stream())
-        .filter(candidate -> candidate.isBetterThanRows(rowCount))
+        .filter(candidate -> candidate.isBetterThanRows(rowCount, context.plansShuffle()))
         .min(Comparator.comparingDouble(Candidate::groupCount))
         .map(Candidate::plan)
         .orElse(node);

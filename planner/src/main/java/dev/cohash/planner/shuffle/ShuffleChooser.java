@@ -124,7 +124,7 @@ public final class ShuffleChooser {
     return isLarge || node.getInputs().stream().anyMatch(input -> needsShuffle(input, sizes));
   }
 
-  private static boolean isMergedByTree(PlanNode.Aggregate aggregate) {
+  static boolean isMergedByTree(PlanNode.Aggregate aggregate) {
     return aggregate.input() instanceof PlanNode.Gather && StagePlanner.isDecomposable(aggregate);
   }
 

@@ -16,4 +16,22 @@ public record ShufflePlan(
     ShuffleCosts costs,
     SizeEstimator sizes,
     PlannerContext context,
-    boolean streamsResult) {}
+    boolean streamsResult) {
+  /** Returns the row count of the largest relation that may leave the partitions. */
+  public double estimateMaxRowCount() {
+    return estimateMaxRowCount(root, false);
+  }
+
+  private double estimateMaxRowCount(PlanNode node, boolean isInPartitions) {
+    // Only the groups of such an Aggregate move, not the rows of its Gather.
+    PlanNode source =
+        node instanceof PlanNode.Aggregate aggregate && ShuffleChooser.isMergedByTree(aggregate)
+            ? aggregate.input()
+            : node;
+    boolean hasLocalInputs =
+        source instanceof PlanNode.Gather || (isInPartitions && !(node instanceof PlanNode.Broadcast));
+    return source.getInputs().stream()
+        .mapToDouble(input -> estimateMaxRowCount(input, hasLocalInputs))
+        .reduce(isInPartitions ? 0 : sizes.estimateRowCount(node), Math::max);
+  }
+}

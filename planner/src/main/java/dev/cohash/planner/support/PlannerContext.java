@@ -86,13 +86,9 @@ public final class PlannerContext {
 
   /** Returns a new context in which no key is split. */
   public PlannerContext ignoreSplitKeys() {
-    return new PlannerContext(
-        catalog,
-        totals,
-        new PropertyDeriver(catalog, totals),
-        variables,
-        cancellationCheck,
-        originals);
+    PlannerContext unsplit = new PlannerContext( catalog, totals, new PropertyDeriver(catalog, totals), variables, cancellationCheck, originals);
+unsplit.exchangeTest = exchangeTest;
+return unsplit;
   }
 
   public Optional<SplitKeys> findSplitKeys(int tableId) {

@@ -1,5 +1,14 @@
 package dev.cohash.planner.support;
 
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.type.DataType;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Expressions;
@@ -21,6 +30,8 @@ public final class SizeEstimator {
   private final PlannerContext context;
   private final RelationEstimator relations;
   private final boolean isPessimistic;
+ private final double unknownCount;
+ private final Map<Variable, Double> distinctCounts = new HashMap<>();
   private final Function<PlanNode.Gather, OptionalDouble> measurements;
   private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
@@ -37,7 +48,8 @@ public final class SizeEstimator {
     this.context = context;
     this.isPessimistic = isPessimistic;
     this.measurements = measurements;
-    relations = new RelationEstimator(context);
+    unknownCount = isPessimistic ? Integer.MAX_VALUE : UNKNOWN_DISTINCT_COUNT;
+relations = new RelationEstimator(context);
   }
 
   public double estimateRowCount(PlanNode node) {
@@ -108,19 +120,70 @@ public final class SizeEstimator {
     if (properties.isUnique(keys)) {
       return estimateRowCount(input);
     }
-    double combinationCount = 1;
-    for (Variable key : keys) {
-      double count = new ValueEstimator(properties, context).estimateDistinctCount(key);
-      double tableRowCount =
-          properties
-              .findSourceColumn(key)
-              .map(column -> context.getRowCount(column.tableId()) + 1.0)
-              .orElse(Double.POSITIVE_INFINITY);
-      combinationCount *=
-          Math.min(
-              tableRowCount,
-              Double.isFinite(count) || isPessimistic ? count : UNKNOWN_DISTINCT_COUNT);
+    return Math.min(multiplyDistinctCounts(input, keys), estimateRowCount(input));
+  }
+
+  private double multiplyDistinctCounts(PlanNode rows, Collection<? extends Expression> values) {
+    return values.stream()
+        .mapToDouble(value -> estimateDistinctCount(rows, value))
+        .reduce(1, (first, second) -> first * second);
+  }
+
+  /** {@code value} is an expression over the outputs of {@code rows}. */
+  private double estimateDistinctCount(PlanNode rows, Expression value) {
+    if (value instanceof Variable variable) {
+      Double count = distinctCounts.get(variable);
+      if (count == null) {
+        count = estimateVariable(rows, variable);
+        distinctCounts.put(variable, count);
+      }
+      return count;
     }
-    return Math.min(combinationCount, estimateRowCount(input));
+    if (!(value instanceof Call call)) {
+      return 1;
+    }
+    List<Expression> arguments = call.arguments();
+    double divisor =
+        !arguments.isEmpty()
+                && call.type().kind().isInteger()
+                && arguments.getLast() instanceof Literal(_, Long constant)
+            ? Math.max(1, Math.abs(constant.doubleValue()))
+            : 0;
+    return switch (call.function()) {
+      case ADD, MULTIPLY, NEGATE, CONCAT, CONCAT_STRICT, MD5, LOWER, UPPER ->
+          multiplyDistinctCounts(rows, arguments);
+      case SUBTRACT, COALESCE, GREATEST, LEAST, CASE ->
+          arguments.stream().mapToDouble(argument -> estimateDistinctCount(rows, argument)).sum();
+      case CAST -> estimateDistinctCount(rows, arguments.getFirst());
+      case MODULO -> divisor == 0 ? unknownCount : Math.min(divisor, multiplyDistinctCounts(rows, arguments));
+      case DIVIDE -> divisor == 0 ? unknownCount : Math.ceil(multiplyDistinctCounts(rows, arguments) / divisor);
+      default -> call.type().equals(DataType.BOOLEAN) ? 2 : unknownCount;
+    };
+  }
+
+  private double estimateVariable(PlanNode rows, Variable variable) {
+    if (rows instanceof PlanNode.Scan) {
+      double count =
+          new ValueEstimator(context.getProperties(rows), context).estimateDistinctCount(variable);
+      return Math.min(estimateRowCount(rows), Double.isFinite(count) ? count : unknownCount);
+    }
+    if (rows instanceof PlanNode.Project project) {
+      return estimateDistinctCount(
+          project.input(), requireNonNull(Rewrites.getDefinitions(project).get(variable)));
+    }
+    List<PlanNode> inputs = rows.getInputs();
+    List<Expression> branches = Plans.getBranchValues(rows, rows.getOutputs().indexOf(variable));
+    if (!branches.isEmpty()) {
+      return IntStream.range(0, branches.size())
+          .mapToDouble(
+              index -> estimateDistinctCount(inputs.get(index % inputs.size()), branches.get(index)))
+          .max()
+          .orElseThrow();
+    }
+    return inputs.stream()
+        .filter(input -> input.getOutputs().contains(variable))
+        .mapToDouble(input -> estimateVariable(input, variable))
+        .findFirst()
+        .orElse(unknownCount);
   }
 }
