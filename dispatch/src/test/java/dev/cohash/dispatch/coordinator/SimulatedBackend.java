@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import dev.cohash.storage.replica.Replica;
 import java.util.function.BiFunction;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;

@@ -1,0 +1,198 @@
+package dev.cohash.dispatch.coordinator;
+
+import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.plan.ExchangeSink;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.query.FragmentResult;
+import dev.cohash.common.query.QueryFutures;
+import dev.cohash.common.query.ResultLostException;
+import dev.cohash.common.query.Shuffle;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.rpc.Address;
+import dev.cohash.simulation.NetworkFaults;
+import dev.cohash.simulation.Simulation;
+import dev.cohash.storage.spill.SpillStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.COLUMNS;
+import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.TYPES;
+
+/**
+ * Sends a row for each bucket through two chained exchanges, with the production query tree,
+ * shuffle and streams. A shuffle must return each row once, or fail as lost.
+ */
+final class ShuffleSimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("cohash.shuffle.seedCount", 60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Fragment RANGE_FRAGMENT =
+      new Fragment(new PlanNode.Input(0, COLUMNS), null, List.of(), List.of());
+
+  private SpillStore spillStore;
+  private SimulatedCluster cluster = new SimulatedCluster(0, 2, 2);
+
+  @BeforeEach
+  void openSpillStore(@TempDir Path directory) {
+    spillStore = SpillStore.openStore(directory, 0);
+  }
+
+  @Test
+  void duplicateAndLateMessagesCauseNoRerun() {
+    startCluster(1, 90);
+    cluster.simulation.setNetworkFaults(new NetworkFaults(0, 0.2, 0.2, Duration.ofMillis(40)));
+    assertThat(runQuery()).isEqualTo(1);
+  }
+
+  /** The node fails before the query, and then while it produces. */
+  @ParameterizedTest
+  @CsvSource({"kill, 0", "pause, 0", "kill, 100", "pause, 100", "restart, 100", "cut, 100"})
+  void lostNodeCostsARerun(String fault, int startMillis) {
+    startCluster(2, 8);
+    injectFault(fault, 3, Duration.ofMillis(startMillis), Duration.ofSeconds(20));
+    long startNanos = cluster.simulation.getTimeNanos();
+    assertThat(runQuery()).isBetween(2, 3);
+    assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(fault.equals("cut") ? 12 : 3));
+  }
+
+  @Test
+  void randomFaultsNeverLoseOrRepeatARow() {
+    int rerunCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      startCluster(seed, seed % 10 == 0 ? 45 : 3 + seed % 7);
+      RandomGenerator random = cluster.simulation.getRandom();
+      cluster.simulation.setNetworkFaults(
+          new NetworkFaults(seed % 3 == 0 ? 0.005 : 0, 0.05, 0.3, Duration.ofMillis(30)));
+      for (String fault : List.of("kill", "pause", "restart", "cut")) {
+        if (random.nextBoolean()) {
+          injectFault(
+              fault,
+              random.nextInt(cluster.nodes.length),
+              Duration.ofMillis(random.nextInt(900)),
+              Duration.ofMillis(random.nextInt(3000)));
+        }
+      }
+      try {
+        rerunCount += runQuery() - 1;
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.backends)
+            .extracting(SimulatedBackend::getMemoryPool)
+            .allMatch(pool -> pool.getAvailableBytes() == pool.getCapacityBytes());
+      } catch (AssertionError | RuntimeException error) {
+        throw new AssertionError("seed " + seed + ": " + error, error);
+      }
+    }
+    assertThat(rerunCount).isGreaterThan(SEED_COUNT / 4);
+  }
+
+  private void startCluster(long seed, int nodeCount) {
+    cluster = new SimulatedCluster(seed, nodeCount, 2 * nodeCount);
+    cluster.configureBackends(
+        backend -> {
+          backend.isBucketed = true;
+          backend.stepNanos = _ -> 2_000_000;
+        });
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      var _ = new SimulatedShuffleNode(cluster, nodeId, spillStore);
+    }
+  }
+
+  /** A cut separates the node from the other nodes, but not from the coordinator. */
+  private void injectFault(String fault, int nodeId, Duration start, Duration duration) {
+    Simulation simulation = cluster.simulation;
+    Address address = cluster.nodes[nodeId].getLocalAddress();
+    Runnable restart =
+        () -> {
+          cluster.nodes[nodeId].close();
+          cluster.startNode(nodeId);
+          var _ = new SimulatedShuffleNode(cluster, nodeId, spillStore);
+        };
+    BiPredicate<Address, Address> isCut =
+        (source, target) ->
+            source.host().equals(target.host()) && source.equals(address) != target.equals(address);
+    List<Runnable> startAndEnd =
+        switch (fault) {
+          case "kill" -> List.of(() -> cluster.nodes[nodeId].close(), restart);
+          case "pause" ->
+              List.of(
+                  () -> cluster.nodes[nodeId].pauseProcess(),
+                  () -> cluster.nodes[nodeId].resumeProcess());
+          case "restart" -> List.of(restart, () -> {});
+          default ->
+              List.of(
+                  () -> simulation.setNetworkPartition(isCut),
+                  () -> simulation.setNetworkPartition((_, _) -> false));
+        };
+    simulation.scheduleTask(start, startAndEnd.getFirst());
+    simulation.scheduleTask(start.plus(duration), startAndEnd.getLast());
+  }
+
+  /** Runs shuffles until one succeeds, verifies its rows, and returns their number. */
+  private int runQuery() {
+    long deadlineNanos = cluster.simulation.getTimeNanos() + TIMEOUT.toNanos();
+    try (DispatchedQuery query = cluster.openExactQuery("analyst", deadlineNanos)) {
+      for (int shuffleCount = 1; ; shuffleCount++) {
+        try (Shuffle shuffle = query.findShuffleRunner().orElseThrow().openShuffle()) {
+          List<List<@Nullable Object>> rows = runShuffle(shuffle, deadlineNanos);
+          assertThat(List.of(rows.size(), Set.copyOf(rows).size()))
+              .containsOnly(cluster.partitionCount * Buckets.COUNT);
+          return shuffleCount;
+        } catch (ResultLostException loss) {
+          assertThat(cluster.simulation.getTimeNanos()).as("%s", loss).isLessThan(deadlineNanos);
+          cluster.simulation.runFor(Duration.ofMillis(50));
+        }
+      }
+    }
+  }
+
+  private List<List<@Nullable Object>> runShuffle(Shuffle shuffle, long deadlineNanos) {
+    int rangeCount = 2 * cluster.nodes.length;
+    ExchangeSink first = openSink(shuffle, rangeCount);
+    FragmentResult receipts =
+        awaitStep(
+            shuffle.runProducer(
+                SimulatedCluster.PARTITIONED_FRAGMENT.writeToSink(first), deadlineNanos));
+    if (receipts.getCompletePartitions().cardinality() < cluster.partitionCount) {
+      throw new ResultLostException("partitions are missing: " + receipts.missingPartitions());
+    }
+    awaitStep(shuffle.commitExchange(first.exchangeId(), receipts.partialResults()));
+    ExchangeSink second = openSink(shuffle, 3);
+    List<Batch> rangeReceipts =
+        awaitStep(
+            shuffle.consumeRanges(
+                IntStream.range(0, rangeCount).boxed().toList(),
+                _ -> RANGE_FRAGMENT.writeToSink(second),
+                List.of(first.exchangeId())));
+    awaitStep(shuffle.commitExchange(second.exchangeId(), rangeReceipts));
+    return awaitStep(
+            shuffle.consumeRanges(
+                List.of(0, 1, 2), _ -> RANGE_FRAGMENT, List.of(second.exchangeId())))
+        .stream()
+        .flatMap(batch -> batch.toRows().stream())
+        .toList();
+  }
+
+  private ExchangeSink openSink(Shuffle shuffle, int rangeCount) {
+    return new ExchangeSink(
+        awaitStep(shuffle.openExchange(TYPES, rangeCount)),
+        new ExchangeSink.ByHash(COLUMNS, rangeCount));
+  }
+
+  private <T> T awaitStep(CompletableFuture<T> step) {
+    assertThat(cluster.simulation.runUntil(step::isDone, TIMEOUT)).as("a step ends").isTrue();
+    return QueryFutures.awaitResult(step);
+  }
+}
