@@ -104,7 +104,8 @@ private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
   }
 
   private Optional<Answer> runAttempts(ShufflePlan plan) {
-    Duration remainingTime = Duration.ofNanos(context.deadlineNanos() - System.nanoTime());
+    // Without a sample to answer from, a timeout is a more useful error than a size limit.
+Duration remainingTime = Duration.ofNanos(context.requiresExact() ? Long.MAX_VALUE : context.deadlineNanos() - System.nanoTime());
     if (plan.costs().isExcessive(plan.estimateMaxRowCount(), remainingTime)) {
       return Optional.empty();
     }

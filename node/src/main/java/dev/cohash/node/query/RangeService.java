@@ -56,12 +56,15 @@ public final class RangeService {
 
   private record JobKey(GenerationId firstInputId, long taskId) {}
 
-  private final EventLoop eventLoop;
+  private record RangeKey(long taskId, int rangeIndex) {}
+
+private final EventLoop eventLoop;
   private final ExchangeEndpoint exchanges;
   private final QueryService queries;
   private final CoreScheduler scheduler;
   private final EngineBackend backend;
-  private final Map<JobKey, RangeJob> jobs = new HashMap<>();
+  private final Map<RangeKey, CompletableFuture<ConsumeRange.Response>> runningRanges = new HashMap<>();
+private final Map<JobKey, RangeJob> jobs = new HashMap<>();
   private final Map<Long, SpillFile> resultFiles = new ConcurrentHashMap<>();
   private final RandomGenerator random;
 
@@ -80,12 +83,16 @@ public final class RangeService {
     scheduler = queries.getScheduler();
     transport.registerRequestHandler(
         ConsumeRange.class,
-        request ->
-            backend
-                .awaitVersion(request.task().loadVersion())
-                .handleAsync((_, _) -> request, eventLoop)
-                .thenCompose(this::consumeRange));
+        this::handleRequest);
     transport.registerBlockingHandler(ReadPage.class, this::readPage);
+  }
+
+  /** A request that is repeated while its range runs shares that execution. */
+  private CompletableFuture<ConsumeRange.Response> handleRequest(ConsumeRange request) {
+    RangeKey key = new RangeKey(request.task().id(), request.rangeIndex());
+    return runningRanges
+        .computeIfAbsent(key, _ -> backend.awaitVersion(request.task().loadVersion()).handleAsync((_, _) -> request, eventLoop).thenCompose(this::consumeRange))
+        .whenCompleteAsync((_, _) -> runningRanges.keySet().remove(key), eventLoop);
   }
 
   /** Runs off the event loop. */
