@@ -1,6 +1,7 @@
 package dev.cohash.common.query;
 
 import java.time.Duration;
+
 /**
  * Decides which rows move between the nodes, and not through the coordinator.
  *
@@ -25,7 +26,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
 
   private static final double MAX_ROWS_PER_NODE = 1e9;
   private static final double MIN_LARGE_RESULT_BYTES = 64 << 20;
- private static final double MAX_ROWS_PER_NODE_MILLISECOND = 50_000;
+  private static final double MAX_ROWS_PER_NODE_MILLISECOND = 50_000;
   private static final double TARGET_RANGE_BYTES = 16 << 20;
   private static final double MIN_RANGE_ROW_COUNT = 50_000;
   private static final int RANGES_PER_NODE = 4;
@@ -52,7 +53,8 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
 
   /** Returns whether an exchange of {@code rowCount} would only fill the disks or time out. */
   public boolean isExcessive(double rowCount, Duration timeout) {
-    return rowCount / nodeCount > Math.min(MAX_ROWS_PER_NODE, MAX_ROWS_PER_NODE_MILLISECOND * timeout.toMillis());
+    return rowCount / nodeCount
+        > Math.min(MAX_ROWS_PER_NODE, MAX_ROWS_PER_NODE_MILLISECOND * timeout.toMillis());
   }
 
   /** Returns whether a result is sorted on the nodes and spooled, instead of held in memory. */

@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -48,6 +47,7 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.PartitionSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;

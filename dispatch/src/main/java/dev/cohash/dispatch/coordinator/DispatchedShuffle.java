@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.function.DoubleFunction;
 import com.google.common.collect.Maps;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.query.FragmentResult;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -27,7 +27,10 @@ import java.util.function.Supplier;
  * @param queries opens rounds on a share of the partitions
  */
 record DispatchedShuffle(
-    CompletableFuture<ShuffleDispatch> dispatch, DispatchedQuery query, DoubleFunction<DispatchedQuery> queries, EventLoop eventLoop)
+    CompletableFuture<ShuffleDispatch> dispatch,
+    DispatchedQuery query,
+    DoubleFunction<DispatchedQuery> queries,
+    EventLoop eventLoop)
     implements Shuffle {
   @Override
   public CompletableFuture<Long> openExchange(List<DataType> types, int rangeCount) {
@@ -41,9 +44,11 @@ record DispatchedShuffle(
   }
 
   @Override
-  public CompletableFuture<FragmentResult> runSample(Fragment fragment, double share, long deadlineNanos) {
+  public CompletableFuture<FragmentResult> runSample(
+      Fragment fragment, double share, long deadlineNanos) {
     DispatchedQuery sample = queries.apply(share);
-    CompletableFuture<FragmentResult> result = sample.runFragment(fragment.toPilot(), deadlineNanos);
+    CompletableFuture<FragmentResult> result =
+        sample.runFragment(fragment.toPilot(), deadlineNanos);
     return runStep(_ -> result).whenComplete((_, _) -> sample.close());
   }
 

@@ -44,7 +44,7 @@ public final class HealthMonitor {
   private final Map<Integer, Long> lastDownNanosByNodeId = new HashMap<>();
   private @Nullable Topology topology;
   private long heartbeatTimeNanos;
- private volatile Map<Integer, NodeInfo> latestNodes = Map.of();
+  private volatile Map<Integer, NodeInfo> latestNodes = Map.of();
   private volatile Set<Integer> downNodeIds = Set.of();
 
   /** Creates a monitor that reports every node as up until {@link #startHeartbeats}. */
@@ -145,7 +145,7 @@ public final class HealthMonitor {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The detector handles a missing response.
   private void sendHeartbeats(ClusterState state) {
- latestNodes = state.nodes();
+    latestNodes = state.nodes();
     detector.recordLocalDelay(heartbeatTimeNanos + HEARTBEAT_INTERVAL.toNanos());
     heartbeatTimeNanos = transport.getEventLoop().getTimeNanos();
     Set<Integer> down = new HashSet<>();

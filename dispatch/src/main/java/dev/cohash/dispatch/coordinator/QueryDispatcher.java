@@ -86,7 +86,13 @@ public final class QueryDispatcher {
               health,
               state,
               demand,
-              (current, share) -> openRounds(current, demand, new WaveSample(share, null, true), new SamplePrefix(), activityListener)));
+              (current, share) ->
+                  openRounds(
+                      current,
+                      demand,
+                      new WaveSample(share, null, true),
+                      new SamplePrefix(),
+                      activityListener)));
     }
     return query;
   }

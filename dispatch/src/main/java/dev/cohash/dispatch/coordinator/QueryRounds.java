@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -23,6 +22,7 @@ import dev.cohash.rpc.cluster.PartitionSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;

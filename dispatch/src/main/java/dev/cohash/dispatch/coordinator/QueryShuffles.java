@@ -1,11 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import dev.cohash.rpc.cluster.NodeInfo;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
-import java.util.function.DoubleFunction;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.Shuffle;
 import dev.cohash.common.query.ShuffleCosts;
@@ -15,16 +9,20 @@ import dev.cohash.dispatch.wave.Demand;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.cluster.ClusterState;
+import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.membership.FailureDetector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class QueryShuffles implements ShuffleRunner {
   private final Requester requester;
   private final HealthMonitor health;
-  
+
   private final Demand demand;
   private final BiFunction<ClusterState, Double, DispatchedQuery> queries;
   private final EventLoop eventLoop;
- private final AtomicBoolean hasOpenedShuffle = new AtomicBoolean();
- private volatile ClusterState state;
+  private final AtomicBoolean hasOpenedShuffle = new AtomicBoolean();
+  private volatile ClusterState state;
 
   // Confined to the event loop.
   private final List<ShuffleDispatch> dispatches = new ArrayList<>();
@@ -74,8 +72,10 @@ final class QueryShuffles implements ShuffleRunner {
       state = new ClusterState(state.catalog(), state.manifest(), state.placement(), nodes);
     }
     DispatchedQuery producers = queries.apply(state, 1.0);
-CompletableFuture<ShuffleDispatch> dispatch = CompletableFuture.supplyAsync(() -> startDispatch(producers), eventLoop);
-    return new DispatchedShuffle(dispatch, producers, share -> queries.apply(state, share), eventLoop);
+    CompletableFuture<ShuffleDispatch> dispatch =
+        CompletableFuture.supplyAsync(() -> startDispatch(producers), eventLoop);
+    return new DispatchedShuffle(
+        dispatch, producers, share -> queries.apply(state, share), eventLoop);
   }
 
   /** Fails running and later shuffles with {@code exception}. Call it on the event loop. */
@@ -89,9 +89,14 @@ CompletableFuture<ShuffleDispatch> dispatch = CompletableFuture.supplyAsync(() -
       throw failure;
     }
     Set<Integer> omittedIds = chooseOmittedNodes();
-producers.avoidNodes(omittedIds.stream().map(id -> state.getNode(id).getAddress()).toList());
-List<List<Integer>> cells = state.placement().cells().stream() .map(cell -> cell.stream().filter(id -> !omittedIds.contains(id)).toList()) .filter(cell -> !cell.isEmpty()) .toList();
-ShuffleDispatch dispatch = new ShuffleDispatch(requester, state, cells, demand.user(), lostNodeIds::addFirst);
+    producers.avoidNodes(omittedIds.stream().map(id -> state.getNode(id).getAddress()).toList());
+    List<List<Integer>> cells =
+        state.placement().cells().stream()
+            .map(cell -> cell.stream().filter(id -> !omittedIds.contains(id)).toList())
+            .filter(cell -> !cell.isEmpty())
+            .toList();
+    ShuffleDispatch dispatch =
+        new ShuffleDispatch(requester, state, cells, demand.user(), lostNodeIds::addFirst);
     dispatches.removeIf(ShuffleDispatch::hasEnded);
     dispatches.add(dispatch);
     return dispatch;

@@ -67,7 +67,7 @@ final class ShuffleDispatch {
   private static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration FIRST_RANGE_TIMEOUT = Duration.ofSeconds(5);
-private static final int STREAM_TIMEOUT_MILLIS = 8_000;
+  private static final int STREAM_TIMEOUT_MILLIS = 8_000;
 
   /** The blocks of one exchange take about this much of a node's memory. */
   private static final int STREAM_BYTES_PER_NODE = 16 << 20;

@@ -1,5 +1,9 @@
 package dev.cohash.dispatch.coordinator;
 
+import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.COLUMNS;
+import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.TYPES;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Fragment;
@@ -27,9 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.COLUMNS;
-import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.TYPES;
 
 /**
  * Sends a row for each bucket through two chained exchanges, with the production query tree,

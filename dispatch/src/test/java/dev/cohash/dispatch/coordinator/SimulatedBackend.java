@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.function.BiFunction;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryAccount;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToLongFunction;
@@ -62,9 +62,9 @@ final class SimulatedBackend implements QueryBackend {
   @Nullable SimulatedGroups groups;
 
   /** If not null, it converts the rows of each execution to its result. */
-@Nullable BiFunction<Task, Batch, CompletableFuture<Batch>> sink;
+  @Nullable BiFunction<Task, Batch, CompletableFuture<Batch>> sink;
 
-long rangeNanos = 1_000_000;
+  long rangeNanos = 1_000_000;
 
   /** The time at which this node applies the version that queries read. */
   long applyTimeNanos;
@@ -186,7 +186,11 @@ long rangeNanos = 1_000_000;
       if (step == null && sink != null) {
         CompletableFuture.completedFuture(sink)
             .thenCompose(writer -> writer.apply(task, Batch.fromRows(TYPES, rows)))
-            .handle((receipt, error) -> error == null ? result.complete(receipt.toBytes()) : result.completeExceptionally(error));
+            .handle(
+                (receipt, error) ->
+                    error == null
+                        ? result.complete(receipt.toBytes())
+                        : result.completeExceptionally(error));
       } else if (step == null) {
         result.complete(
             encodeResult(

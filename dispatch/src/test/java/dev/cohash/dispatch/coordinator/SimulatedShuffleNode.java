@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Variable;
@@ -24,14 +26,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The production exchanges of a node with a {@link SimulatedBackend}. The plan of every range
  * returns the rows of its inputs.
  */
 final class SimulatedShuffleNode {
   static final List<Variable> COLUMNS =
-      List.of(new Variable(0, "content", DataType.BIGINT), new Variable(1, "bucket", DataType.BIGINT));
+      List.of(
+          new Variable(0, "content", DataType.BIGINT), new Variable(1, "bucket", DataType.BIGINT));
   static final List<DataType> TYPES = COLUMNS.stream().map(Variable::type).toList();
 
   private final ExchangeEndpoint exchanges;

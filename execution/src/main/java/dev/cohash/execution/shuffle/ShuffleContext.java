@@ -40,9 +40,13 @@ public record ShuffleContext(
 
   /** Runs {@code fragment} on a few buckets of each large partition, and on the small ones. */
   FragmentResult runPilot(Fragment fragment) {
-    return awaitResult(runner.runFragment(fragment.toPilot(), getPilotEndNanos())); }
+    return awaitResult(runner.runFragment(fragment.toPilot(), getPilotEndNanos()));
+  }
 
-long getPilotEndNanos() { long nowNanos = System.nanoTime(); return nowNanos + (deadlineNanos - nowNanos) / PILOT_TIME_DIVISOR; }
+  long getPilotEndNanos() {
+    long nowNanos = System.nanoTime();
+    return nowNanos + (deadlineNanos - nowNanos) / PILOT_TIME_DIVISOR;
+  }
 
   /** Returns the share of all buckets that {@code result} counts, but at least that of one. */
   double getCountedShare(FragmentResult result) {

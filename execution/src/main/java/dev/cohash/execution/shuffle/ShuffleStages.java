@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * with SQLSTATE 53000.
  */
 final class ShuffleStages implements ShuffleBackend {
-  private static final int MIN_SAMPLE_SIZE = 4;  private static final int SAMPLE_DIVISOR = 32;
+  private static final int MIN_SAMPLE_SIZE = 4;
+  private static final int SAMPLE_DIVISOR = 32;
 
   private final ShuffleContext context;
   private final Shuffle shuffle;
@@ -134,8 +135,13 @@ final class ShuffleStages implements ShuffleBackend {
       case Part.Coordinator _ -> sampler.weightResults(runPart(sampled.apply(1), null), 1);
       case Part.Partitions _ -> {
         int partitionCount = context.catalog().partitionCount();
- int sampleSize = getSampleSize(partitionCount);
- FragmentResult result = awaitResult(shuffle.runSample(createFragment(sampled.apply(sampleSize), null).getFragment(), (double) sampleSize / partitionCount, context.getPilotEndNanos()));
+        int sampleSize = getSampleSize(partitionCount);
+        FragmentResult result =
+            awaitResult(
+                shuffle.runSample(
+                    createFragment(sampled.apply(sampleSize), null).getFragment(),
+                    (double) sampleSize / partitionCount,
+                    context.getPilotEndNanos()));
         yield sampler.weightResults(result.partialResults(), context.getCountedShare(result));
       }
       case Part.Ranges(int rangeCount, _) -> {

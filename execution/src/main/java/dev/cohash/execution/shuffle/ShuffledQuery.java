@@ -1,7 +1,5 @@
 package dev.cohash.execution.shuffle;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -35,6 +33,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers a query exactly through hash and range exchanges, if it moves many rows and every
@@ -47,7 +47,7 @@ public final class ShuffledQuery {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ShuffledQuery.class);
-private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
   private final ShuffleContext context;
@@ -88,9 +88,7 @@ private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
     ShufflePlan plan =
         createChooser(runner.getCosts().toPessimistic())
             .planShuffle(true, this::findMeasuredRowCount);
-    return ShuffleExplainer.explainShuffle(plan).isEmpty()
-        ? Optional.empty()
-        : runAttempts(plan);
+    return ShuffleExplainer.explainShuffle(plan).isEmpty() ? Optional.empty() : runAttempts(plan);
   }
 
   private ShuffleChooser createChooser(ShuffleCosts costs) {
@@ -105,7 +103,9 @@ private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
 
   private Optional<Answer> runAttempts(ShufflePlan plan) {
     // Without a sample to answer from, a timeout is a more useful error than a size limit.
-Duration remainingTime = Duration.ofNanos(context.requiresExact() ? Long.MAX_VALUE : context.deadlineNanos() - System.nanoTime());
+    Duration remainingTime =
+        Duration.ofNanos(
+            context.requiresExact() ? Long.MAX_VALUE : context.deadlineNanos() - System.nanoTime());
     if (plan.costs().isExcessive(plan.estimateMaxRowCount(), remainingTime)) {
       return Optional.empty();
     }
@@ -135,7 +135,7 @@ Duration remainingTime = Duration.ofNanos(context.requiresExact() ? Long.MAX_VAL
         }
         return Optional.empty();
       }
-      
+
       Uninterruptibles.sleepUninterruptibly(delay);
     }
   }

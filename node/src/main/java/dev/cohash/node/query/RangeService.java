@@ -58,13 +58,14 @@ public final class RangeService {
 
   private record RangeKey(long taskId, int rangeIndex) {}
 
-private final EventLoop eventLoop;
+  private final EventLoop eventLoop;
   private final ExchangeEndpoint exchanges;
   private final QueryService queries;
   private final CoreScheduler scheduler;
   private final EngineBackend backend;
-  private final Map<RangeKey, CompletableFuture<ConsumeRange.Response>> runningRanges = new HashMap<>();
-private final Map<JobKey, RangeJob> jobs = new HashMap<>();
+  private final Map<RangeKey, CompletableFuture<ConsumeRange.Response>> runningRanges =
+      new HashMap<>();
+  private final Map<JobKey, RangeJob> jobs = new HashMap<>();
   private final Map<Long, SpillFile> resultFiles = new ConcurrentHashMap<>();
   private final RandomGenerator random;
 
@@ -81,9 +82,7 @@ private final Map<JobKey, RangeJob> jobs = new HashMap<>();
     this.backend = backend;
     eventLoop = transport.getEventLoop();
     scheduler = queries.getScheduler();
-    transport.registerRequestHandler(
-        ConsumeRange.class,
-        this::handleRequest);
+    transport.registerRequestHandler(ConsumeRange.class, this::handleRequest);
     transport.registerBlockingHandler(ReadPage.class, this::readPage);
   }
 
@@ -91,7 +90,13 @@ private final Map<JobKey, RangeJob> jobs = new HashMap<>();
   private CompletableFuture<ConsumeRange.Response> handleRequest(ConsumeRange request) {
     RangeKey key = new RangeKey(request.task().id(), request.rangeIndex());
     return runningRanges
-        .computeIfAbsent(key, _ -> backend.awaitVersion(request.task().loadVersion()).handleAsync((_, _) -> request, eventLoop).thenCompose(this::consumeRange))
+        .computeIfAbsent(
+            key,
+            _ ->
+                backend
+                    .awaitVersion(request.task().loadVersion())
+                    .handleAsync((_, _) -> request, eventLoop)
+                    .thenCompose(this::consumeRange))
         .whenCompleteAsync((_, _) -> runningRanges.keySet().remove(key), eventLoop);
   }
 

@@ -41,7 +41,9 @@ public final class BroadcastAggregation {
    * {@code maxLocalGroupCount} is infinite if the groups span partitions or have no known bound.
    */
   private record Candidate(PlanNode plan, double groupCount, double maxLocalGroupCount) {
-    boolean isBetterThanRows(double rowCount, boolean canExchangeRows) { return rowCount > MAX_BROADCAST_ROW_COUNT ? groupCount * (canExchangeRows ? MIN_EXCHANGED_GROUP_SIZE : 1) < rowCount
+    boolean isBetterThanRows(double rowCount, boolean canExchangeRows) {
+      return rowCount > MAX_BROADCAST_ROW_COUNT
+          ? groupCount * (canExchangeRows ? MIN_EXCHANGED_GROUP_SIZE : 1) < rowCount
           : 2 * maxLocalGroupCount < rowCount;
     }
   }

@@ -29,7 +29,8 @@ public record ShufflePlan(
             ? aggregate.input()
             : node;
     boolean hasLocalInputs =
-        source instanceof PlanNode.Gather || (isInPartitions && !(node instanceof PlanNode.Broadcast));
+        source instanceof PlanNode.Gather
+            || (isInPartitions && !(node instanceof PlanNode.Broadcast));
     return source.getInputs().stream()
         .mapToDouble(input -> estimateMaxRowCount(input, hasLocalInputs))
         .reduce(isInPartitions ? 0 : sizes.estimateRowCount(node), Math::max);

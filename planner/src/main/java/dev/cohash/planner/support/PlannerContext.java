@@ -86,9 +86,16 @@ public final class PlannerContext {
 
   /** Returns a new context in which no key is split. */
   public PlannerContext ignoreSplitKeys() {
-    PlannerContext unsplit = new PlannerContext( catalog, totals, new PropertyDeriver(catalog, totals), variables, cancellationCheck, originals);
-unsplit.exchangeTest = exchangeTest;
-return unsplit;
+    PlannerContext unsplit =
+        new PlannerContext(
+            catalog,
+            totals,
+            new PropertyDeriver(catalog, totals),
+            variables,
+            cancellationCheck,
+            originals);
+    unsplit.exchangeTest = exchangeTest;
+    return unsplit;
   }
 
   public Optional<SplitKeys> findSplitKeys(int tableId) {

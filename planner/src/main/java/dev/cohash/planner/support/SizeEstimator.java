@@ -1,26 +1,27 @@
 package dev.cohash.planner.support;
 
-import dev.cohash.common.plan.Call;
-import dev.cohash.common.plan.Expression;
-import dev.cohash.common.plan.Plans;
-import dev.cohash.common.type.DataType;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
+
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.DataType;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Estimates the rows that a distributed plan moves between processes. */
 public final class SizeEstimator {
@@ -30,8 +31,8 @@ public final class SizeEstimator {
   private final PlannerContext context;
   private final RelationEstimator relations;
   private final boolean isPessimistic;
- private final double unknownCount;
- private final Map<Variable, Double> distinctCounts = new HashMap<>();
+  private final double unknownCount;
+  private final Map<Variable, Double> distinctCounts = new HashMap<>();
   private final Function<PlanNode.Gather, OptionalDouble> measurements;
   private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
@@ -49,7 +50,7 @@ public final class SizeEstimator {
     this.isPessimistic = isPessimistic;
     this.measurements = measurements;
     unknownCount = isPessimistic ? Integer.MAX_VALUE : UNKNOWN_DISTINCT_COUNT;
-relations = new RelationEstimator(context);
+    relations = new RelationEstimator(context);
   }
 
   public double estimateRowCount(PlanNode node) {
@@ -155,8 +156,12 @@ relations = new RelationEstimator(context);
       case SUBTRACT, COALESCE, GREATEST, LEAST, CASE ->
           arguments.stream().mapToDouble(argument -> estimateDistinctCount(rows, argument)).sum();
       case CAST -> estimateDistinctCount(rows, arguments.getFirst());
-      case MODULO -> divisor == 0 ? unknownCount : Math.min(divisor, multiplyDistinctCounts(rows, arguments));
-      case DIVIDE -> divisor == 0 ? unknownCount : Math.ceil(multiplyDistinctCounts(rows, arguments) / divisor);
+      case MODULO ->
+          divisor == 0 ? unknownCount : Math.min(divisor, multiplyDistinctCounts(rows, arguments));
+      case DIVIDE ->
+          divisor == 0
+              ? unknownCount
+              : Math.ceil(multiplyDistinctCounts(rows, arguments) / divisor);
       default -> call.type().equals(DataType.BOOLEAN) ? 2 : unknownCount;
     };
   }
@@ -176,7 +181,8 @@ relations = new RelationEstimator(context);
     if (!branches.isEmpty()) {
       return IntStream.range(0, branches.size())
           .mapToDouble(
-              index -> estimateDistinctCount(inputs.get(index % inputs.size()), branches.get(index)))
+              index ->
+                  estimateDistinctCount(inputs.get(index % inputs.size()), branches.get(index)))
           .max()
           .orElseThrow();
     }
