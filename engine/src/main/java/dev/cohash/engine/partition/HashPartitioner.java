@@ -34,7 +34,9 @@ public final class HashPartitioner implements Partitioner {
   public HashPartitioner(int rangeCount, long seed) {
     checkArgument(rangeCount > 0, "rangeCount is %s", rangeCount);
     this.rangeCount = rangeCount;
-    this.seed = combineHash(0, seed);
+    // With a state of 0, the hash would equal that of HashIndex, and a range would fill only a part
+    // of its buckets.
+    this.seed = combineHash(NULL_HASH, seed);
   }
 
   @Override
