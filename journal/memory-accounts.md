@@ -26,10 +26,9 @@ account with a cancellation check, and lost its own bookkeeping.
 
 ## Not built yet
 
-- **Spilling.** An operator opens a child, calls `tryReserveBytes` before it grows, and spills when that fails. That alone lets an early operator keep
-  memory that a later one needs, so the pool should also set a flag on the largest spillable child, and wait for it, before it revokes anything. The
-  flag comes with the first operator that spills.
-- **One root per query and process.** A query still has several roots on a node: its job, its held rows, each merge and each `ResultMemory`. The last
-  two have no role. `ResultMemory` ignores a revocation, and a second waiter can revoke another query before a revoked one has released its bytes. They should become children of one root when a query runs as one execution.
+[Spilling](spilling.md) needed no flag: a spillable account overflows while a quarter of the pool is still free.
+
+- **One root per query and process.** A query still has several roots on a node: its job, its held rows, each merge and each `ResultMemory`. A merge has
+  no role, and a second waiter can revoke another query before a revoked one has released its bytes. They should become children of one root when a query runs as one execution.
 - **The side budgets** that are shares of the heap outside the pool: fragments in `QueryService`, `BufferMemory`, `ScratchMemory`, `InboundBudget` and the
   role limit of `ClientMemory`. They, `HeapGuard` and `OutOfMemoryHandler` stay until a test shows that charged bytes match retained bytes.

@@ -2,6 +2,7 @@ package dev.cohash.engine.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
@@ -9,8 +10,11 @@ import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextVector;
+import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.expression.scalar.ValueOrder;
+import dev.cohash.engine.group.GroupTable;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -18,8 +22,10 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,6 +53,30 @@ class PartitionerTest {
             DataType.INTERVAL,
             DataType.UUID)
         .flatMap(type -> Stream.of(type, DataType.createArray(type)));
+  }
+
+  /** With correlated hashes, the keys would occupy 1/64 of the buckets, and take minutes. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void keysOfOneRangeDoNotCollideInAHashTable() {
+    List<DataType> types = List.of(DataType.BIGINT);
+    GroupTable table =
+        GroupTable.createLookupTable(
+            types, true, new ExecutionLimits(() -> false, new MemoryPool(1L << 30).openAccount()));
+    for (long first = 0; first < 64_000_000; first += 65_536) {
+      long[] keys = LongStream.range(first, first + 65_536).map(index -> index * 1001).toArray();
+      int[] ranges =
+          new HashPartitioner(64, 0)
+              .findRanges(new Batch(types, List.of(new LongVector(keys, null)), keys.length));
+      long[] rangeKeys =
+          IntStream.range(0, keys.length)
+              .filter(row -> ranges[row] == 0)
+              .mapToLong(row -> keys[row])
+              .toArray();
+      int groupCount = table.getGroupCount();
+      table.insertKeys(_ -> new LongVector(rangeKeys, null), rangeKeys.length);
+      assertThat(table.getGroupCount()).isEqualTo(groupCount + rangeKeys.length);
+    }
   }
 
   @Test
