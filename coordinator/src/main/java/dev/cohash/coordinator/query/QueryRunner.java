@@ -139,8 +139,12 @@ public final class QueryRunner {
   /** Answers an analyst's query. The caller closes the result. */
   public Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     TimedRead pinned = openRead(query, Set.of(), read, receiptNanos);
+    ClusterState state = pinned.read().state();
+    Supplier<QueryPlan> planner = () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
     return executeWithSettings(
-        planQuery(query, read, pinned.read().state(), getDeadlineNanos(pinned.startNanos())),
+        QueryExecutor.readsPartitions(query.root(), read.state().catalog())
+            ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
+            : planner.get(),
         pinned.read(),
         pinned.startNanos());
   }

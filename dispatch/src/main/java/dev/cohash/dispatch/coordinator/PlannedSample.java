@@ -20,10 +20,7 @@ import java.util.stream.IntStream;
  * execution, so unlike the partitions that finish first the sample is independent of the data.
  */
 final class PlannedSample {
-  /**
-   * A sample is drawn from at least this many nodes, so that one slow node does not hold it all.
-   */
-  private static final int MIN_BLOCK_COUNT = 4;
+  
 
   private final int[] permutation;
   private final BitSet selected = new BitSet();
@@ -58,9 +55,9 @@ final class PlannedSample {
    * too. The partitions of {@code prefix}, an earlier sample, come first.
    */
   static PlannedSample drawByNode(
-      Placement placement, int targetCount, PartitionSet prefix, RandomGenerator random) {
+      Placement placement, int targetCount, int minNodeCount, PartitionSet prefix, RandomGenerator random) {
     int[] permutation = IntStream.range(0, placement.partitions().size()).toArray();
-    int blockSize = Math.ceilDiv(targetCount, MIN_BLOCK_COUNT);
+    int blockSize = Math.ceilDiv(targetCount, minNodeCount);
     orderByNode(Ints.asList(permutation), placement, blockSize, random);
     if (!prefix.isEmpty()) {
       Ints.asList(permutation).sort(Comparator.comparing(index -> !prefix.contains(index)));

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import dev.cohash.dispatch.wave.ScanSize;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Attempt;
@@ -36,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * and extends the sample past unavailable partitions. See journal/query-tree.md.
  */
 final class TreeDispatch implements Dispatch {
-  /** The share of all partitions without which a query is refused. */
-  static final double MIN_INCLUDED_FRACTION = 0.01;
+  
 
   /** A backup sample asks this many times the missing partitions, so that some may be slow. */
   private static final int BACKUP_REDUNDANCY = 4;
@@ -91,7 +91,7 @@ final class TreeDispatch implements Dispatch {
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
     requiresExact = demand.requiresExact();
     detector = query.requester().getDetector();
-    minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : MIN_INCLUDED_FRACTION);
+    minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : ScanSize.MIN_INCLUDED_FRACTION);
     maxSampleSize = query.countPartitions(demand.maxFraction());
     IntToLongFunction contentIds =
         partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId();
@@ -276,7 +276,7 @@ final class TreeDispatch implements Dispatch {
     if (!hasCheckedShortfall
         && query.getTimeNanos() - budget.getHalfTimeNanos() > 0
         && !requiresExact
-        && !query.scheduler().isCongested()) {
+        && !isDelayedByLoad()) {
       hasCheckedShortfall = true;
       replaceAggregators();
       coverShortfall();
@@ -284,11 +284,15 @@ final class TreeDispatch implements Dispatch {
     if (hasCheckedShortfall
         && !hasCheckedResults
         && query.getTimeNanos() - budget.endNanos() >= 0
-        && !query.scheduler().isCongested()) {
+        && !isDelayedByLoad()) {
       hasCheckedResults = true;
       requestBackup();
     }
     requestSample();
+  }
+
+  private boolean isDelayedByLoad() {
+    return query.scheduler().isDelayedByLoad(query.getTimeNanos() - budget.startNanos());
   }
 
   /**

@@ -9,12 +9,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The partitions and buckets that a wave requests.
  *
+ * @param minNodeCount the nodes that a sample is drawn from, at least
  * @param goal null if it follows from the plan of each fragment
  * @param readsWholePartitions whether the wave is expected to finish each of its partitions
  */
-record WaveSample(double partitionFraction, @Nullable Goal goal, boolean readsWholePartitions) {
+record WaveSample(double partitionFraction, int minNodeCount, @Nullable Goal goal, boolean readsWholePartitions) {
+  /** One slow node then does not hold most of a sample. */
+  static final int DEFAULT_NODE_COUNT = 4;
+
+  WaveSample(double partitionFraction, @Nullable Goal goal, boolean readsWholePartitions) {
+    this(partitionFraction, DEFAULT_NODE_COUNT, goal, readsWholePartitions);
+  }
+
   static WaveSample chooseSample(Demand demand, ScanSize scanSize, Wave wave) {
     return switch (wave) {
+      case Wave.First first when !first.hasMargin() && !scanSize.isScanBound() ->
+          new WaveSample(Math.min(demand.maxFraction(), ScanSize.MIN_INCLUDED_FRACTION), 1, Goal.FIRST_WAVE, false);
       case Wave.First _ ->
           new WaveSample(
               Math.min(demand.maxFraction(), scanSize.getFirstWaveFraction()),

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.wave;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -193,13 +194,15 @@ public final class ScheduledQuery<T> {
     return lastWave.state == State.UNSTARTED && !awaitsFirstWave;
   }
 
-  void startFirstWave(boolean hasBacklog) {
+  /** {@code latencyListener} receives the nanoseconds of a successful wave. */
+void startFirstWave(boolean hasBacklog, boolean hasMargin, LongConsumer latencyListener) {
     startWave(
         firstWave,
-        new Wave.First(hasBacklog || budget.isShort()),
+        new Wave.First(hasBacklog || budget.isShort(), hasMargin),
         // A sample may cause an error that all data does not, so only the last wave's errors count.
         (answer, failure) -> {
-          usefulShare = OptionalDouble.of(answer == null ? 1 : answer.usefulShare());
+          if (answer != null) { latencyListener.accept(eventLoop.getTimeNanos() - firstWave.startNanos); }
+usefulShare = OptionalDouble.of(answer == null ? 1 : answer.usefulShare());
           if (answer != null
               && answer.includedShare() >= demand.maxFraction()
               && lastWave.state == State.UNSTARTED) {

@@ -8,8 +8,9 @@ public sealed interface Wave {
    * The smallest sample that gives an answer, with a capped number of groups.
    *
    * @param isUrgent whether the time is so short that the cap must be the lowest
+   * @param hasMargin whether it reads more than the minimum, so that one of its nodes may be slow
    */
-  record First(boolean isUrgent) implements Wave {}
+  record First(boolean isUrgent, boolean hasMargin) implements Wave {}
 
   /**
    * The execution whose answer replaces that of the first wave.

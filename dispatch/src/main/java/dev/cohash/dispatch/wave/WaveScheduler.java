@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.wave;
 
+import java.util.function.Supplier;
+import dev.cohash.common.query.QueryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -61,6 +63,7 @@ public final class WaveScheduler {
   private final EventLoop eventLoop;
   private final int coreCount;
   private final AdmissionRule admission;
+private final PlanningQueue planning;
   private final List<ScheduledQuery<?>> queries = new ArrayList<>();
 
   private EventLoop.@Nullable Timer passTimer;
@@ -75,7 +78,8 @@ public final class WaveScheduler {
    */
   private double meanUsefulShare = 1;
 
-  private volatile int openCount;
+  private volatile long meanFirstWaveNanos;
+private volatile int openCount;
   private volatile boolean isCongested;
   private volatile boolean isSaturated;
 
@@ -84,7 +88,24 @@ public final class WaveScheduler {
     this.eventLoop = eventLoop;
     this.coreCount = coreCount;
     overloadNanos = eventLoop.getTimeNanos();
-    admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
+    planning = new PlanningQueue(coreCount);
+admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
+  }
+
+  /**
+   * Admits a query of partitioned tables, and runs {@code planner} on this thread in its turn.
+   *
+   * @throws SqlException with SQLSTATE 53000 if the {@link AdmissionRule} refuses the query
+   */
+  public <T> T admitQuery(String user, QueryBudget budget, Supplier<T> planner) {
+    if (!admission.tryAdmitQuery(user, budget.getTimeoutNanos(), eventLoop.getTimeNanos())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the coordinator receives over %d queries a second, and cannot start this one before its deadline"
+              .formatted(AdmissionRule.GUARANTEED_RATE_PER_CORE * coreCount),
+          "Retry later, connect to another coordinator, or increase cohash.deadline.");
+    }
+    try { return planning.runPlanner(budget.getFirstWaveDueNanos() - eventLoop.getTimeNanos(), planner); } finally { admission.finishPlanning(user); eventLoop.execute(this::requestPass); }
   }
 
   /** Queues a query. Its result is complete by the deadline of {@code demand}. */
@@ -98,9 +119,9 @@ public final class WaveScheduler {
     return query;
   }
 
-  /** Returns whether first waves wait for each other, so that the load explains a late round. */
-  public boolean isCongested() {
-    return isCongested;
+  /** Returns whether first waves wait for each other, and {@code elapsedNanos} is usual for one. */
+  public boolean isDelayedByLoad(long elapsedNanos) {
+    return isCongested && (meanFirstWaveNanos == 0 || elapsedNanos < 2 * meanFirstWaveNanos);
   }
 
   /**
@@ -114,17 +135,6 @@ public final class WaveScheduler {
   private void addQuery(ScheduledQuery<?> query) {
     if (query.scanSize.partitionCount() == 0) {
       query.startLastWave(0);
-    } else if (!admission.tryAdmitQuery(
-        query.demand, sumLoads(other -> other.isUnstarted() ? 1 : 0), eventLoop.getTimeNanos())) {
-      query
-          .getResult()
-          .completeExceptionally(
-              new SqlException(
-                  SqlState.INSUFFICIENT_RESOURCES,
-                  "the coordinator receives over %d queries a second, and cannot start this one before its deadline"
-                      .formatted(AdmissionRule.GUARANTEED_RATE_PER_CORE * coreCount),
-                  "Retry later, connect to another coordinator, or increase cohash.deadline."));
-      return;
     }
     queries.add(query);
     openCount = queries.size();
@@ -136,6 +146,11 @@ public final class WaveScheduler {
     if (answer.includedShare() < 1) {
       meanUsefulShare += SMOOTHING_FACTOR * (answer.usefulShare() - meanUsefulShare);
     }
+  }
+
+  private void recordFirstWaveLatency(long latencyNanos) {
+    long meanNanos = meanFirstWaveNanos;
+    meanFirstWaveNanos = meanNanos == 0 ? latencyNanos : meanNanos + (long) (SMOOTHING_FACTOR * (latencyNanos - meanNanos));
   }
 
   private void requestPass() {
@@ -178,6 +193,7 @@ public final class WaveScheduler {
     }
     startFirstWaves(nowNanos);
     startLastWaves(nowNanos);
+admission.setQueuedLoads(sumLoads(query -> query.isUnstarted() ? 1 : 0));
 
     queries.stream()
         .mapToLong(query -> Math.min(TICK_NANOS, query.getEndNanos() - nowNanos))
@@ -194,12 +210,14 @@ public final class WaveScheduler {
             .toList();
     RoleLoads loads =
         sumLoads(query -> query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS) ? 1 : 0);
-    RoleLoads waiting = new RoleLoads();
+    RoleLoads backlog = sumLoads(query -> query.isFirstWaveDue(nowNanos) ? 1 : 0);
+RoleLoads waiting = new RoleLoads();
     boolean hasWaitingWave = false;
     for (ScheduledQuery<?> query : due) {
       if (loads.hasCapacity(query.demand.user(), 1, FIRST_WAVES_PER_CORE * coreCount)) {
         loads.addLoad(query.demand.user(), 1);
-        query.startFirstWave(queries.size() > 2 * WINDOW_SIZE);
+        query.startFirstWave(queries.size() > 2 * WINDOW_SIZE,
+ backlog.hasCapacity(query.demand.user(), 0, PREEMPTION_BACKLOG_COUNT), this::recordFirstWaveLatency);
       } else {
         hasWaitingWave = true;
         waiting.addLoad(query.demand.user(), 1);

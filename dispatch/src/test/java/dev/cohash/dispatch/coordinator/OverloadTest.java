@@ -101,8 +101,7 @@ class OverloadTest {
       int[] indexes =
           PlannedSample.drawByNode(
                   cluster.state.placement(),
-                  sampleSize,
-                  PartitionSet.EMPTY,
+                  sampleSize, WaveSample.DEFAULT_NODE_COUNT, PartitionSet.EMPTY,
                   cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();

@@ -45,8 +45,12 @@ final class SimulatedWaves implements WaveRunner<FragmentResult> {
 
   /** Returns the round of the answer; for a refusal, its insufficient round if one has ended. */
   CompletableFuture<FragmentResult> submitQuery() {
-    return cluster
-        .dispatcher
+    try {
+      cluster.dispatcher.getScheduler().admitQuery(demand.user(), demand.budget(), () -> fragment);
+    } catch (SqlException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return cluster.dispatcher
         .getScheduler()
         .submitQuery(demand, cluster.getScanSize(), this)
         .getResult()

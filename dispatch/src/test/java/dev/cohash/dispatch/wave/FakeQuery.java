@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.wave;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlException;
@@ -24,7 +25,14 @@ final class FakeQuery implements WaveRunner<String> {
   Consumer<Activity> activityListener = _ -> {};
 
   FakeQuery(WaveScheduler scheduler, Demand demand, ScanSize scanSize) {
-    result = scheduler.submitQuery(demand, scanSize, this).getResult();
+    Supplier<CompletableFuture<String>> submission = () -> scheduler.submitQuery(demand, scanSize, this).getResult();
+    CompletableFuture<String> outcome;
+    try {
+      outcome = scanSize.partitionCount() == 0 ? submission.get() : scheduler.admitQuery(demand.user(), demand.budget(), submission);
+    } catch (SqlException refusal) {
+      outcome = CompletableFuture.failedFuture(refusal);
+    }
+    result = outcome;
   }
 
   void finishFirstWave(double usefulShare) {

@@ -80,7 +80,7 @@ class ScheduledQueryTest {
     advanceTo(expectedMillis - 20);
     assertThat(query.firstWave).isNull();
     advanceTo(expectedMillis);
-    assertThat(query.firstWave).isEqualTo(new Wave.First(false));
+    assertThat(query.firstWave).isEqualTo(new Wave.First(false, true));
   }
 
   @ParameterizedTest
