@@ -33,6 +33,7 @@ public final class SimulatedTransport implements Transport, EventLoop {
   private long receivedCount;
   private boolean isPaused;
   private boolean isClosed;
+private long linkFreeNanos;
 
   SimulatedTransport(Simulation simulation, Address address) {
     this.simulation = simulation;
@@ -86,12 +87,18 @@ public final class SimulatedTransport implements Transport, EventLoop {
     return processTask;
   }
 
+  /** Occupies the outgoing link for {@code durationNanos}; returns the time until it is free. */
+  long reserveLink(long durationNanos) {
+    linkFreeNanos = Math.max(linkFreeNanos, simulation.getTimeNanos()) + durationNanos;
+    return linkFreeNanos - simulation.getTimeNanos();
+  }
+
   @Override
   public void sendMessage(Address destination, Message message) {
     if (!isClosed) {
       // join rethrows a handler's exception, which fails the simulation.
       simulation.transmitMessage(
-          this, destination, receiver -> receiver.handleCall(address, message, false).join());
+          this, destination, () -> WireCodec.encodeValue(message, message.getClass()).length, receiver -> receiver.handleCall(address, message, false).join());
     }
   }
 
@@ -109,17 +116,12 @@ public final class SimulatedTransport implements Transport, EventLoop {
     Class<R> responseType = HandlerRegistry.getResponseType(request);
     simulation.transmitMessage(
         this,
-        destination,
-        receiver ->
-            receiver
-                .handleCall(address, request, true)
+        destination, () -> WireCodec.encodeValue(request, request.getClass()).length, receiver -> receiver.handleCall(address, request, true)
                 .thenApply(response -> copyValue(response, responseType))
                 .whenCompleteAsync(
                     (response, failure) ->
                         simulation.transmitMessage(
-                            receiver,
-                            address,
-                            _ -> {
+                            receiver, address, () -> failure == null ? WireCodec.encodeValue(response, responseType).length : 0, _ -> {
                               if (failure == null) {
                                 future.complete(response);
                               } else {

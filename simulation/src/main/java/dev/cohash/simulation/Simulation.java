@@ -1,5 +1,6 @@
 package dev.cohash.simulation;
 
+import java.util.function.IntSupplier;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import java.time.Duration;
@@ -50,6 +51,7 @@ public final class Simulation implements EventLoop {
   private long timeNanos;
   private long eventCount;
   private long messageCount;
+private double nanosPerByte;
 
   public Simulation(long seed) {
     random = new SplittableRandom(seed);
@@ -71,6 +73,11 @@ public final class Simulation implements EventLoop {
 
   public void setNetworkFaults(NetworkFaults faults) {
     this.faults = faults;
+  }
+
+  /** Limits what each process sends from now on. Its messages wait for each other. */
+  public void setBandwidth(long bytesPerSecond) {
+    nanosPerByte = 1e9 / bytesPerSecond;
   }
 
   /** Discards the messages for whose sender and destination {@code isBlocked} is true. */
@@ -129,15 +136,16 @@ public final class Simulation implements EventLoop {
 
   /** Passes the destination to {@code delivery} zero or more times, or reports a disconnection. */
   void transmitMessage(
-      SimulatedTransport sender, Address destination, Consumer<SimulatedTransport> delivery) {
+      SimulatedTransport sender, Address destination, IntSupplier byteCount, Consumer<SimulatedTransport> delivery) {
     messageCount++;
+    long sendNanos = nanosPerByte == 0 ? 0 : sender.reserveLink((long) (nanosPerByte * byteCount.getAsInt()));
     if (isBlocked.test(sender.getLocalAddress(), destination)
         || random.nextDouble() < faults.lossProbability()) {
       return;
     }
     int copyCount = random.nextDouble() < faults.duplicateProbability() ? 2 : 1;
     for (int copyIndex = 0; copyIndex < copyCount; copyIndex++) {
-      long delayNanos = random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
+      long delayNanos = sendNanos + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
       if (random.nextDouble() < faults.delayProbability()) {
         delayNanos += random.nextLong(faults.maxDelay().toNanos() + 1);
       }

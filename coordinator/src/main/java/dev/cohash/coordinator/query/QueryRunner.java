@@ -1,5 +1,7 @@
 package dev.cohash.coordinator.query;
 
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.PlanNode;
 import com.google.common.collect.Sets;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
@@ -142,11 +144,14 @@ public final class QueryRunner {
     ClusterState state = pinned.read().state();
     Supplier<QueryPlan> planner = () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
     return executeWithSettings(
-        QueryExecutor.readsPartitions(query.root(), read.state().catalog())
-            ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
+        runBindingStep(() -> true, pinned.startNanos(), () -> readsPartitions(query, read.state().catalog())) ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
             : planner.get(),
         pinned.read(),
         pinned.startNanos());
+  }
+
+  private static boolean readsPartitions(QueryPlan query, Catalog catalog) {
+    return query.readsUserTable() && Plans.containsNestedMatch(query.root(), node -> node instanceof PlanNode.Scan && QueryExecutor.readsPartitions(node, catalog));
   }
 
   /** Computes the rows that a write stores, which must be exact. */

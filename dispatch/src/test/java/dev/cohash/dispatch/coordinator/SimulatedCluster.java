@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Catalog;
@@ -84,7 +85,7 @@ final class SimulatedCluster {
 
   private final int coreCount;
   private final SimulatedTransport injector;
-  private final List<SimulatedQuery> activeQueries = new ArrayList<>();
+  private final PriorityQueue<SimulatedQuery> activeQueries = new PriorityQueue<>(Comparator.comparingLong(query -> query.deadlineNanos));
   private final List<Runnable> pendingChecks = new ArrayList<>();
   private Consumer<SimulatedBackend> backendSettings = _ -> {};
 
@@ -360,10 +361,7 @@ final class SimulatedCluster {
   private void checkPromises() {
     pendingChecks.forEach(Runnable::run);
     pendingChecks.clear();
-    for (SimulatedQuery query : activeQueries) {
-      if (simulation.getTimeNanos() > query.deadlineNanos) {
-        throw new AssertionError("a query is running after its deadline " + query.deadlineNanos);
-      }
-    }
-  }
+    SimulatedQuery query = activeQueries.peek();
+ if (query != null && simulation.getTimeNanos() > query.deadlineNanos) {
+        throw new AssertionError("a query is running after its deadline " + query.deadlineNanos); } }
 }

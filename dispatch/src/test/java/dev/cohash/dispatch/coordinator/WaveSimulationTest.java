@@ -1,5 +1,9 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.stream.Collectors;
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.type.DataType;
 import static dev.cohash.dispatch.coordinator.SimulatedCluster.PARTITIONED_FRAGMENT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -57,6 +61,22 @@ class WaveSimulationTest {
         .filteredOn(query -> query.getLatency().toMillis() > 100)
         .isEmpty();
     assertThat(runArrivals(cluster, 5, 1)).allMatch(WaveSimulationTest::isUseful);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void burstOf300IsAnsweredOverGigabitLinks(long seed) {
+    SimulatedCluster cluster = createCluster(seed);
+    cluster.simulation.setBandwidth(125_000_000);
+    // A fragment of this size costs the nodes 20 times as much, so they complete 20 a second.
+    cluster.setCapacity(400, 200_000);
+    String text = cluster.simulation.getRandom().ints(8_192, 0, 16).mapToObj(Integer::toHexString).collect(Collectors.joining());
+    Fragment fragment =
+        new Fragment(PARTITIONED_FRAGMENT.plan(), null, List.of(), List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(text)))));
+    List<SimulatedQuery> queries =
+        cluster.scheduleQueries(3_000, ofMillis(100), index -> "user" + index, fragment);
+    cluster.simulation.runFor(cluster.timeout.plusMillis(100));
+    assertThat(queries).hasSizeGreaterThan(250).allMatch(WaveSimulationTest::hasAnswer);
   }
 
   /** The nodes complete 20 queries a second, and the coordinator 800 waves. */

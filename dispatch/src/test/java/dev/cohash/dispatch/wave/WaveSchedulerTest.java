@@ -46,7 +46,7 @@ class WaveSchedulerTest {
     assertThat(burst)
         .filteredOn(query -> query.firstWave != null)
         .hasSize(32)
-        .allMatch(query -> requireNonNull(query.firstWave).isUrgent());
+        .allMatch(query -> new Wave.First(true, false).equals(query.firstWave));
     assertThat(selectStarted(burst)).isEmpty();
 
     burst.subList(0, 100).forEach(query -> query.finishFirstWave(1));
