@@ -23,8 +23,9 @@ record WaveSample(double partitionFraction, int minNodeCount, @Nullable Goal goa
 
   static WaveSample chooseSample(Demand demand, ScanSize scanSize, Wave wave) {
     return switch (wave) {
-      case Wave.First first when !first.hasMargin() && !scanSize.isScanBound() ->
-          new WaveSample(Math.min(demand.maxFraction(), ScanSize.MIN_INCLUDED_FRACTION), 1, Goal.FIRST_WAVE, false);
+      // A requested sample of that size is read whole, since it then needs no last wave.
+case Wave.First first when !first.hasMargin() && !scanSize.isScanBound() && demand.maxFraction() > scanSize.getFirstWaveFraction() ->
+ new WaveSample(ScanSize.MIN_INCLUDED_FRACTION, 1, Goal.FIRST_WAVE, false);
       case Wave.First _ ->
           new WaveSample(
               Math.min(demand.maxFraction(), scanSize.getFirstWaveFraction()),
