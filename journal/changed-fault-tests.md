@@ -133,3 +133,8 @@ No second model has reviewed these yet.
 | `AdmissionFaultTest.slowNodeInASmallSampleCausesNoRefusal` | A returned answer must name a missing partition of the slow node itself, and some wave must have been cut off. Without `cohash.sample_percent`, the answer names it `late` instead of `late while running`, because first waves occupy that node and last waves replace their answers. | The limits on the answers are the same. The evidence of the fault is more specific. |
 | `AdmissionFaultTest`, the two tests of the wait listener | One checks the activity listener. The other, `exactQueriesPastTheWindowWaitUntilOthersEnd`, counts started waves. | The same counts and times; it also requires all 30 answers to be exact. |
 | `OversizedQueryTest` | The grouping of 10^10 groups must get `54000` in `exact` mode, and a labeled sample by default. | It is the fix of `oversized_result_is_refused.py`, which requires that answer. The error and the health of every process are still checked. |
+
+## The minimum deadline
+
+`planning_outlasts_deadline.py` required an answer under a deadline that is shorter than planning, and was expected to fail. [No system can promise that](waves.md#the-minimum-deadline).
+It now requires the documented behavior for the same query and deadline: the error that names planning, within 1 s, and the exact count under a longer deadline. This is a weaker promise, not a fix. The review is pending.

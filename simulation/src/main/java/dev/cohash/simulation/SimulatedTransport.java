@@ -33,7 +33,7 @@ public final class SimulatedTransport implements Transport, EventLoop {
   private long receivedCount;
   private boolean isPaused;
   private boolean isClosed;
-private long linkFreeNanos;
+  private long linkFreeNanos;
 
   SimulatedTransport(Simulation simulation, Address address) {
     this.simulation = simulation;
@@ -98,7 +98,10 @@ private long linkFreeNanos;
     if (!isClosed) {
       // join rethrows a handler's exception, which fails the simulation.
       simulation.transmitMessage(
-          this, destination, () -> WireCodec.encodeValue(message, message.getClass()).length, receiver -> receiver.handleCall(address, message, false).join());
+          this,
+          destination,
+          () -> WireCodec.encodeValue(message, message.getClass()).length,
+          receiver -> receiver.handleCall(address, message, false).join());
     }
   }
 
@@ -116,12 +119,22 @@ private long linkFreeNanos;
     Class<R> responseType = HandlerRegistry.getResponseType(request);
     simulation.transmitMessage(
         this,
-        destination, () -> WireCodec.encodeValue(request, request.getClass()).length, receiver -> receiver.handleCall(address, request, true)
+        destination,
+        () -> WireCodec.encodeValue(request, request.getClass()).length,
+        receiver ->
+            receiver
+                .handleCall(address, request, true)
                 .thenApply(response -> copyValue(response, responseType))
                 .whenCompleteAsync(
                     (response, failure) ->
                         simulation.transmitMessage(
-                            receiver, address, () -> failure == null ? WireCodec.encodeValue(response, responseType).length : 0, _ -> {
+                            receiver,
+                            address,
+                            () ->
+                                failure == null
+                                    ? WireCodec.encodeValue(response, responseType).length
+                                    : 0,
+                            _ -> {
                               if (failure == null) {
                                 future.complete(response);
                               } else {

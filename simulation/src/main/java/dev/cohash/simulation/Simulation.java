@@ -1,6 +1,5 @@
 package dev.cohash.simulation;
 
-import java.util.function.IntSupplier;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,7 @@ public final class Simulation implements EventLoop {
   private long timeNanos;
   private long eventCount;
   private long messageCount;
-private double nanosPerByte;
+  private double nanosPerByte;
 
   public Simulation(long seed) {
     random = new SplittableRandom(seed);
@@ -136,9 +136,13 @@ private double nanosPerByte;
 
   /** Passes the destination to {@code delivery} zero or more times, or reports a disconnection. */
   void transmitMessage(
-      SimulatedTransport sender, Address destination, IntSupplier byteCount, Consumer<SimulatedTransport> delivery) {
+      SimulatedTransport sender,
+      Address destination,
+      IntSupplier byteCount,
+      Consumer<SimulatedTransport> delivery) {
     messageCount++;
-    long sendNanos = nanosPerByte == 0 ? 0 : sender.reserveLink((long) (nanosPerByte * byteCount.getAsInt()));
+    long sendNanos =
+        nanosPerByte == 0 ? 0 : sender.reserveLink((long) (nanosPerByte * byteCount.getAsInt()));
     if (isBlocked.test(sender.getLocalAddress(), destination)
         || random.nextDouble() < faults.lossProbability()) {
       return;

@@ -1,7 +1,5 @@
 package dev.cohash.coordinator.query;
 
-import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.PlanNode;
 import com.google.common.collect.Sets;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
@@ -10,6 +8,8 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Disclosure;
+import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.common.query.ResultSpooler;
@@ -142,16 +142,24 @@ public final class QueryRunner {
   public Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
     TimedRead pinned = openRead(query, Set.of(), read, receiptNanos);
     ClusterState state = pinned.read().state();
-    Supplier<QueryPlan> planner = () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
+    Supplier<QueryPlan> planner =
+        () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
     return executeWithSettings(
-        runBindingStep(() -> true, pinned.startNanos(), () -> readsPartitions(query, read.state().catalog())) ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
+        runBindingStep(
+                () -> true,
+                pinned.startNanos(),
+                () -> readsPartitions(query, read.state().catalog()))
+            ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
             : planner.get(),
         pinned.read(),
         pinned.startNanos());
   }
 
   private static boolean readsPartitions(QueryPlan query, Catalog catalog) {
-    return query.readsUserTable() && Plans.containsNestedMatch(query.root(), node -> node instanceof PlanNode.Scan && QueryExecutor.readsPartitions(node, catalog));
+    return query.readsUserTable()
+        && Plans.containsNestedMatch(
+            query.root(),
+            node -> node instanceof PlanNode.Scan && QueryExecutor.readsPartitions(node, catalog));
   }
 
   /** Computes the rows that a write stores, which must be exact. */

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
  * execution, so unlike the partitions that finish first the sample is independent of the data.
  */
 final class PlannedSample {
-  
 
   private final int[] permutation;
   private final BitSet selected = new BitSet();
@@ -55,7 +54,11 @@ final class PlannedSample {
    * too. The partitions of {@code prefix}, an earlier sample, come first.
    */
   static PlannedSample drawByNode(
-      Placement placement, int targetCount, int minNodeCount, PartitionSet prefix, RandomGenerator random) {
+      Placement placement,
+      int targetCount,
+      int minNodeCount,
+      PartitionSet prefix,
+      RandomGenerator random) {
     int[] permutation = IntStream.range(0, placement.partitions().size()).toArray();
     int blockSize = Math.ceilDiv(targetCount, minNodeCount);
     orderByNode(Ints.asList(permutation), placement, blockSize, random);

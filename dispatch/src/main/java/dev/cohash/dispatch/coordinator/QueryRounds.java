@@ -231,7 +231,11 @@ final class QueryRounds {
     PlannedSample drawn =
         sampleSize < maxSampleSize
             ? PlannedSample.drawByNode(
-                state.placement(), sampleSize, waveSample.minNodeCount(), prefix.getPartitions(), requester.getRandom())
+                state.placement(),
+                sampleSize,
+                waveSample.minNodeCount(),
+                prefix.getPartitions(),
+                requester.getRandom())
             : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());
     if (!requiredPartitions.isEmpty()) {
       drawn.requirePartitions(requiredPartitions);

@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import dev.cohash.dispatch.wave.ScanSize;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Attempt;
@@ -12,6 +11,7 @@ import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.dispatch.wave.Demand;
+import dev.cohash.dispatch.wave.ScanSize;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * and extends the sample past unavailable partitions. See journal/query-tree.md.
  */
 final class TreeDispatch implements Dispatch {
-  
 
   /** A backup sample asks this many times the missing partitions, so that some may be slow. */
   private static final int BACKUP_REDUNDANCY = 4;
@@ -91,7 +90,8 @@ final class TreeDispatch implements Dispatch {
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
     requiresExact = demand.requiresExact();
     detector = query.requester().getDetector();
-    minIncludedCount = query.countPartitions(demand.requiresExact() ? 1 : ScanSize.MIN_INCLUDED_FRACTION);
+    minIncludedCount =
+        query.countPartitions(demand.requiresExact() ? 1 : ScanSize.MIN_INCLUDED_FRACTION);
     maxSampleSize = query.countPartitions(demand.maxFraction());
     IntToLongFunction contentIds =
         partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId();

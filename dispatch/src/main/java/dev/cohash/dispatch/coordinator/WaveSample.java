@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param goal null if it follows from the plan of each fragment
  * @param readsWholePartitions whether the wave is expected to finish each of its partitions
  */
-record WaveSample(double partitionFraction, int minNodeCount, @Nullable Goal goal, boolean readsWholePartitions) {
+record WaveSample(
+    double partitionFraction, int minNodeCount, @Nullable Goal goal, boolean readsWholePartitions) {
   /** One slow node then does not hold most of a sample. */
   static final int DEFAULT_NODE_COUNT = 4;
 
@@ -24,8 +25,11 @@ record WaveSample(double partitionFraction, int minNodeCount, @Nullable Goal goa
   static WaveSample chooseSample(Demand demand, ScanSize scanSize, Wave wave) {
     return switch (wave) {
       // A requested sample of that size is read whole, since it then needs no last wave.
-case Wave.First first when !first.hasMargin() && !scanSize.isScanBound() && demand.maxFraction() > scanSize.getFirstWaveFraction() ->
- new WaveSample(ScanSize.MIN_INCLUDED_FRACTION, 1, Goal.FIRST_WAVE, false);
+      case Wave.First first
+          when !first.hasMargin()
+              && !scanSize.isScanBound()
+              && demand.maxFraction() > scanSize.getFirstWaveFraction() ->
+          new WaveSample(ScanSize.MIN_INCLUDED_FRACTION, 1, Goal.FIRST_WAVE, false);
       case Wave.First _ ->
           new WaveSample(
               Math.min(demand.maxFraction(), scanSize.getFirstWaveFraction()),

@@ -1,7 +1,7 @@
 package dev.cohash.dispatch.wave;
 
-import com.google.common.collect.Multiset;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -61,7 +61,9 @@ final class AdmissionRule {
     // A high rate that is being answered does not use up the tokens of a later burst.
     double remainingCount = tokenCount + (fitsBacklog ? Math.max(0, netTokenCount) : netTokenCount);
     tokenCount = Math.clamp(remainingCount, 0, GUARANTEED_BURST_COUNT);
-    if (remainingCount < 0) { return false; }
+    if (remainingCount < 0) {
+      return false;
+    }
     planningUsers.add(user);
     waiting.addLoad(user, 1);
     return true;

@@ -1,7 +1,6 @@
 package dev.cohash.dispatch.wave;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.cohash.common.query.QueryBudget;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -24,7 +23,7 @@ final class PlanningQueue {
   }
 
   /** Runs {@code planner} on this thread, at the latest after {@code timeoutNanos}. */
-<T> T runPlanner(long timeoutNanos, Supplier<T> planner) {
+  <T> T runPlanner(long timeoutNanos, Supplier<T> planner) {
     if (!Uninterruptibles.tryAcquireUninterruptibly(permits, timeoutNanos, TimeUnit.NANOSECONDS)) {
       return planner.get();
     }

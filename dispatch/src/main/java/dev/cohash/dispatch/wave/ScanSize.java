@@ -11,9 +11,9 @@ public record ScanSize(int partitionCount, long partitionRowCount) {
   private static final long MIN_SCAN_BOUND_ROW_COUNT = 1 << 24;
 
   /** The share of all partitions without which a query is refused. */
-public static final double MIN_INCLUDED_FRACTION = 0.01;
+  public static final double MIN_INCLUDED_FRACTION = 0.01;
 
-/** Leaves the 1% that an answer needs if one of its three or more nodes is slow. */
+  /** Leaves the 1% that an answer needs if one of its three or more nodes is slow. */
   private static final double FIRST_WAVE_FRACTION = 0.015;
 
   /** So few partitions have little fixed cost to save. */

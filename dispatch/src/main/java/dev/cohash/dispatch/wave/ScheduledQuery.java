@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.wave;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.error.SqlException;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -195,14 +195,16 @@ public final class ScheduledQuery<T> {
   }
 
   /** {@code latencyListener} receives the nanoseconds of a successful wave. */
-void startFirstWave(boolean hasBacklog, boolean hasMargin, LongConsumer latencyListener) {
+  void startFirstWave(boolean hasBacklog, boolean hasMargin, LongConsumer latencyListener) {
     startWave(
         firstWave,
         new Wave.First(hasBacklog || budget.isShort(), hasMargin),
         // A sample may cause an error that all data does not, so only the last wave's errors count.
         (answer, failure) -> {
-          if (answer != null) { latencyListener.accept(eventLoop.getTimeNanos() - firstWave.startNanos); }
-usefulShare = OptionalDouble.of(answer == null ? 1 : answer.usefulShare());
+          if (answer != null) {
+            latencyListener.accept(eventLoop.getTimeNanos() - firstWave.startNanos);
+          }
+          usefulShare = OptionalDouble.of(answer == null ? 1 : answer.usefulShare());
           if (answer != null
               && answer.includedShare() >= demand.maxFraction()
               && lastWave.state == State.UNSTARTED) {

@@ -1,12 +1,11 @@
 package dev.cohash.dispatch.wave;
 
-import java.util.function.Supplier;
-import dev.cohash.common.query.QueryBudget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.query.QueryBudget;
 import dev.cohash.rpc.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -63,7 +63,7 @@ public final class WaveScheduler {
   private final EventLoop eventLoop;
   private final int coreCount;
   private final AdmissionRule admission;
-private final PlanningQueue planning;
+  private final PlanningQueue planning;
   private final List<ScheduledQuery<?>> queries = new ArrayList<>();
 
   private EventLoop.@Nullable Timer passTimer;
@@ -79,7 +79,7 @@ private final PlanningQueue planning;
   private double meanUsefulShare = 1;
 
   private volatile long meanFirstWaveNanos;
-private volatile int openCount;
+  private volatile int openCount;
   private volatile boolean isCongested;
   private volatile boolean isSaturated;
 
@@ -89,7 +89,7 @@ private volatile int openCount;
     this.coreCount = coreCount;
     overloadNanos = eventLoop.getTimeNanos();
     planning = new PlanningQueue(coreCount);
-admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
+    admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
   }
 
   /**
@@ -105,7 +105,12 @@ admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
               .formatted(AdmissionRule.GUARANTEED_RATE_PER_CORE * coreCount),
           "Retry later, connect to another coordinator, or increase cohash.deadline.");
     }
-    try { return planning.runPlanner(budget.getFirstWaveDueNanos() - eventLoop.getTimeNanos(), planner); } finally { admission.finishPlanning(user); eventLoop.execute(this::requestPass); }
+    try {
+      return planning.runPlanner(budget.getFirstWaveDueNanos() - eventLoop.getTimeNanos(), planner);
+    } finally {
+      admission.finishPlanning(user);
+      eventLoop.execute(this::requestPass);
+    }
   }
 
   /** Queues a query. Its result is complete by the deadline of {@code demand}. */
@@ -150,7 +155,10 @@ admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
 
   private void recordFirstWaveLatency(long latencyNanos) {
     long meanNanos = meanFirstWaveNanos;
-    meanFirstWaveNanos = meanNanos == 0 ? latencyNanos : meanNanos + (long) (SMOOTHING_FACTOR * (latencyNanos - meanNanos));
+    meanFirstWaveNanos =
+        meanNanos == 0
+            ? latencyNanos
+            : meanNanos + (long) (SMOOTHING_FACTOR * (latencyNanos - meanNanos));
   }
 
   private void requestPass() {
@@ -193,7 +201,7 @@ admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
     }
     startFirstWaves(nowNanos);
     startLastWaves(nowNanos);
-admission.setQueuedLoads(sumLoads(query -> query.isUnstarted() ? 1 : 0));
+    admission.setQueuedLoads(sumLoads(query -> query.isUnstarted() ? 1 : 0));
 
     queries.stream()
         .mapToLong(query -> Math.min(TICK_NANOS, query.getEndNanos() - nowNanos))
@@ -211,13 +219,15 @@ admission.setQueuedLoads(sumLoads(query -> query.isUnstarted() ? 1 : 0));
     RoleLoads loads =
         sumLoads(query -> query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS) ? 1 : 0);
     RoleLoads backlog = sumLoads(query -> query.isFirstWaveDue(nowNanos) ? 1 : 0);
-RoleLoads waiting = new RoleLoads();
+    RoleLoads waiting = new RoleLoads();
     boolean hasWaitingWave = false;
     for (ScheduledQuery<?> query : due) {
       if (loads.hasCapacity(query.demand.user(), 1, FIRST_WAVES_PER_CORE * coreCount)) {
         loads.addLoad(query.demand.user(), 1);
-        query.startFirstWave(queries.size() > 2 * WINDOW_SIZE,
- backlog.hasCapacity(query.demand.user(), 0, PREEMPTION_BACKLOG_COUNT), this::recordFirstWaveLatency);
+        query.startFirstWave(
+            queries.size() > 2 * WINDOW_SIZE,
+            backlog.hasCapacity(query.demand.user(), 0, PREEMPTION_BACKLOG_COUNT),
+            this::recordFirstWaveLatency);
       } else {
         hasWaitingWave = true;
         waiting.addLoad(query.demand.user(), 1);

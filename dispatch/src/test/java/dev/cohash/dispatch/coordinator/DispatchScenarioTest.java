@@ -98,7 +98,8 @@ class DispatchScenarioTest {
     DispatchedQuery requested = cluster.openQuery("analyst", 100, deadlineNanos);
     DispatchedQuery smallest =
         cluster.openWave(
-            cluster.createDemand("analyst", 1.25, false, deadlineNanos), new Wave.First(false, true));
+            cluster.createDemand("analyst", 1.25, false, deadlineNanos),
+            new Wave.First(false, true));
     for (DispatchedQuery query : List.of(requested, smallest)) {
       cluster.awaitQuery(
           cluster.submitRound(query, SimulatedCluster.PARTITIONED_FRAGMENT, ofMillis(100)));

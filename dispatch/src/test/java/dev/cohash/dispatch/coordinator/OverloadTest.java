@@ -101,7 +101,9 @@ class OverloadTest {
       int[] indexes =
           PlannedSample.drawByNode(
                   cluster.state.placement(),
-                  sampleSize, WaveSample.DEFAULT_NODE_COUNT, PartitionSet.EMPTY,
+                  sampleSize,
+                  WaveSample.DEFAULT_NODE_COUNT,
+                  PartitionSet.EMPTY,
                   cluster.simulation.getRandom())
               .getPartitions()
               .toIndexes();

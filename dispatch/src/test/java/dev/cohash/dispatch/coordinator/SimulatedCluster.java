@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Catalog;
@@ -28,6 +27,7 @@ import dev.cohash.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,8 @@ final class SimulatedCluster {
 
   private final int coreCount;
   private final SimulatedTransport injector;
-  private final PriorityQueue<SimulatedQuery> activeQueries = new PriorityQueue<>(Comparator.comparingLong(query -> query.deadlineNanos));
+  private final PriorityQueue<SimulatedQuery> activeQueries =
+      new PriorityQueue<>(Comparator.comparingLong(query -> query.deadlineNanos));
   private final List<Runnable> pendingChecks = new ArrayList<>();
   private Consumer<SimulatedBackend> backendSettings = _ -> {};
 
@@ -362,6 +363,8 @@ final class SimulatedCluster {
     pendingChecks.forEach(Runnable::run);
     pendingChecks.clear();
     SimulatedQuery query = activeQueries.peek();
- if (query != null && simulation.getTimeNanos() > query.deadlineNanos) {
-        throw new AssertionError("a query is running after its deadline " + query.deadlineNanos); } }
+    if (query != null && simulation.getTimeNanos() > query.deadlineNanos) {
+      throw new AssertionError("a query is running after its deadline " + query.deadlineNanos);
+    }
+  }
 }

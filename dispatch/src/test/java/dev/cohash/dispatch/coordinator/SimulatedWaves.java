@@ -50,7 +50,8 @@ final class SimulatedWaves implements WaveRunner<FragmentResult> {
     } catch (SqlException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
-    return cluster.dispatcher
+    return cluster
+        .dispatcher
         .getScheduler()
         .submitQuery(demand, cluster.getScanSize(), this)
         .getResult()

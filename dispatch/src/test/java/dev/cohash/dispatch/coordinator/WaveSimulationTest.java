@@ -1,18 +1,18 @@
 package dev.cohash.dispatch.coordinator;
 
-import java.util.stream.Collectors;
-import dev.cohash.common.plan.Fragment;
-import dev.cohash.common.vector.Batch;
-import dev.cohash.common.type.DataType;
 import static dev.cohash.dispatch.coordinator.SimulatedCluster.PARTITIONED_FRAGMENT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.plan.Fragment;
+import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.simulation.NetworkFaults;
 import dev.cohash.simulation.SimulatedTransport;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -70,9 +70,19 @@ class WaveSimulationTest {
     cluster.simulation.setBandwidth(125_000_000);
     // A fragment of this size costs the nodes 20 times as much, so they complete 20 a second.
     cluster.setCapacity(400, 200_000);
-    String text = cluster.simulation.getRandom().ints(8_192, 0, 16).mapToObj(Integer::toHexString).collect(Collectors.joining());
+    String text =
+        cluster
+            .simulation
+            .getRandom()
+            .ints(8_192, 0, 16)
+            .mapToObj(Integer::toHexString)
+            .collect(Collectors.joining());
     Fragment fragment =
-        new Fragment(PARTITIONED_FRAGMENT.plan(), null, List.of(), List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(text)))));
+        new Fragment(
+            PARTITIONED_FRAGMENT.plan(),
+            null,
+            List.of(),
+            List.of(Batch.fromRows(List.of(DataType.TEXT), List.of(List.of(text)))));
     List<SimulatedQuery> queries =
         cluster.scheduleQueries(3_000, ofMillis(100), index -> "user" + index, fragment);
     cluster.simulation.runFor(cluster.timeout.plusMillis(100));

@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.wave;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.error.SqlException;
@@ -8,6 +7,7 @@ import dev.cohash.common.error.SqlState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted query whose waves a test completes. */
@@ -25,10 +25,14 @@ final class FakeQuery implements WaveRunner<String> {
   Consumer<Activity> activityListener = _ -> {};
 
   FakeQuery(WaveScheduler scheduler, Demand demand, ScanSize scanSize) {
-    Supplier<CompletableFuture<String>> submission = () -> scheduler.submitQuery(demand, scanSize, this).getResult();
+    Supplier<CompletableFuture<String>> submission =
+        () -> scheduler.submitQuery(demand, scanSize, this).getResult();
     CompletableFuture<String> outcome;
     try {
-      outcome = scanSize.partitionCount() == 0 ? submission.get() : scheduler.admitQuery(demand.user(), demand.budget(), submission);
+      outcome =
+          scanSize.partitionCount() == 0
+              ? submission.get()
+              : scheduler.admitQuery(demand.user(), demand.budget(), submission);
     } catch (SqlException refusal) {
       outcome = CompletableFuture.failedFuture(refusal);
     }
