@@ -11,3 +11,9 @@ SELECT sum(quantity) AS units, sum(quantity * price) / sum(quantity) AS price FR
 SELECT store, count(*) FILTER (WHERE is_business) AS lines FROM sales GROUP BY 1;
 SELECT store, sum(price) AS revenue FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 3;
 SELECT store / 8 AS zone, sum(price) / sum(sum(price)) OVER () AS share FROM sales GROUP BY 1;
+SELECT store % 2 AS parity, min(price) AS lowest FROM sales GROUP BY 1;
+SELECT store, min(price) AS lowest, max(price) AS highest, count(*) AS lines FROM sales GROUP BY 1;
+SELECT avg(revenue) FILTER (WHERE store < 10) / avg(revenue) FILTER (WHERE store >= 10) AS lift FROM (SELECT store, sum(price) AS revenue FROM sales GROUP BY 1) AS s;
+SELECT regr_slope(ln(units), ln(price)) AS elasticity, stddev(units) AS spread FROM (SELECT sum(quantity) AS units, avg(price) AS price FROM sales GROUP BY store) AS s;
+SELECT count(*) AS stores, sum(units) AS units FROM (SELECT sum(quantity) AS units FROM sales GROUP BY store HAVING count(*) > 700) AS s;
+SELECT avg(units) AS mean_units, sum(units) AS units FROM (SELECT sum(quantity) AS units FROM sales GROUP BY store, round(price, 1)) AS s;

@@ -112,3 +112,8 @@ SELECT channel, avg(unit_price) AS price FROM line_items JOIN orders USING (orde
 
 -- name: promoted_unit_lift
 SELECT category, avg(quantity) FILTER (WHERE promotion_id IS NOT NULL) / avg(quantity) FILTER (WHERE promotion_id IS NULL) AS lift FROM line_items JOIN products USING (product_id) GROUP BY 1;
+
+-- name: elasticity_within_category
+WITH w AS (SELECT brand, sum(quantity) AS units, sum(amount) / sum(quantity) AS price FROM line_items JOIN orders USING (order_id) JOIN products USING (product_id)
+  WHERE category = 'garden' AND order_date >= '2026-01-01' GROUP BY brand, product_id, date_trunc('month', order_date))
+SELECT brand, regr_slope(ln(units), ln(price)) AS elasticity FROM w GROUP BY 1;

@@ -1,5 +1,12 @@
 package dev.cohash.estimation.manifest;
 
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.relation.ExtremeCalls;
+import java.util.List;
+import java.util.stream.Stream;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import java.util.Arrays;
@@ -8,52 +15,96 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the partitions with the largest families, which a planned sample includes in place of
- * random ones. The allowance for unseen families then depends only on the other partitions.
+ * Chooses the partitions with the largest families or the most extreme values, which a planned sample
+ * includes in place of random ones. The allowance for unseen rows then depends only on the others.
  *
- * @param familySizes by partition index, the size of its largest family in any common unit
  * @param sampleSize the partition count of the sample, including the stratum
  */
-public record CertaintyStratum(double[] familySizes, int sampleSize) {
+public record CertaintyStratum(RowSource source, int sampleSize) {
   /** The random part keeps three quarters of the sample, so its margins grow by at most a sixth. */
   private static final double MAX_SAMPLE_SHARE = 0.25;
 
-  /** Returns no partition unless the allowance shrinks by more than the random part may. */
-  public BitSet selectPartitions() {
-    BitSet selected = new BitSet();
-    if (sampleSize >= familySizes.length) {
-      return selected;
+  /** Returns the stratum for {@code calls}, none of which needs every value. */
+  public BitSet selectPartitions(List<AggregateCall> calls) {
+    if (sampleSize >= getPartitionCount()) {
+      return new BitSet();
     }
-    int[] ranking =
-        IntStream.range(0, familySizes.length)
-            .boxed()
-            .sorted(Comparator.comparingDouble(partition -> -familySizes[partition]))
-            .mapToInt(Integer::intValue)
-            .toArray();
+    BitSet selected = selectLargestFamilies(measureFamilies(calls));
+    List<AggregateCall> extremes = calls.stream()
+        .filter(call -> ExtremeCalls.isExtreme(call) && source.getFacts().inlineProjections(call.arguments().getFirst()) instanceof Variable).toList();
+    int spareCount = getMaxCount() - selected.cardinality();
+    extremes.forEach(call -> selected.or(selectExtremes(call, spareCount / extremes.size())));
+    return selected;
+  }
+
+  private int getPartitionCount() {
+    return source.getManifest().partitions().size();
+  }
+
+  private int getMaxCount() {
+    return (int) (MAX_SAMPLE_SHARE * sampleSize);
+  }
+
+  /** Returns each partition's largest relative family size in anything that {@code calls} add up. */
+  private double[] measureFamilies(List<AggregateCall> calls) {
+    double[] sizes = new double[getPartitionCount()];
+    calls.stream()
+        .flatMap(call -> switch (call.function()) {
+          case SUM -> source.findCovariates(call.arguments().getFirst()).stream();
+          case COUNT -> source.findCovariates(DoubleExpressions.ONE).stream();
+          default -> Stream.<Covariate>empty();
+        })
+        .distinct()
+        .map(covariate -> source.getProfile().getDistribution(covariate).familySizes())
+        .forEach(familySizes -> Arrays.setAll(sizes, partition -> Math.max(sizes[partition], familySizes[partition])));
+    return sizes;
+  }
+
+  /** Returns up to {@code maxCount} partitions whose values are more extreme than those of all others. */
+  private BitSet selectExtremes(AggregateCall call, int maxCount) {
+    double sign = call.function() == AggregateFunction.MAX ? 1 : -1;
+    double[] limits = new double[getPartitionCount()];
+    Arrays.setAll(limits, partition -> source.getRange(call.arguments().getFirst(), source.getProfile().getSummary(partition)).scaleRange(sign).high());
+    int[] ranking = rankDescending(limits);
+    BitSet selected = new BitSet();
+    Arrays.stream(ranking, 0, maxCount).filter(partition -> limits[partition] > limits[ranking[maxCount]]).forEach(selected::set);
+    return selected;
+  }
+
+  private static int[] rankDescending(double[] values) {
+    return IntStream.range(0, values.length).boxed()
+        .sorted(Comparator.comparingDouble(partition -> -values[partition])).mapToInt(Integer::intValue).toArray();
+  }
+
+  /** Returns no partition unless the allowance shrinks by more than the random part may. */
+  private BitSet selectLargestFamilies(double[] familySizes) {
+    int[] ranking = rankDescending(familySizes);
+    double[] sortedSizes = Arrays.stream(ranking).mapToDouble(partition -> familySizes[partition]).toArray();
     int bestCount = 0;
-    double bestAllowance = (1 - MAX_SAMPLE_SHARE) * predictAllowance(ranking, 0);
+    double bestAllowance = (1 - MAX_SAMPLE_SHARE) * predictAllowance(sortedSizes, 0);
     for (int count = (int) (MAX_SAMPLE_SHARE * sampleSize); count > 0; count /= 2) {
-      double allowance = predictAllowance(ranking, count);
+      double allowance = predictAllowance(sortedSizes, count);
       if (allowance < bestAllowance) {
         bestAllowance = allowance;
         bestCount = count;
       }
     }
-    Arrays.stream(ranking, 0, bestCount).forEach(selected::set);
+    BitSet selected = new BitSet();
+ Arrays.stream(ranking, 0, bestCount).forEach(selected::set);
     return selected;
   }
 
   /**
    * Sums the largest families outside a stratum of {@code count} that are too often all missing.
    */
-  private double predictAllowance(int[] ranking, int count) {
-    double missingShare = (double) (ranking.length - sampleSize) / (ranking.length - count);
+  private double predictAllowance(double[] sortedSizes, int count) {
+ double missingShare = (double) (sortedSizes.length - sampleSize) / (sortedSizes.length - count);
     double allowance = 0;
     int familyCount = ScoreInterval.countJointlyMissing(missingShare, BoundingContext.ERROR_RATE);
     for (int index = 0;
-        index < familyCount && count + index / missingShare < ranking.length;
+        index < familyCount && count + index / missingShare < sortedSizes.length;
         index++) {
-      allowance += familySizes[ranking[count + (int) (index / missingShare)]];
+      allowance += sortedSizes[count + (int) (index / missingShare)];
     }
     return allowance;
   }

@@ -165,6 +165,13 @@ public final class RowSource {
             });
   }
 
+  /** Returns whether a filter names values of another column of the replicated domain of {@code key}. */
+  boolean hasFilteredDomain(Variable key) {
+    return findReplicatedDomain(key).filter(domain -> Plans.containsMatch(plan, node ->
+        node instanceof PlanNode.Scan scan && scan.tableId() == domain.tableId()
+            && scan.outputs().stream().anyMatch(column -> PlanFacts.getColumnIndex(scan, column) != domain.columnIndex() && facts.findRequiredValues(column).isPresent()))).isPresent();
+  }
+
   /** Returns the row count that the number of rows of the plan follows most closely. */
   public Covariate getRowCovariate() {
     return new Covariate.RowCount(rowCounts.findGrainTables(plan));
@@ -217,16 +224,7 @@ public final class RowSource {
     return new OutlierAnalysis(facts, rowCounts, profile).findOutliers(plan, arguments);
   }
 
-  /** Returns the {@link CertaintyStratum} of a sample for the totals of {@code arguments}. */
-  public BitSet selectStratum(Collection<? extends Expression> arguments, int sampleSize) {
-    double[] sizes = new double[manifest.partitions().size()];
-    for (Covariate covariate :
-        new OutlierAnalysis(facts, rowCounts, profile).findCovariates(plan, arguments)) {
-      double[] familySizes = profile.getDistribution(covariate).familySizes();
-      Arrays.setAll(sizes, partition -> Math.max(sizes[partition], familySizes[partition]));
-    }
-    return new CertaintyStratum(sizes, sampleSize).selectPartitions();
-  }
+  
 
   /**
    * Returns the result of a SUM or COUNT over all partitions if the manifest records it, which it

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import dev.cohash.estimation.manifest.CertaintyStratum;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
@@ -120,13 +121,8 @@ public final class GroupGather implements GatherTask {
             .toList();
     maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
     stratum =
-        sampleSize.isPresent() && supportsStratum(totals)
-            ? source.selectStratum(
-                totals.stream()
-                    .filter(call -> call.function() == AggregateFunction.SUM)
-                    .map(call -> call.arguments().getFirst())
-                    .toList(),
-                sampleSize.getAsInt())
+        sampleSize.isPresent() && supportsStratum()
+            ? new CertaintyStratum(source, sampleSize.getAsInt()).selectPartitions(aggregate.calls())
             : new BitSet();
     design = scope.needsEstimates() ? designMoments(totals) : null;
     decomposition =
@@ -158,16 +154,17 @@ public final class GroupGather implements GatherTask {
   }
 
   /**
-   * Only the totals of spanning groups are scaled by stratum; all other estimators need equal
-   * weights.
+   * Totals are scaled by stratum, and extremes not at all. Any other estimator needs equal weights.
    */
-  private boolean supportsStratum(List<AggregateCall> totals) {
+  private boolean supportsStratum() {
     return scope.needsEstimates()
-        && !totals.isEmpty()
-        && MomentDesign.hasOnlyTotals(aggregate, totals.size())
+        && aggregate.calls().stream().allMatch(call -> switch (call.function()) {
+  case SUM, COUNT -> !call.distinct() || isLocal(call);
+  case MIN, MAX, ANY_VALUE -> true;
+  default -> false;
+})
         && source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
-        && !Plans.containsMatch(
-            scope.query(), node -> node instanceof PlanNode.Aggregate && summarizesGroups(node));
+        && !isOnlyCounted();
   }
 
   /** Returns the partitions that the sample must include in place of random ones. */

@@ -100,7 +100,7 @@ public record MomentDesign(
    * Returns whether each call of {@code aggregate} is determined by the keys, or is one of its
    * {@code totalCount} totals.
    */
-  public static boolean hasOnlyTotals(PlanNode.Aggregate aggregate, int totalCount) {
+  private static boolean hasOnlyTotals(PlanNode.Aggregate aggregate, int totalCount) {
     return aggregate.calls().stream()
             .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
             .count()

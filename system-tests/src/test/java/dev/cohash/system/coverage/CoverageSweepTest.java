@@ -193,6 +193,13 @@ final class CoverageSweepTest {
     assertThat(sweepPlannedSamples(scenario, 0).getFirst().widthRatio()).isLessThan(2.5);
   }
 
+  @Test
+  void theStratumProvesTheExtremesOfLargeGroups() throws IOException {
+    Scenario scenario = Scenario.readScript("business_accounts", SEED).selectQueries(".*/7");
+
+    assertThat(sweepPlannedSamples(scenario, 0).getFirst().halfWidth()).isZero();
+  }
+
   private List<Result> sweepPlannedSamples(Scenario scenario, double downPercent)
       throws IOException {
     List<Result> results =
