@@ -216,6 +216,13 @@ final class CoverageSweepTest {
   }
 
   @Test
+  void aSumOfSparseTotalsIsNearlyAsNarrowAsOneTotal() throws IOException {
+    Scenario scenario = Scenario.readScript("nested_queries", SEED).selectQueries(".*/1");
+
+    assertThat(sweepScenario(scenario, 200, List.of(10.0, 50.0))).hasSize(2).allSatisfy(result -> assertThat(result.widthRatio()).isLessThan(5));
+  }
+
+  @Test
   void liftsAndRegressionsAreWithinFiveTrueErrors() throws IOException {
     Scenario scenario =
         Scenario.createRetail(new RetailSpec(SEED, 400_000, 0), 1, Scenario.readPricingQuestions())

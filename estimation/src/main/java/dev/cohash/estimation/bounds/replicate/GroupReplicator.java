@@ -148,6 +148,11 @@ final class GroupReplicator {
     return new Batch(rows.types(), vectors, rows.rowCount());
   }
 
+  /** Returns a variant of all groups with their indexes in the column of {@link #getSign}. */
+  static Batch numberGroups(Batch rows) {
+    return replaceSigns(rows, IntStream.range(0, rows.rowCount()).asDoubleStream().toArray());
+  }
+
   /**
    * Lets each group lose further units by itself. The truth differs from the estimates in the other
    * direction, so with {@code isMirrored} the values gain what they would lose.

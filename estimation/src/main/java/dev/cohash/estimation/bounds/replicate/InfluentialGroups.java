@@ -44,13 +44,13 @@ record InfluentialGroups(ReplicatePlan plan, BoundingContext context) {
   /** Returns the aggregated values of a variant of {@code input}, by term and then by group. */
   private double[][] sumTerms(GroupReplicator input, Function<GroupReplicator, Batch> variant) {
     int groupCount = input.getErrors().getGroupCount();
-    double[] groupIndexes = IntStream.range(0, groupCount).asDoubleStream().toArray();
+    
     PlanNode sums =
         plan.sumTermsBySign(
             input,
             other ->
                 other.equals(input)
-                    ? GroupReplicator.replaceSigns(variant.apply(input), groupIndexes)
+                    ? GroupReplicator.numberGroups(variant.apply(input))
                     : other.getEstimates());
     Batch rows = context.executePlan(sums);
     double[] groups = ValueEncoding.encodeColumn(rows, 0);

@@ -1,5 +1,8 @@
 package dev.cohash.estimation.bounds.replicate;
 
+import java.util.function.UnaryOperator;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.NULL_DOUBLE;
@@ -216,7 +219,7 @@ public record ReplicateBounder(
               // An expression without an estimate is bounded through its operands.
               BoundedValue fallback =
                   result instanceof Variable output
-                      ? worstCase.getValue(output)
+                      ? intersectBounds(worstCase.getValue(output), value)
                       : BoundedValue.createUnbounded(NULL_DOUBLE).replaceUnvalidated(Literal.TRUE);
               List<Expression> parts =
                   Streams.zip(
@@ -238,6 +241,15 @@ public record ReplicateBounder(
                 ZERO));
     return new BoundedPlan(
         columns.buildPlan(joined), values, state, worstCase.unseenRows(), List.of());
+  }
+
+  /** The bounds of {@code replicated} are NULL or infinite in the rows that it does not bound. */
+  private static BoundedValue intersectBounds(BoundedValue worstCase, BoundedValue replicated) {
+    UnaryOperator<Expression> confine = end -> createLeast(createGreatest(end, worstCase.low()), worstCase.high());
+    Expression isUnchanged = createOr(isAbsent(worstCase.low()), isAbsent(replicated.low()));
+    return worstCase.replaceBounds(
+        selectCase(isUnchanged, worstCase.low(), confine.apply(replicated.low())),
+        selectCase(isUnchanged, worstCase.high(), confine.apply(replicated.high())));
   }
 
   private PlanNode joinOnKeys(BoundedPlan left, PlanNode right, List<Variable> rightKeys) {

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.bounds.replicate;
 
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
@@ -292,6 +293,24 @@ public record ReplicatePlan(
   /** Returns the plan over the given variant of each input. */
   PlanNode readVariant(Function<GroupReplicator, Batch> variants) {
     return readVariant(node, variants);
+  }
+
+  /** Returns the total of the groups that {@code result} adds up, if it is such a sum. */
+  Optional<GroupErrors.Column> findSummedTotal(Expression result) {
+    return getAggregate().calls().stream()
+        .filter(call -> call.output().equals(result) && call.function() == AggregateFunction.SUM)
+        .findFirst()
+        .map(call -> inputs.getFirst().getErrors().columns().get(Expressions.stripLosslessCasts(call.arguments().getFirst())))
+        .filter(GroupErrors.Column::isTotal);
+  }
+
+  /** Returns whether a join gives a result the same group twice. Requires {@link #isSeparable}. */
+  boolean repeatsGroups(BoundingContext context) {
+    Variable count = context.createVariable("repetitions", DataType.BIGINT);
+    PlanNode counts = new PlanNode.Aggregate(getAggregate().input(),
+        Stream.concat(getAggregate().keys().stream(), Stream.of(inputs.getFirst().getSign())).toList(),
+        List.of(AggregateCall.createCall(count, AggregateFunction.COUNT)));
+    return context.countRows(readVariant(counts, input -> GroupReplicator.numberGroups(input.getEstimates())), isLess(Expressions.createBigint(1), count)) > 0;
   }
 
   /** Returns whether the rows of the Aggregate have the sign column of {@code input}. */
