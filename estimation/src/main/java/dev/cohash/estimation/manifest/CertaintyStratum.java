@@ -2,21 +2,22 @@ package dev.cohash.estimation.manifest;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.estimation.bounds.value.DoubleExpressions;
-import dev.cohash.estimation.bounds.relation.ExtremeCalls;
-import java.util.List;
-import java.util.stream.Stream;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ExtremeCalls;
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
+import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Chooses the partitions with the largest families or the most extreme values, which a planned sample
- * includes in place of random ones. The allowance for unseen rows then depends only on the others.
+ * Chooses the partitions with the largest families or the most extreme values, which a planned
+ * sample includes in place of random ones. The allowance for unseen rows then depends only on the
+ * others.
  *
  * @param sampleSize the partition count of the sample, including the stratum
  */
@@ -30,8 +31,14 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
       return new BitSet();
     }
     BitSet selected = selectLargestFamilies(measureFamilies(calls));
-    List<AggregateCall> extremes = calls.stream()
-        .filter(call -> ExtremeCalls.isExtreme(call) && source.getFacts().inlineProjections(call.arguments().getFirst()) instanceof Variable).toList();
+    List<AggregateCall> extremes =
+        calls.stream()
+            .filter(
+                call ->
+                    ExtremeCalls.isExtreme(call)
+                        && source.getFacts().inlineProjections(call.arguments().getFirst())
+                            instanceof Variable)
+            .toList();
     int spareCount = getMaxCount() - selected.cardinality();
     extremes.forEach(call -> selected.or(selectExtremes(call, spareCount / extremes.size())));
     return selected;
@@ -45,41 +52,63 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
     return (int) (MAX_SAMPLE_SHARE * sampleSize);
   }
 
-  /** Returns each partition's largest relative family size in anything that {@code calls} add up. */
+  /**
+   * Returns each partition's largest relative family size in anything that {@code calls} add up.
+   */
   private double[] measureFamilies(List<AggregateCall> calls) {
     double[] sizes = new double[getPartitionCount()];
     calls.stream()
-        .flatMap(call -> switch (call.function()) {
-          case SUM -> source.findCovariates(call.arguments().getFirst()).stream();
-          case COUNT -> source.findCovariates(DoubleExpressions.ONE).stream();
-          default -> Stream.<Covariate>empty();
-        })
+        .flatMap(
+            call ->
+                switch (call.function()) {
+                  case SUM -> source.findCovariates(call.arguments().getFirst()).stream();
+                  case COUNT -> source.findCovariates(DoubleExpressions.ONE).stream();
+                  default -> Stream.<Covariate>empty();
+                })
         .distinct()
         .map(covariate -> source.getProfile().getDistribution(covariate).familySizes())
-        .forEach(familySizes -> Arrays.setAll(sizes, partition -> Math.max(sizes[partition], familySizes[partition])));
+        .forEach(
+            familySizes ->
+                Arrays.setAll(
+                    sizes, partition -> Math.max(sizes[partition], familySizes[partition])));
     return sizes;
   }
 
-  /** Returns up to {@code maxCount} partitions whose values are more extreme than those of all others. */
+  /**
+   * Returns up to {@code maxCount} partitions whose values are more extreme than those of all
+   * others.
+   */
   private BitSet selectExtremes(AggregateCall call, int maxCount) {
     double sign = call.function() == AggregateFunction.MAX ? 1 : -1;
     double[] limits = new double[getPartitionCount()];
-    Arrays.setAll(limits, partition -> source.getRange(call.arguments().getFirst(), source.getProfile().getSummary(partition)).scaleRange(sign).high());
+    Arrays.setAll(
+        limits,
+        partition ->
+            source
+                .getRange(call.arguments().getFirst(), source.getProfile().getSummary(partition))
+                .scaleRange(sign)
+                .high());
     int[] ranking = rankDescending(limits);
     BitSet selected = new BitSet();
-    Arrays.stream(ranking, 0, maxCount).filter(partition -> limits[partition] > limits[ranking[maxCount]]).forEach(selected::set);
+    Arrays.stream(ranking, 0, maxCount)
+        .filter(partition -> limits[partition] > limits[ranking[maxCount]])
+        .forEach(selected::set);
     return selected;
   }
 
   private static int[] rankDescending(double[] values) {
-    return IntStream.range(0, values.length).boxed()
-        .sorted(Comparator.comparingDouble(partition -> -values[partition])).mapToInt(Integer::intValue).toArray();
+    return IntStream.range(0, values.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(partition -> -values[partition]))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   /** Returns no partition unless the allowance shrinks by more than the random part may. */
   private BitSet selectLargestFamilies(double[] familySizes) {
     int[] ranking = rankDescending(familySizes);
-    double[] sortedSizes = Arrays.stream(ranking).mapToDouble(partition -> familySizes[partition]).toArray();
+    double[] sortedSizes =
+        Arrays.stream(ranking).mapToDouble(partition -> familySizes[partition]).toArray();
     int bestCount = 0;
     double bestAllowance = (1 - MAX_SAMPLE_SHARE) * predictAllowance(sortedSizes, 0);
     for (int count = (int) (MAX_SAMPLE_SHARE * sampleSize); count > 0; count /= 2) {
@@ -90,7 +119,7 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
       }
     }
     BitSet selected = new BitSet();
- Arrays.stream(ranking, 0, bestCount).forEach(selected::set);
+    Arrays.stream(ranking, 0, bestCount).forEach(selected::set);
     return selected;
   }
 
@@ -98,7 +127,7 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
    * Sums the largest families outside a stratum of {@code count} that are too often all missing.
    */
   private double predictAllowance(double[] sortedSizes, int count) {
- double missingShare = (double) (sortedSizes.length - sampleSize) / (sortedSizes.length - count);
+    double missingShare = (double) (sortedSizes.length - sampleSize) / (sortedSizes.length - count);
     double allowance = 0;
     int familyCount = ScoreInterval.countJointlyMissing(missingShare, BoundingContext.ERROR_RATE);
     for (int index = 0;

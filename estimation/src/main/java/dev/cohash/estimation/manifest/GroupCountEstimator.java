@@ -16,7 +16,8 @@ import java.util.Map;
 /** Estimates, before a round runs, how many groups it has. The result is not a bound. */
 public record GroupCountEstimator(RowSource source) {
   /**
-   * Assumed where the manifest has no count: for text, a cyclic field of a date, or the keys with a given attribute.
+   * Assumed where the manifest has no count: for text, a cyclic field of a date, or the keys with a
+   * given attribute.
    */
   private static final double DEFAULT_VALUE_COUNT = 16;
 
@@ -57,7 +58,8 @@ public record GroupCountEstimator(RowSource source) {
                   .findRequiredValues(variable)
                   .map(values -> (double) values.size())
                   .orElse(
-                      value.type().kind().isText() || source.hasFilteredDomain(variable) ? DEFAULT_VALUE_COUNT
+                      value.type().kind().isText() || source.hasFilteredDomain(variable)
+                          ? DEFAULT_VALUE_COUNT
                           : Double.POSITIVE_INFINITY);
           default -> Double.POSITIVE_INFINITY;
         };

@@ -27,7 +27,6 @@ import dev.cohash.estimation.bounds.relation.PlanFacts;
 import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -165,11 +164,26 @@ public final class RowSource {
             });
   }
 
-  /** Returns whether a filter names values of another column of the replicated domain of {@code key}. */
+  /**
+   * Returns whether a filter names values of another column of the replicated domain of {@code
+   * key}.
+   */
   boolean hasFilteredDomain(Variable key) {
-    return findReplicatedDomain(key).filter(domain -> Plans.containsMatch(plan, node ->
-        node instanceof PlanNode.Scan scan && scan.tableId() == domain.tableId()
-            && scan.outputs().stream().anyMatch(column -> PlanFacts.getColumnIndex(scan, column) != domain.columnIndex() && facts.findRequiredValues(column).isPresent()))).isPresent();
+    return findReplicatedDomain(key)
+        .filter(
+            domain ->
+                Plans.containsMatch(
+                    plan,
+                    node ->
+                        node instanceof PlanNode.Scan scan
+                            && scan.tableId() == domain.tableId()
+                            && scan.outputs().stream()
+                                .anyMatch(
+                                    column ->
+                                        PlanFacts.getColumnIndex(scan, column)
+                                                != domain.columnIndex()
+                                            && facts.findRequiredValues(column).isPresent())))
+        .isPresent();
   }
 
   /** Returns the row count that the number of rows of the plan follows most closely. */
@@ -223,8 +237,6 @@ public final class RowSource {
   public BitSet findOutliers(Collection<? extends Expression> arguments) {
     return new OutlierAnalysis(facts, rowCounts, profile).findOutliers(plan, arguments);
   }
-
-  
 
   /**
    * Returns the result of a SUM or COUNT over all partitions if the manifest records it, which it

@@ -1,6 +1,5 @@
 package dev.cohash.estimation.round;
 
-import dev.cohash.estimation.manifest.CertaintyStratum;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
@@ -29,6 +28,7 @@ import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.manifest.CertaintyStratum;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
@@ -122,7 +122,8 @@ public final class GroupGather implements GatherTask {
     maxGroupCount = scope.getMaxGroupCount(aggregate.input(), aggregate.keys());
     stratum =
         sampleSize.isPresent() && supportsStratum()
-            ? new CertaintyStratum(source, sampleSize.getAsInt()).selectPartitions(aggregate.calls())
+            ? new CertaintyStratum(source, sampleSize.getAsInt())
+                .selectPartitions(aggregate.calls())
             : new BitSet();
     design = scope.needsEstimates() ? designMoments(totals) : null;
     decomposition =
@@ -158,11 +159,14 @@ public final class GroupGather implements GatherTask {
    */
   private boolean supportsStratum() {
     return scope.needsEstimates()
-        && aggregate.calls().stream().allMatch(call -> switch (call.function()) {
-  case SUM, COUNT -> !call.distinct() || isLocal(call);
-  case MIN, MAX, ANY_VALUE -> true;
-  default -> false;
-})
+        && aggregate.calls().stream()
+            .allMatch(
+                call ->
+                    switch (call.function()) {
+                      case SUM, COUNT -> !call.distinct() || isLocal(call);
+                      case MIN, MAX, ANY_VALUE -> true;
+                      default -> false;
+                    })
         && source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
         && !isOnlyCounted();
   }

@@ -1,13 +1,16 @@
 package dev.cohash.estimation.round;
 
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.HashRange;
+import dev.cohash.estimation.bounds.relation.AggregateCopies;
 import dev.cohash.estimation.manifest.RowSource;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the keys by whose hash the large result of an Aggregate is divided among its owners. */
 public final class RangeKeys {
@@ -28,24 +31,37 @@ public final class RangeKeys {
             .filter(index -> HashRange.canHash(partial.keys().get(index).type()))
             .boxed()
             .toList();
-    for (PlanNode node : Traverser.forTree(PlanNode::getInputs).depthFirstPostOrder(query)) {
-      List<Variable> laterKeys = findIndivisibleKeys(node);
-      List<Integer> shared =
-          indexes.stream()
-              .filter(
-                  index ->
-                      index < aggregate.keys().size()
-                          && laterKeys.contains(aggregate.keys().get(index)))
-              .toList();
-      if (!shared.isEmpty()
-          && Plans.containsMatch(node.getInputs().getFirst(), aggregate::equals)
-          && shared.stream()
-              .map(aggregate.keys()::get)
-              .anyMatch(key -> hasManyValues(key, source))) {
-        return shared;
-      }
-    }
-    return indexes;
+    return new AggregateCopies(aggregate, query)
+        .listCopies().stream()
+            .flatMap(copy -> listSharedIndexes(copy, indexes, query))
+            .filter(
+                shared ->
+                    shared.stream()
+                        .map(aggregate.keys()::get)
+                        .anyMatch(key -> hasManyValues(key, source)))
+            .findFirst()
+            .orElse(indexes);
+  }
+
+  /**
+   * Returns, for each operator above {@code aggregate}, those of {@code indexes} that it cannot
+   * divide.
+   */
+  private static Stream<List<Integer>> listSharedIndexes(
+      PlanNode.Aggregate aggregate, List<Integer> indexes, PlanNode query) {
+    return Streams.stream(Traverser.forTree(PlanNode::getInputs).depthFirstPostOrder(query))
+        .filter(
+            node ->
+                !findIndivisibleKeys(node).isEmpty()
+                    && Plans.containsMatch(node.getInputs().getFirst(), aggregate::equals))
+        .map(
+            node ->
+                indexes.stream()
+                    .filter(
+                        index ->
+                            index < aggregate.keys().size()
+                                && findIndivisibleKeys(node).contains(aggregate.keys().get(index)))
+                    .toList());
   }
 
   public static boolean hasManyValues(Variable key, RowSource source) {

@@ -96,7 +96,9 @@ public final class GroupErrorEstimator {
           sizeTotals.add(total);
         }
         Range unseenAmount =
-            new UnseenAllowance(bounds, weights, 1, new double[0], interval).getLargestAmount().addRange(bounds.getMissingStratumRange());
+            new UnseenAllowance(bounds, weights, 1, new double[0], interval)
+                .getLargestAmount()
+                .addRange(bounds.getMissingStratumRange());
         columns.put(
             call.output(),
             estimateColumn(

@@ -9,6 +9,8 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.relation.AggregateCopies;
+import dev.cohash.estimation.bounds.relation.ExtremeCalls;
 import dev.cohash.estimation.bounds.source.BlockDeletions;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.GroupCountEstimator;
@@ -16,10 +18,12 @@ import dev.cohash.estimation.manifest.RowSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The choices, made before a round runs, that decide which moments the nodes compute.
@@ -52,9 +56,7 @@ public record MomentDesign(
    */
   public static MomentDesign designMoments(
       RowSource source, PlanNode.Aggregate aggregate, List<AggregateCall> totals, PlanNode query) {
-    Set<Expression> smoothExpressions =
-        SmoothFunction.findSmoothExpressions(
-            query, totals.stream().map(AggregateCall::output).collect(Collectors.toSet()));
+    Set<Expression> smoothExpressions = findSmoothExpressions(aggregate, totals, query);
     Map<Variable, Covariate> covariates = new HashMap<>();
     List<Expression> summands = new ArrayList<>();
     for (AggregateCall call : totals) {
@@ -81,7 +83,9 @@ public record MomentDesign(
   }
 
   /**
-   * Returns whether {@code query} will bound an Aggregate of the groups by variants of all of them.
+   * Returns whether {@code query} may bound an Aggregate of the groups by variants of all of them.
+   * The copies of a repeated subplan must have equal fragments, so this ignores which copy is
+   * aggregated.
    */
   private static boolean needsBlocks(
       RowSource source, PlanNode.Aggregate aggregate, int totalCount, PlanNode query) {
@@ -90,7 +94,9 @@ public record MomentDesign(
         && Plans.containsMatch(
             query,
             node ->
-                node instanceof PlanNode.Aggregate outer && readsDirectly(outer.input(), aggregate))
+                node instanceof PlanNode.Aggregate outer
+                    && !outer.calls().stream().allMatch(ExtremeCalls::isExtreme)
+                    && readsGroups(outer.input()))
         && source.getProperties().getLocality(aggregate.keys()) instanceof Locality.Spanning
         && new GroupCountEstimator(source).estimateGroupCount(aggregate.keys())
             <= BlockDeletions.MAX_GROUP_COUNT;
@@ -108,13 +114,33 @@ public record MomentDesign(
   }
 
   /** Variants pass neither through the nodes nor through an operator with branches. */
-  private static boolean readsDirectly(PlanNode node, PlanNode.Aggregate groups) {
+  private static boolean readsGroups(PlanNode node) {
     return switch (node) {
       case PlanNode.Gather _, PlanNode.UnionAll _, PlanNode.Expand _ -> false;
-      default ->
-          node.equals(groups)
-              || node.getInputs().stream().anyMatch(input -> readsDirectly(input, groups));
+      case PlanNode.Aggregate _ -> true;
+      default -> node.getInputs().stream().anyMatch(MomentDesign::readsGroups);
     };
+  }
+
+  private static Set<Expression> findSmoothExpressions(
+      PlanNode.Aggregate aggregate, List<AggregateCall> totals, PlanNode query) {
+    AggregateCopies copies = new AggregateCopies(aggregate, query);
+    Set<Expression> expressions = new LinkedHashSet<>();
+    for (PlanNode.Aggregate copy : copies.listCopies()) {
+      Set<Variable> copiedTotals =
+          IntStream.range(0, copy.calls().size())
+              .filter(
+                  index ->
+                      totals.stream()
+                          .anyMatch(
+                              total ->
+                                  total.output().equals(aggregate.calls().get(index).output())))
+              .mapToObj(index -> copy.calls().get(index).output())
+              .collect(Collectors.toSet());
+      SmoothFunction.findSmoothExpressions(query, copiedTotals)
+          .forEach(expression -> expressions.add(copies.renameOutputs(expression, copy)));
+    }
+    return expressions;
   }
 
   private static boolean isConditional(AggregateCall total, RowSource source) {

@@ -242,7 +242,8 @@ public final class PartitionSample {
             source.findCovariates(DoubleExpressions.ONE),
             (summary, extent) -> new Range(0, source.getMaxRowCount(summary, extent)));
     return new UnseenAllowance(rows, rowWeights, 1, new double[0], interval)
-        .getLargestAmount().addRange(rows.getMissingStratumRange())
+        .getLargestAmount()
+        .addRange(rows.getMissingStratumRange())
         .high();
   }
 

@@ -219,7 +219,9 @@ final class CoverageSweepTest {
   void aSumOfSparseTotalsIsNearlyAsNarrowAsOneTotal() throws IOException {
     Scenario scenario = Scenario.readScript("nested_queries", SEED).selectQueries(".*/1");
 
-    assertThat(sweepScenario(scenario, 200, List.of(10.0, 50.0))).hasSize(2).allSatisfy(result -> assertThat(result.widthRatio()).isLessThan(5));
+    assertThat(sweepScenario(scenario, 200, List.of(10.0, 50.0)))
+        .hasSize(2)
+        .allSatisfy(result -> assertThat(result.widthRatio()).isLessThan(5));
   }
 
   @Test

@@ -67,6 +67,16 @@ final class RepeatedSubplanTest {
         WITH t AS (SELECT store, sum(amount) AS total, count(*) AS n FROM sales GROUP BY 1)
         SELECT total / n > 0 FROM t WHERE total = (SELECT max(total) FROM t)""",
         """
+        WITH t AS (SELECT store, sum(amount) AS total FROM sales GROUP BY 1)
+        SELECT total > 0 FROM t WHERE total = (SELECT sum(total) FILTER (WHERE store = 3) FROM t)""",
+        """
+        WITH t AS (SELECT store, sum(amount) AS total, count(*) AS n FROM sales GROUP BY 1)
+        SELECT count(a.total / a.n) = 10 FROM t a JOIN t b USING (store, total, n)""",
+        """
+        WITH t AS (SELECT id % 300 AS item, id % 2 AS parity, sum(amount) AS total FROM sales GROUP BY 1, 2)
+        SELECT count(position) = 300
+        FROM (SELECT *, rank() OVER (PARTITION BY item ORDER BY parity) AS position FROM t) a JOIN t b USING (item, parity, total)""",
+        """
         SELECT sum(id) = min(total)
         FROM (SELECT id, sum(id) OVER () AS total FROM (SELECT DISTINCT ON (store) * FROM sales) f) t""",
         """

@@ -44,7 +44,7 @@ record InfluentialGroups(ReplicatePlan plan, BoundingContext context) {
   /** Returns the aggregated values of a variant of {@code input}, by term and then by group. */
   private double[][] sumTerms(GroupReplicator input, Function<GroupReplicator, Batch> variant) {
     int groupCount = input.getErrors().getGroupCount();
-    
+
     PlanNode sums =
         plan.sumTermsBySign(
             input,

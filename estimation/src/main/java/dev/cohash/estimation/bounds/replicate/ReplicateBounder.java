@@ -1,13 +1,12 @@
 package dev.cohash.estimation.bounds.replicate;
 
-import java.util.function.UnaryOperator;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.NULL_DOUBLE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
@@ -49,6 +48,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -245,7 +245,8 @@ public record ReplicateBounder(
 
   /** The bounds of {@code replicated} are NULL or infinite in the rows that it does not bound. */
   private static BoundedValue intersectBounds(BoundedValue worstCase, BoundedValue replicated) {
-    UnaryOperator<Expression> confine = end -> createLeast(createGreatest(end, worstCase.low()), worstCase.high());
+    UnaryOperator<Expression> confine =
+        end -> createLeast(createGreatest(end, worstCase.low()), worstCase.high());
     Expression isUnchanged = createOr(isAbsent(worstCase.low()), isAbsent(replicated.low()));
     return worstCase.replaceBounds(
         selectCase(isUnchanged, worstCase.low(), confine.apply(replicated.low())),

@@ -1,12 +1,12 @@
 package dev.cohash.estimation.bounds.replicate;
 
-import dev.cohash.estimation.bounds.source.GroupErrors;
 import static dev.cohash.estimation.bounds.value.SupportThresholds.MAX_RELATIVE_BIAS;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.source.BlockDeletions;
+import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
@@ -81,7 +81,7 @@ public final class ReplicateEnvelope {
   private final double[] designEffects;
   private final double missingShare;
   private final @Nullable BlockJackknife jackknife;
- private final Supplier<Boolean> readsEachGroupOnce;
+  private final Supplier<Boolean> readsEachGroupOnce;
 
   /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
   public ReplicateEnvelope(ReplicatePlan fullPlan, double givenShare, BoundingContext context) {
@@ -169,8 +169,10 @@ public final class ReplicateEnvelope {
     if (plan.inputs().stream().anyMatch(GroupReplicator::hasSeveralRowsPerRootKey)) {
       measureUnseenRootKeys(replicateCount / 2, random);
     }
-    readsEachGroupOnce = Suppliers.memoize(() -> plan.isSeparable() && !comparesGroups() && !plan.repeatsGroups(context));
- noiseShares =
+    readsEachGroupOnce =
+        Suppliers.memoize(
+            () -> plan.isSeparable() && !comparesGroups() && !plan.repeatsGroups(context));
+    noiseShares =
         Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
   }
 
@@ -354,7 +356,7 @@ public final class ReplicateEnvelope {
             && hasFiniteResults(row)
             && noiseShares.get().filter(shares -> shares[row] <= MAX_NOISE_SHARE).isPresent();
     if (!canExtrapolate) {
- return boundSumOfTotals(result, row);
+      return boundSumOfTotals(result, row);
     }
     // Each group that vanishes in a replicate stands for up to 1 + r unseen ones.
     double margin = computeMargins(result, row).getMagnitude() / (1 - missingShare);
@@ -364,13 +366,22 @@ public final class ReplicateEnvelope {
   /** A plain sum of totals is itself a total, however many of its groups are unseen. */
   private Range boundSumOfTotals(int result, int row) {
     GroupErrors.Column total = plan.findSummedTotal(plan.results().get(result)).orElse(null);
-    if (jackknife == null || total == null || values[plan.results().size()][row] < MIN_INPUT_ROW_COUNT || !readsEachGroupOnce.get()) {
+    if (jackknife == null
+        || total == null
+        || values[plan.results().size()][row] < MIN_INPUT_ROW_COUNT
+        || !readsEachGroupOnce.get()) {
       return Range.UNBOUNDED;
     }
     double margin = jackknife.computeMargin(result, row) + total.unseen().overall().getMagnitude();
     // The estimate of each group is rounded to its type, and all may be rounded the same way.
-    double rounding = values[plan.results().size()][row] / 2 * ValueEncoding.getResolution(plan.results().get(result).type(), fullValues[result][row]);
-    return Double.isFinite(margin + rounding) ? new Range(-margin - rounding, margin + rounding).addOffset(fullValues[result][row]) : Range.UNBOUNDED;
+    double rounding =
+        values[plan.results().size()][row]
+            / 2
+            * ValueEncoding.getResolution(
+                plan.results().get(result).type(), fullValues[result][row]);
+    return Double.isFinite(margin + rounding)
+        ? new Range(-margin - rounding, margin + rounding).addOffset(fullValues[result][row])
+        : Range.UNBOUNDED;
   }
 
   private Range computeMargins(int result, int row) {

@@ -1,11 +1,11 @@
 package dev.cohash.estimation.bounds.replicate;
 
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
 
@@ -300,17 +300,29 @@ public record ReplicatePlan(
     return getAggregate().calls().stream()
         .filter(call -> call.output().equals(result) && call.function() == AggregateFunction.SUM)
         .findFirst()
-        .map(call -> inputs.getFirst().getErrors().columns().get(Expressions.stripLosslessCasts(call.arguments().getFirst())))
+        .map(
+            call ->
+                inputs
+                    .getFirst()
+                    .getErrors()
+                    .columns()
+                    .get(Expressions.stripLosslessCasts(call.arguments().getFirst())))
         .filter(GroupErrors.Column::isTotal);
   }
 
   /** Returns whether a join gives a result the same group twice. Requires {@link #isSeparable}. */
   boolean repeatsGroups(BoundingContext context) {
     Variable count = context.createVariable("repetitions", DataType.BIGINT);
-    PlanNode counts = new PlanNode.Aggregate(getAggregate().input(),
-        Stream.concat(getAggregate().keys().stream(), Stream.of(inputs.getFirst().getSign())).toList(),
-        List.of(AggregateCall.createCall(count, AggregateFunction.COUNT)));
-    return context.countRows(readVariant(counts, input -> GroupReplicator.numberGroups(input.getEstimates())), isLess(Expressions.createBigint(1), count)) > 0;
+    PlanNode counts =
+        new PlanNode.Aggregate(
+            getAggregate().input(),
+            Stream.concat(getAggregate().keys().stream(), Stream.of(inputs.getFirst().getSign()))
+                .toList(),
+            List.of(AggregateCall.createCall(count, AggregateFunction.COUNT)));
+    return context.countRows(
+            readVariant(counts, input -> GroupReplicator.numberGroups(input.getEstimates())),
+            isLess(Expressions.createBigint(1), count))
+        > 0;
   }
 
   /** Returns whether the rows of the Aggregate have the sign column of {@code input}. */
