@@ -26,8 +26,7 @@ final class PackedLongs {
 
   static void writeValues(long[] values, int count, ByteBuffer output) {
     int runCount = Math.min(count, 1);
-    for (int index = 1; index < count; index++) {
-      long difference = values[index] ^ values[index - 1];
+    for (int index = 1; index < count && runCount <= count / MIN_MEAN_RUN_LENGTH; index++) { long difference = values[index] ^ values[index - 1];
       runCount += (int) ((difference | -difference) >>> 63);
     }
     if (count == 0 || runCount > count / MIN_MEAN_RUN_LENGTH) {

@@ -93,11 +93,11 @@ final class GroupedCalls {
     }
     if (rows.groupCount() > groupCount && firstRowCalls.hasCallsExcept(skippedCalls)) {
       int selectedCount =
-          GroupRuns.selectFirstRows(rows.getGroups(), rows.rowCount(), groupCount, selection);
+          groups.selectNewGroups(rowCount, groupCount, selection);
       if (selectedCount < rows.rowCount()) {
         input.retainRows(selection, selectedCount);
       }
-      firstRowCalls.addRows(selectRows(rows, selectedCount), input, skippedCalls);
+      firstRowCalls.addRows(listNewGroups(rows, selectedCount), input, skippedCalls);
     }
     groupCount = rows.groupCount();
     usedGroupCount = groupCount;
@@ -124,8 +124,8 @@ final class GroupedCalls {
     usedGroupCount = 0;
   }
 
-  private GroupedRows selectRows(GroupedRows rows, int selectedCount) {
-    Chunks.gatherInts(rows.getGroups(), selection, selectedCount, selectedGroups);
+  private GroupedRows listNewGroups(GroupedRows rows, int selectedCount) {
+    Chunks.fillSequence(groupCount, selectedCount, selectedGroups);
     return new GroupedRows(selectedGroups, selectedCount, rows.groupCount(), false);
   }
 }

@@ -79,7 +79,7 @@ public final class GroupTable {
             .map(type -> new KeyDictionary(type, limits))
             .toArray(KeyDictionary[]::new);
     firstKeys = new FirstKeys(keyTypes, limits);
-    index = new PackedKeyIndex(assignsIds || firstKeys.hasColumns(), limits);
+    index = new PackedKeyIndex(assignsIds || firstKeys.hasColumns(), allowsLookups, limits);
     layout = KeyLayout.createEmpty(keyTypes.size());
     pages = new KeyPages[keyTypes.size()];
     denseBitCounts = new int[keyTypes.size()];

@@ -36,11 +36,11 @@ final class PackedKeyIndex {
   /**
    * Unless it {@code assignsIds}, an insert writes no meaningful id, and a lookup only its sign.
    */
-  PackedKeyIndex(boolean assignsIds, ExecutionLimits limits) {
+  PackedKeyIndex(boolean assignsIds, boolean allowsLookups, ExecutionLimits limits) {
     this.limits = limits;
     keys = new PackedKeys(limits);
     bitmap = new BitmapIndex(keys, limits);
-    slotIndex = assignsIds ? new DirectIndex(keys, limits) : bitmap;
+    slotIndex = assignsIds ? new DirectIndex(keys, !allowsLookups, limits) : bitmap;
     hashIndex = new HashIndex(keys, limits);
     slotIndex.buildIndex(1);
   }

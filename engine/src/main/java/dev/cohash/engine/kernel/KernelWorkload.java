@@ -31,7 +31,7 @@ final class KernelWorkload {
     max = min + random.nextInt(8);
     hasNulls = random.nextBoolean();
     Arrays.setAll(longs, _ -> min + random.nextInt(-2, 3));
-    ints = random.ints(random.nextInt(8) == 0 ? 8 : longs.length).toArray();
+    ints = random.ints(random.nextInt(4) == 0 ? 8 << random.nextInt(3) : longs.length).toArray();
     longTable = Arrays.stream(ints).asLongStream().toArray();
     doubles =
         random
@@ -99,7 +99,10 @@ final class KernelWorkload {
     Kernels.Bounds bounds = kernels.computeIntBounds(ints, intCount);
     kernels.shiftLeft(longs, longTable, intCount, longOutput);
     observer.observeResult(bounds.min(), intOutput, 0, longOutput, intCount);
-    int start = rowCount / 8;
+    kernels.computePrefixSums(longs, max, rowCount, longOutput);
+Arrays.setAll(scratch, row -> indexes[row] + Math.min(row, MAX_ROW_COUNT / 2));
+observer.observeResult(kernels.isAscending(scratch, rowCount) ? 1 : 0, intOutput, 0, longOutput, rowCount);
+int start = rowCount / 8;
     int firstSlot = rowCount % 5;
     Arrays.fill(longOutput, 0, Byte.SIZE, 1);
     kernels.addToFourSlots(longs, indexes, firstSlot, start, rowCount, longOutput);

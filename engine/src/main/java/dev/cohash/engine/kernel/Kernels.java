@@ -84,7 +84,13 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
 
   Bounds computeBounds(long[] values, int rowCount);
 
-  /** Requires at least one row. */
+  /** Returns whether each value exceeds its predecessor. */
+boolean isAscending(int[] values, int rowCount);
+
+/** Outputs the sum of {@code value + addend} up to each row. {@code output} may be {@code values}. */
+void computePrefixSums(long[] values, long addend, int rowCount, long[] output);
+
+/** Requires at least one row. */
   Bounds computeIntBounds(int[] values, int rowCount);
 
   /** Returns the slot count up to which {@link #addToFourSlots} beats one addition per row. */

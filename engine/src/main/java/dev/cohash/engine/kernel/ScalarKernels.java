@@ -261,7 +261,21 @@ final class ScalarKernels implements Kernels {
     return extendIntBounds(values, 0, rowCount, Integer.MAX_VALUE, Integer.MIN_VALUE);
   }
 
-  static Bounds extendIntBounds(int[] values, int start, int end, int initialMin, int initialMax) {
+  @Override
+public boolean isAscending(int[] values, int rowCount) { return isAscending(values, 1, rowCount); }
+
+static boolean isAscending(int[] values, int start, int end) {
+for (int row = start; row < end; row++) { if (values[row] <= values[row - 1]) { return false; } }
+return true; }
+
+@Override
+public void computePrefixSums(long[] values, long addend, int rowCount, long[] output) { computePrefixSums(values, addend, 0, rowCount, output); }
+
+static void computePrefixSums(long[] values, long addend, int start, int end, long[] output) {
+long sum = start == 0 ? 0 : output[start - 1];
+for (int row = start; row < end; row++) { sum += values[row] + addend; output[row] = sum; } }
+
+static Bounds extendIntBounds(int[] values, int start, int end, int initialMin, int initialMax) {
     int min = initialMin;
     int max = initialMax;
     for (int row = start; row < end; row++) {

@@ -1,5 +1,6 @@
 package dev.cohash.engine.window;
 
+import dev.cohash.engine.kernel.Kernels;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.error.SqlException;
@@ -20,10 +21,11 @@ import java.util.function.IntToLongFunction;
 final class WindowFunctions {
   private final WindowRows rows;
   private final WindowCall call;
-  private final int rowCount;
+  private final ResultBuffers buffers;
+private final int rowCount;
   private final Runs partitions;
 
-  WindowFunctions(WindowRows rows, WindowCall call) {
+  WindowFunctions(WindowRows rows, WindowCall call, ResultBuffers buffers) { this.buffers = buffers;
     this.rows = rows;
     this.call = call;
     rowCount = rows.rowCount();
@@ -80,7 +82,7 @@ final class WindowFunctions {
   private Vector numberRows() {
     int[] runIndexes = partitions.runIndexes();
     int[] starts = partitions.starts();
-    long[] values = new long[rowCount];
+    long[] values = buffers.getLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       values[row] = row - starts[runIndexes[row]] + 1L;
     }
@@ -88,7 +90,7 @@ final class WindowFunctions {
   }
 
   private Vector computeRanks(Runs peers) {
-    long[] values = new long[rowCount];
+    long[] values = buffers.getLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       values[row] = peers.getStart(row) - partitions.getStart(row) + 1L;
     }
@@ -96,7 +98,7 @@ final class WindowFunctions {
   }
 
   private Vector computeDenseRanks(Runs peers) {
-    long[] values = new long[rowCount];
+    long[] values = buffers.getLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       values[row] = peers.runIndexes()[row] - peers.runIndexes()[partitions.getStart(row)] + 1L;
     }
@@ -140,9 +142,11 @@ final class WindowFunctions {
 
   private Vector shiftValues(int direction) {
     Vector values = getArgument(0);
-    int[] sourceRows = new int[rowCount];
+boolean defaultsToNull = call.arguments().get(2) instanceof Literal(_, Object value) && value == null;
+    int[] sourceRows = buffers.getInts(rowCount);
     if (call.arguments().get(1) instanceof Literal(_, Long offset)) {
       int distance = direction * Math.clamp(offset, -rowCount, rowCount);
+if (defaultsToNull && values instanceof LongVector longs) { return shiftLongs(longs, distance); }
       for (int row = 0; row < rowCount; row++) {
         sourceRows[row] = findShiftedRow(row, distance);
       }
@@ -153,7 +157,7 @@ final class WindowFunctions {
         sourceRows[row] = offsets.isNull(row) ? NO_ROW : findShiftedRow(row, distance);
       }
     }
-    if (call.arguments().get(2) instanceof Literal(_, Object value) && value == null) {
+    if (defaultsToNull) {
       return new GatherBuffer().gatherOptionalRows(values, sourceRows, rowCount);
     }
     Vector offsets = getArgument(1);
@@ -171,7 +175,26 @@ final class WindowFunctions {
     return results.build();
   }
 
-  /**
+  /** Moves all rows with one copy, and marks those that have left their partition as NULL. */
+private Vector shiftLongs(LongVector input, int distance) {
+int source = Math.max(distance, 0);
+int target = Math.max(-distance, 0);
+int count = rowCount - Math.abs(distance);
+long[] values = buffers.getLongs(rowCount);
+System.arraycopy(input.values(), source, values, target, count);
+int[] runIndexes = partitions.runIndexes();
+int[] differences = buffers.getInts(rowCount);
+int firstUncoveredRow = distance < 0 ? 0 : count;
+Arrays.fill(differences, firstUncoveredRow, firstUncoveredRow + rowCount - count, Integer.MAX_VALUE);
+System.arraycopy(runIndexes, source, differences, target, count);
+for (int row = 0; row < rowCount; row++) { differences[row] ^= runIndexes[row]; }
+boolean[] nulls = buffers.getFlags(rowCount);
+var _ = Kernels.getCurrent().flagInts(differences, 1, Integer.MAX_VALUE, rowCount, nulls);
+boolean[] inputNulls = input.nulls();
+for (int row = 0; inputNulls != null && row < count; row++) { nulls[target + row] |= inputNulls[source + row]; }
+return new LongVector(values, nulls, input.min(), input.max()); }
+
+/**
    * Returns {@code NO_ROW} outside the partition, without a branch, which would be mispredicted.
    */
   private int findShiftedRow(int row, int distance) {
@@ -191,7 +214,7 @@ final class WindowFunctions {
           case LAST_VALUE -> row -> Math.max(1, frames.ends()[row] - frames.starts()[row]);
           default -> createNthPositions((LongVector) getArgument(1));
         };
-    int[] sourceRows = new int[rowCount];
+    int[] sourceRows = buffers.getInts(rowCount);
     for (int row = 0; row < rowCount; row++) {
       long position = framePositions.applyAsLong(row);
       int start = frames.starts()[row];
