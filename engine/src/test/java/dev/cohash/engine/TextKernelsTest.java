@@ -1,6 +1,7 @@
 package dev.cohash.engine;
 
 import static dev.cohash.common.plan.Call.createCall;
+import static dev.cohash.common.type.DataType.BOOLEAN;
 import static dev.cohash.common.type.DataType.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,27 @@ class TextKernelsTest {
         Literal text = new Literal(TEXT, rows.columns().getFirst().getValue(TEXT, row));
         assertThat(projection.evaluateColumn(0).getValue(TEXT, row))
             .isEqualTo(ConstantEvaluator.evaluateConstant(createCall(TEXT, function, text)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIKE", "ILIKE", "IN"})
+  void matchesPatternsAndLists(ScalarFunction function) {
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      Batch rows = RandomTexts.createRows(random, 1 + random.nextInt(200));
+      Literal pattern =
+          new Literal(
+              TEXT, List.of("aAa", "%aaA%", "aaa%", "%A%aza", "_aAa_%", "%😀%", "").get(trial % 7));
+      Projection projection =
+          ExpressionCompiler.compileProjection(
+              List.of(createCall(BOOLEAN, function, COLUMN, pattern)), List.of(COLUMN));
+      projection.bindRows(rows.columns()::get, rows.rowCount());
+      for (int row = 0; row < rows.rowCount(); row++) {
+        Literal text = new Literal(TEXT, rows.columns().getFirst().getValue(TEXT, row));
+        assertThat(projection.evaluateColumn(0).getValue(BOOLEAN, row))
+            .isEqualTo(
+                ConstantEvaluator.evaluateConstant(createCall(BOOLEAN, function, text, pattern)));
       }
     }
   }

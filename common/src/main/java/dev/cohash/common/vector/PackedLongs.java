@@ -25,21 +25,21 @@ final class PackedLongs {
   }
 
   static void writeValues(long[] values, int count, ByteBuffer output) {
-    int runCount = Math.min(count, 1);
-    for (int index = 1; index < count && runCount <= count / MIN_MEAN_RUN_LENGTH; index++) { long difference = values[index] ^ values[index - 1];
-      runCount += (int) ((difference | -difference) >>> 63);
+    long[] runLengths = new long[count / MIN_MEAN_RUN_LENGTH];
+    long[] runValues = new long[runLengths.length];
+    int runCount = 0;
+    int start = 0;
+    for (; start < count && runCount < runLengths.length; runCount++) {
+      // Comparing the array with itself, shifted by one, is vectorized.
+      int lastOffset = Arrays.mismatch(values, start, count - 1, values, start + 1, count);
+      int length = lastOffset < 0 ? count - start : lastOffset + 1;
+      runValues[runCount] = values[start];
+      runLengths[runCount] = length;
+      start += length;
     }
-    if (count == 0 || runCount > count / MIN_MEAN_RUN_LENGTH) {
+    if (count == 0 || start < count) {
       packValues(values, count, output.putInt(0));
       return;
-    }
-    long[] runValues = new long[runCount];
-    long[] runLengths = new long[runCount];
-    for (int index = 0, runIndex = -1; index < count; index++) {
-      if (index == 0 || values[index] != values[index - 1]) {
-        runValues[++runIndex] = values[index];
-      }
-      runLengths[runIndex]++;
     }
     packValues(runValues, runCount, output.putInt(runCount));
     packValues(runLengths, runCount, output);
@@ -78,14 +78,19 @@ final class PackedLongs {
     long[] words = createWords(count, width);
     long word = 0;
     long bitIndex = 0;
-    for (int index = 0; index < count; index++) {
+    // Two narrow values are appended as one.
+    int step = width <= Integer.SIZE ? 2 : 1;
+    for (int index = 0; index < count; index += step) {
       long offset = (values[index] - min) >>> shift;
+      if (step == 2 && index + 1 < count) {
+        offset |= (values[index + 1] - min) >>> shift << width;
+      }
       word |= offset << bitIndex;
       words[(int) (bitIndex >>> 6)] = word;
-      long keptBits = ((bitIndex & 63) + width - Long.SIZE) >> 63;
+      long keptBits = ((bitIndex & 63) + (long) step * width - Long.SIZE) >> 63;
       // Two shifts, because a shift by 64 is a shift by 0.
       word = (word & keptBits) | offset >>> 1 >>> ~bitIndex;
-      bitIndex += width;
+      bitIndex += (long) step * width;
     }
     words[(int) (bitIndex >>> 6)] = word;
     output.putLong(min).put((byte) shift).put((byte) width);

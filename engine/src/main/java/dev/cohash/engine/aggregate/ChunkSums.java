@@ -1,11 +1,11 @@
 package dev.cohash.engine.aggregate;
 
-import dev.cohash.engine.kernel.Kernels;
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import dev.cohash.engine.group.GroupRuns;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -172,17 +172,28 @@ final class ChunkSums {
     int[] starts = runs.getRunStarts();
     int[] groups = runs.getRunGroups();
     int runCount = runs.getRunCount();
-if (values == null && runs.hasConsecutiveGroups()) {
-for (int run = 0, firstGroup = groups[0]; run < runCount; run++) { output[firstGroup + run] += starts[run + 1] - starts[run]; }
-} else if (values == null) {
-for (int run = 0; run < runCount; run++) { output[groups[run]] += starts[run + 1] - starts[run]; }
-} else {
-Kernels.getCurrent().computePrefixSums(values, addend, starts[runCount], reserveBuffer());
-addDifferences(buffer, starts, groups, runCount, output); } }
+    if (values == null && runs.hasConsecutiveGroups()) {
+      for (int run = 0, firstGroup = groups[0]; run < runCount; run++) {
+        output[firstGroup + run] += starts[run + 1] - starts[run];
+      }
+    } else if (values == null) {
+      for (int run = 0; run < runCount; run++) {
+        output[groups[run]] += starts[run + 1] - starts[run];
+      }
+    } else {
+      Kernels.getCurrent().computePrefixSums(values, addend, starts[runCount], reserveBuffer());
+      addDifferences(buffer, starts, groups, runCount, output);
+    }
+  }
 
-private static void addDifferences(long[] prefixSums, int[] starts, int[] groups, int runCount, long[] output) {
-long previous = 0;
-for (int run = 0; run < runCount; run++) { long current = prefixSums[starts[run + 1] - 1]; output[groups[run]] += current - previous; previous = current; }
+  private static void addDifferences(
+      long[] prefixSums, int[] starts, int[] groups, int runCount, long[] output) {
+    long previous = 0;
+    for (int run = 0; run < runCount; run++) {
+      long current = prefixSums[starts[run + 1] - 1];
+      output[groups[run]] += current - previous;
+      previous = current;
+    }
   }
 
   private long[] reserveBuffer() {

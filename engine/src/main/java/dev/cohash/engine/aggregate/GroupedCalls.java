@@ -92,8 +92,7 @@ final class GroupedCalls {
       }
     }
     if (rows.groupCount() > groupCount && firstRowCalls.hasCallsExcept(skippedCalls)) {
-      int selectedCount =
-          groups.selectNewGroups(rowCount, groupCount, selection);
+      int selectedCount = groups.selectNewGroups(rowCount, groupCount, selection);
       if (selectedCount < rows.rowCount()) {
         input.retainRows(selection, selectedCount);
       }

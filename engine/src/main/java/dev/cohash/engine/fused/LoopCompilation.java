@@ -30,8 +30,14 @@ final class LoopCompilation {
   private static final int TIMED_CALL_COUNT = 4;
   private static final int TIMED_ROW_COUNT = 2048;
 
-  /** Per row. The largest loop takes half of this if it is vectorized, and otherwise twice. */
+  /** A loop that takes at most this long per row is published, vectorized or not. */
   private static final double MAX_ROW_NANOS = 1.25;
+
+  /**
+   * The same per node of a large loop. Vectorized, a node takes 0.01 to 0.025 ns; otherwise over
+   * 0.04.
+   */
+  private static final double MAX_NODE_NANOS = 0.033;
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
@@ -78,7 +84,10 @@ final class LoopCompilation {
 
   /** The JIT drops a queued method that is no longer called, so each attempt calls it again. */
   private void trainCode(Duration retryDelay) {
-    if (measureFastestCall(TIMED_CALL_COUNT, TIMED_ROW_COUNT) <= MAX_ROW_NANOS * TIMED_ROW_COUNT) {
+    int nodeCount =
+        shape.instructions().stream().mapToInt(item -> item.operation().getNodeCount()).sum();
+    double maxRowNanos = Math.max(MAX_ROW_NANOS, MAX_NODE_NANOS * nodeCount);
+    if (measureFastestCall(TIMED_CALL_COUNT, TIMED_ROW_COUNT) <= maxRowNanos * TIMED_ROW_COUNT) {
       optimizedCode = code.get();
     } else if (retryDelay.compareTo(MAX_RETRY_DELAY) <= 0) {
       var _ = measureFastestCall(TRAINING_CALL_COUNT, TRAINING_ROW_COUNT);

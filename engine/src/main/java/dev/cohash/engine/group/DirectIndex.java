@@ -24,17 +24,18 @@ final class DirectIndex implements SlotIndex {
 
   private final PackedKeys keys;
   private final boolean defersSlots;
-private final ExecutionLimits limits;
+  private final ExecutionLimits limits;
   private final int[] missingRows = new int[Chunks.CHUNK_SIZE];
   private int[] table = {};
   private int slotCount;
   private boolean expectsNewKeys;
 
-/** Whether the stored keys ascend, and {@link #table} has none of them. */
-private boolean isDeferred;
+  /** Whether the stored keys ascend, and {@link #table} has none of them. */
+  private boolean isDeferred;
 
   /** If it {@code defersSlots}, it allows no {@link #findSlots}. */
-DirectIndex(PackedKeys keys, boolean defersSlots, ExecutionLimits limits) { this.defersSlots = defersSlots;
+  DirectIndex(PackedKeys keys, boolean defersSlots, ExecutionLimits limits) {
+    this.defersSlots = defersSlots;
     this.keys = keys;
     this.limits = limits;
   }
@@ -55,9 +56,13 @@ DirectIndex(PackedKeys keys, boolean defersSlots, ExecutionLimits limits) { this
     this.slotCount = slotCount;
     int oldLength = table.length;
     table = limits.growArray(table, slotCount + 1L);
-    Arrays.fill(table, oldLength, table.length, -1); indexStoredKeys(); }
+    Arrays.fill(table, oldLength, table.length, -1);
+    indexStoredKeys();
+  }
 
-private void indexStoredKeys() { isDeferred = false; long[] storedKeys = keys.words[0];
+  private void indexStoredKeys() {
+    isDeferred = false;
+    long[] storedKeys = keys.words[0];
     for (int id = 0; id < keys.count; id++) {
       table[(int) storedKeys[id]] = id;
     }
@@ -70,7 +75,11 @@ private void indexStoredKeys() { isDeferred = false; long[] storedKeys = keys.wo
   }
 
   @Override
-  public void clearIndex() { if (isDeferred) { isDeferred = false; return; }
+  public void clearIndex() {
+    if (isDeferred) {
+      isDeferred = false;
+      return;
+    }
     if (keys.count > slotCount / 16) {
       Arrays.fill(table, 0, slotCount, -1);
       return;
@@ -83,9 +92,14 @@ private void indexStoredKeys() { isDeferred = false; long[] storedKeys = keys.wo
 
   @Override
   public void insertSlots(int[] slots, int rowCount, int[] ids) {
-    if ((isDeferred || (defersSlots && keys.count == 0)) && appendAscendingSlots(slots, rowCount, ids)) { return; }
-if (isDeferred) { indexStoredKeys(); }
-int previousCount = keys.count;
+    if ((isDeferred || (defersSlots && keys.count == 0))
+        && appendAscendingSlots(slots, rowCount, ids)) {
+      return;
+    }
+    if (isDeferred) {
+      indexStoredKeys();
+    }
+    int previousCount = keys.count;
     // Even if it is repeated below, this pass pays: its cache misses overlap.
     if (!expectsNewKeys || slotCount > MAX_CACHED_SLOT_COUNT) {
       findSlots(slots, rowCount, ids);
@@ -103,19 +117,27 @@ int previousCount = keys.count;
     Chunks.gatherInts(table, slots, rowCount, ids);
   }
 
-  /** Numbers slots that ascend, as the parents of stored children do, without the table. Returns false if they do not. */
-private boolean appendAscendingSlots(int[] slots, int rowCount, int[] ids) {
-long[] storedKeys = keys.words[0];
-long lastKey = keys.count == 0 ? -1 : storedKeys[keys.count - 1];
-if (rowCount == 0 || slots[0] < lastKey || !Kernels.getCurrent().isAscending(slots, rowCount)) { return false; }
-int firstId = slots[0] == lastKey ? keys.count - 1 : keys.count;
-for (int row = 0; row < rowCount; row++) { storedKeys[firstId + row] = slots[row]; }
-Chunks.fillSequence(firstId, rowCount, ids);
-keys.count = firstId + rowCount;
-isDeferred = true;
-return true; }
+  /**
+   * Numbers slots that ascend, as the parents of stored children do, without the table. Returns
+   * false if they do not.
+   */
+  private boolean appendAscendingSlots(int[] slots, int rowCount, int[] ids) {
+    long[] storedKeys = keys.words[0];
+    long lastKey = keys.count == 0 ? -1 : storedKeys[keys.count - 1];
+    if (rowCount == 0 || slots[0] < lastKey || !Kernels.getCurrent().isAscending(slots, rowCount)) {
+      return false;
+    }
+    int firstId = slots[0] == lastKey ? keys.count - 1 : keys.count;
+    for (int row = 0; row < rowCount; row++) {
+      storedKeys[firstId + row] = slots[row];
+    }
+    Chunks.fillSequence(firstId, rowCount, ids);
+    keys.count = firstId + rowCount;
+    isDeferred = true;
+    return true;
+  }
 
-private void insertMissingRows(int[] slots, int rowCount, int[] ids) {
+  private void insertMissingRows(int[] slots, int rowCount, int[] ids) {
     int missingCount = Chunks.selectUnmatchedRows(ids, rowCount, missingRows);
     for (int index = 0; index < missingCount; index++) {
       int slot = slots[missingRows[index]];

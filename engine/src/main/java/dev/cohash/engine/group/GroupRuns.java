@@ -47,16 +47,23 @@ public final class GroupRuns {
   }
 
   /** Returns whether the group of each run is that of the previous run plus 1. */
-public boolean hasConsecutiveGroups() { return runCount > 0 && runGroups[runCount - 1] - runGroups[0] == runCount - 1 && Kernels.getCurrent().isAscending(runGroups, runCount); }
+  public boolean hasConsecutiveGroups() {
+    return runCount > 0
+        && runGroups[runCount - 1] - runGroups[0] == runCount - 1
+        && Kernels.getCurrent().isAscending(runGroups, runCount);
+  }
 
-/** Like {@link #selectFirstRows}, for these {@code rowCount} rows. */
-public int selectNewGroups(int rowCount, int firstGroup, int[] selection) {
-if (runCount == 0) { return selectFirstRows(rowGroups, rowCount, firstGroup, selection); }
-int selectedCount = selectFirstRows(runGroups, runCount, firstGroup, selection);
-Kernels.getCurrent().gatherInts(runStarts, selection, selectedCount, selection);
-return selectedCount; }
+  /** Like {@link #selectFirstRows}, for these {@code rowCount} rows. */
+  public int selectNewGroups(int rowCount, int firstGroup, int[] selection) {
+    if (runCount == 0) {
+      return selectFirstRows(rowGroups, rowCount, firstGroup, selection);
+    }
+    int selectedCount = selectFirstRows(runGroups, runCount, firstGroup, selection);
+    Kernels.getCurrent().gatherInts(runStarts, selection, selectedCount, selection);
+    return selectedCount;
+  }
 
-/** Discards the runs, and returns the array that receives the group of each row. */
+  /** Discards the runs, and returns the array that receives the group of each row. */
   int[] openRowGroups() {
     runCount = 0;
     return rowGroups;

@@ -15,13 +15,13 @@ import java.util.Optional;
 
 /**
  * Finds the groups of a {@link JoinTable} by the offset of its only key. If most probes miss, as
- * they do in a filtered dimension, they read one byte per key, which stays in the cache. Immutable.
+ * they do in a filtered dimension, they read one bit per key, which stays in the cache. Immutable.
  */
 final class DenseKeyIndex {
   /** Fewer probes do not repay building an index. */
   static final int MIN_PROBE_COUNT = 1 << 15;
 
-  /** The flags of more keys do not fit the L2 cache. */
+  /** The groups of more keys do not fit the L2 cache. */
   private static final int MAX_KEY_SPAN = 1 << 19;
 
   /** The groups of fewer keys fit the L1 cache. */
@@ -31,18 +31,18 @@ final class DenseKeyIndex {
   private final long max;
 
   // By offset. The last entry stands for NULL and for all keys outside the bounds.
-  private final boolean[] isPresent;
+  private final int[] presenceBits;
   private final int[] groups;
 
   private DenseKeyIndex(LongVector keys, int groupCount, ExecutionLimits limits) {
     min = keys.min();
     max = keys.max();
-    isPresent = limits.growArray(new boolean[0], max - min + 2);
+    presenceBits = limits.growArray(new int[0], (max - min + 1) / Integer.SIZE + 1);
     groups = limits.growArray(new int[0], max - min + 2);
     Arrays.fill(groups, NO_ROW);
     for (int group = 0; group < groupCount; group++) {
       int offset = (int) (keys.values()[group] - min);
-      isPresent[offset] = true;
+      presenceBits[offset / Integer.SIZE] |= 1 << offset;
       groups[offset] = group;
     }
   }
@@ -79,9 +79,11 @@ final class DenseKeyIndex {
 
   /** Selects the rows whose key is present, and moves their offsets to the front. */
   void selectPresentKeys(int[] offsets, int rowCount, RowSelection rows) {
-    boolean[] flags = rows.getFlagBuffer();
-    gatherFlags(isPresent, offsets, rowCount, flags);
-    rows.setFlags(rowCount, Kernels.getCurrent().compactInts(offsets, flags, rowCount, offsets));
+    rows.setFlags(
+        rowCount,
+        Kernels.getCurrent()
+            .flagSetBits(
+                presenceBits, offsets, rowCount, rows.getFlagBuffer(), rows.getPositionBuffer()));
   }
 
   /** Replaces each offset by its group, or by {@code NO_ROW}. */
@@ -93,12 +95,6 @@ final class DenseKeyIndex {
   private static void clampOffsets(int[] offsets, int base, int limit, int rowCount, int[] output) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = Math.min((offsets[row] + base) & Integer.MAX_VALUE, limit);
-    }
-  }
-
-  private static void gatherFlags(boolean[] flags, int[] indexes, int rowCount, boolean[] output) {
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = flags[indexes[row]];
     }
   }
 }

@@ -44,6 +44,10 @@ public final class JoinTable {
   private Batch rows;
   private boolean isUnique;
   private boolean hasRangeIndex;
+
+  /** Whether the rows of each group are adjacent, so that a position is a row. */
+  private boolean areRowsGrouped;
+
   private List<Supplier<Optional<NarrowColumn>>> narrowColumns = List.of();
   private Supplier<Optional<DenseKeyIndex>> denseIndex = Optional::empty;
 
@@ -210,7 +214,7 @@ public final class JoinTable {
 
   /** Replaces positions by the rows at them. */
   void findRows(int[] positions, int count) {
-    if (!isUnique) {
+    if (!isUnique && (hasRangeIndex || !areRowsGrouped)) {
       Chunks.gatherInts(rowsByPosition, positions, count, positions);
     }
   }
@@ -280,13 +284,12 @@ public final class JoinTable {
     for (int row = 1; row < rowCount; row++) {
       descents |= groupsByRow[row] - groupsByRow[row - 1];
     }
-    if (descents >= 0) {
+    areRowsGrouped = descents >= 0;
+    if (areRowsGrouped) {
       // Children are stored by parent. Counting them would make each row wait for the previous one.
-      groupStarts[0] = 0;
-      for (int row = 0; row < rowCount; row++) {
-        rowsByPosition[row] = row;
-        groupStarts[groupsByRow[row] + 1] = row + 1;
-      }
+      var _ = Kernels.getCurrent().selectRunStarts(groupsByRow, rowCount, rowsByPosition);
+      System.arraycopy(rowsByPosition, 0, groupStarts, 0, groupCount);
+      groupStarts[groupCount] = rowCount;
       return;
     }
     Arrays.fill(groupStarts, 0, groupCount + 1, 0);

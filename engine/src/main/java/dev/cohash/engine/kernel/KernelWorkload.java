@@ -100,9 +100,10 @@ final class KernelWorkload {
     kernels.shiftLeft(longs, longTable, intCount, longOutput);
     observer.observeResult(bounds.min(), intOutput, 0, longOutput, intCount);
     kernels.computePrefixSums(longs, max, rowCount, longOutput);
-Arrays.setAll(scratch, row -> indexes[row] + Math.min(row, MAX_ROW_COUNT / 2));
-observer.observeResult(kernels.isAscending(scratch, rowCount) ? 1 : 0, intOutput, 0, longOutput, rowCount);
-int start = rowCount / 8;
+    Arrays.setAll(scratch, row -> indexes[row] + Math.min(row, MAX_ROW_COUNT / 2));
+    observer.observeResult(
+        kernels.isAscending(scratch, rowCount) ? 1 : 0, intOutput, 0, longOutput, rowCount);
+    int start = rowCount / 8;
     int firstSlot = rowCount % 5;
     Arrays.fill(longOutput, 0, Byte.SIZE, 1);
     kernels.addToFourSlots(longs, indexes, firstSlot, start, rowCount, longOutput);
@@ -126,6 +127,11 @@ int start = rowCount / 8;
     kernels.expandFlags(flags, rowCount, flagOutput);
     observer.observeResult(
         count, intOutput, kernels.selectFlags(flagOutput, rowCount, intOutput), longOutput, 0);
+    Arrays.setAll(scratch, row -> indexes[row] * (Integer.SIZE - 1));
+    count = kernels.flagSetBits(ints, scratch, rowCount, flagOutput, intOutput);
+    observer.observeResult(count, scratch, count, longOutput, 0);
+    observer.observeResult(
+        0, intOutput, kernels.selectFlags(flagOutput, rowCount, intOutput), longOutput, 0);
     count = kernels.compactInts(indexes, flags, rowCount, intOutput);
     kernels.compactLongs(longs, flags, rowCount, longOutput);
     observer.observeResult(count, intOutput, count, longOutput, count);

@@ -84,13 +84,21 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
 
   Bounds computeBounds(long[] values, int rowCount);
 
+  /**
+   * Flags the rows whose bit is set in {@code bitmap}, moves their {@code bitIndexes} to the front,
+   * and returns their count. Overwrites {@code scratch}.
+   */
+  int flagSetBits(int[] bitmap, int[] bitIndexes, int rowCount, boolean[] flags, int[] scratch);
+
   /** Returns whether each value exceeds its predecessor. */
-boolean isAscending(int[] values, int rowCount);
+  boolean isAscending(int[] values, int rowCount);
 
-/** Outputs the sum of {@code value + addend} up to each row. {@code output} may be {@code values}. */
-void computePrefixSums(long[] values, long addend, int rowCount, long[] output);
+  /**
+   * Outputs the sum of {@code value + addend} up to each row. {@code output} may be {@code values}.
+   */
+  void computePrefixSums(long[] values, long addend, int rowCount, long[] output);
 
-/** Requires at least one row. */
+  /** Requires at least one row. */
   Bounds computeIntBounds(int[] values, int rowCount);
 
   /** Returns the slot count up to which {@link #addToFourSlots} beats one addition per row. */

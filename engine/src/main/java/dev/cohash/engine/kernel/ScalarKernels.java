@@ -262,20 +262,47 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
-public boolean isAscending(int[] values, int rowCount) { return isAscending(values, 1, rowCount); }
+  public boolean isAscending(int[] values, int rowCount) {
+    return isAscending(values, 1, rowCount);
+  }
 
-static boolean isAscending(int[] values, int start, int end) {
-for (int row = start; row < end; row++) { if (values[row] <= values[row - 1]) { return false; } }
-return true; }
+  static boolean isAscending(int[] values, int start, int end) {
+    for (int row = start; row < end; row++) {
+      if (values[row] <= values[row - 1]) {
+        return false;
+      }
+    }
+    return true;
+  }
 
-@Override
-public void computePrefixSums(long[] values, long addend, int rowCount, long[] output) { computePrefixSums(values, addend, 0, rowCount, output); }
+  @Override
+  public void computePrefixSums(long[] values, long addend, int rowCount, long[] output) {
+    computePrefixSums(values, addend, 0, rowCount, output);
+  }
 
-static void computePrefixSums(long[] values, long addend, int start, int end, long[] output) {
-long sum = start == 0 ? 0 : output[start - 1];
-for (int row = start; row < end; row++) { sum += values[row] + addend; output[row] = sum; } }
+  static void computePrefixSums(long[] values, long addend, int start, int end, long[] output) {
+    long sum = start == 0 ? 0 : output[start - 1];
+    for (int row = start; row < end; row++) {
+      sum += values[row] + addend;
+      output[row] = sum;
+    }
+  }
 
-static Bounds extendIntBounds(int[] values, int start, int end, int initialMin, int initialMax) {
+  @Override
+  public int flagSetBits(
+      int[] bitmap, int[] bitIndexes, int rowCount, boolean[] flags, int[] scratch) {
+    return flagSetBits(bitmap, bitIndexes, 0, rowCount, flags, 0);
+  }
+
+  static int flagSetBits(
+      int[] bitmap, int[] bitIndexes, int start, int end, boolean[] flags, int initialCount) {
+    for (int row = start; row < end; row++) {
+      flags[row] = (bitmap[bitIndexes[row] >>> 5] >>> bitIndexes[row] & 1) != 0;
+    }
+    return compactInts(bitIndexes, flags, start, end, bitIndexes, initialCount);
+  }
+
+  static Bounds extendIntBounds(int[] values, int start, int end, int initialMin, int initialMax) {
     int min = initialMin;
     int max = initialMax;
     for (int row = start; row < end; row++) {

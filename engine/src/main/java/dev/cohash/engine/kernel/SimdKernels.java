@@ -40,7 +40,7 @@ final class SimdKernels implements Kernels {
   private static final boolean PERMUTES_WINDOWS = LONGS.vectorBitSize() == 512;
 
   private static final LongVector LONG_LANE_INDEXES = LongVector.zero(LONGS).addIndex(1);
-private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
+  private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
 
   @Override
   public boolean prefersFlags() {
@@ -239,9 +239,12 @@ private static final IntVector LANE_INDEXES = IntVector.zero(INTS).addIndex(1);
     int lastWindowStart = values.length - windowLength;
     int row = 0;
     if (PERMUTES_WINDOWS && lastWindowStart == 0) {
-IntVector low = IntVector.fromArray(INTS, values, 0); IntVector high = IntVector.fromArray(INTS, values, INTS.length());
-for (; row < INTS.loopBound(rowCount); row += INTS.length()) { IntVector.fromArray(INTS, indexes, row).selectFrom(low, high).intoArray(output, row); }
-} else if (PERMUTES_WINDOWS && lastWindowStart >= 0 && rowCount >= INTS.length()) {
+      IntVector low = IntVector.fromArray(INTS, values, 0);
+      IntVector high = IntVector.fromArray(INTS, values, INTS.length());
+      for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+        IntVector.fromArray(INTS, indexes, row).selectFrom(low, high).intoArray(output, row);
+      }
+    } else if (PERMUTES_WINDOWS && lastWindowStart >= 0 && rowCount >= INTS.length()) {
       int maxWindowStart = isClustered(indexes, rowCount) ? lastWindowStart : 0;
       for (int missCount = 0; row < INTS.loopBound(rowCount); row += INTS.length()) {
         int start = Math.min(indexes[row], maxWindowStart);
@@ -350,28 +353,68 @@ for (; row < INTS.loopBound(rowCount); row += INTS.length()) { IntVector.fromArr
   }
 
   @Override
-public boolean isAscending(int[] values, int rowCount) {
-int row = 1;
-while (row <= rowCount - INTS.length() && IntVector.fromArray(INTS, values, row - 1).lt(IntVector.fromArray(INTS, values, row)).allTrue()) { row += INTS.length(); }
-return ScalarKernels.isAscending(values, row, rowCount); }
+  public boolean isAscending(int[] values, int rowCount) {
+    int row = 1;
+    while (row <= rowCount - INTS.length()
+        && IntVector.fromArray(INTS, values, row - 1)
+            .lt(IntVector.fromArray(INTS, values, row))
+            .allTrue()) {
+      row += INTS.length();
+    }
+    return ScalarKernels.isAscending(values, row, rowCount);
+  }
 
-/** Each step doubles the number of preceding rows that a lane includes. */
-@Override
-public void computePrefixSums(long[] values, long addend, int rowCount, long[] output) {
-int row = 0;
-if (PERMUTES_WINDOWS) {
-LongVector byOne = LONG_LANE_INDEXES.add(7); LongVector byTwo = LONG_LANE_INDEXES.add(6); LongVector byFour = LONG_LANE_INDEXES.add(4);
-LongVector sums = LongVector.zero(LONGS); LongVector lastTerms = sums; LongVector lastPairs = sums; LongVector lastQuads = sums;
-for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
-LongVector terms = LongVector.fromArray(LONGS, values, row).add(addend);
-LongVector pairs = terms.add(byOne.selectFrom(lastTerms, terms));
-LongVector quads = pairs.add(byTwo.selectFrom(lastPairs, pairs));
-sums = sums.add(quads.add(byFour.selectFrom(lastQuads, quads)));
-sums.intoArray(output, row);
-lastTerms = terms; lastPairs = pairs; lastQuads = quads; } }
-ScalarKernels.computePrefixSums(values, addend, row, rowCount, output); }
+  /** Each step doubles the number of preceding rows that a lane includes. */
+  @Override
+  public void computePrefixSums(long[] values, long addend, int rowCount, long[] output) {
+    int row = 0;
+    if (PERMUTES_WINDOWS) {
+      LongVector byOne = LONG_LANE_INDEXES.add(7);
+      LongVector byTwo = LONG_LANE_INDEXES.add(6);
+      LongVector byFour = LONG_LANE_INDEXES.add(4);
+      LongVector sums = LongVector.zero(LONGS);
+      LongVector lastTerms = sums;
+      LongVector lastPairs = sums;
+      LongVector lastQuads = sums;
+      for (; row < LONGS.loopBound(rowCount); row += LONGS.length()) {
+        LongVector terms = LongVector.fromArray(LONGS, values, row).add(addend);
+        LongVector pairs = terms.add(byOne.selectFrom(lastTerms, terms));
+        LongVector quads = pairs.add(byTwo.selectFrom(lastPairs, pairs));
+        sums = sums.add(quads.add(byFour.selectFrom(lastQuads, quads)));
+        sums.intoArray(output, row);
+        lastTerms = terms;
+        lastPairs = pairs;
+        lastQuads = quads;
+      }
+    }
+    ScalarKernels.computePrefixSums(values, addend, row, rowCount, output);
+  }
 
-@Override
+  @Override
+  public int flagSetBits(
+      int[] bitmap, int[] bitIndexes, int rowCount, boolean[] flags, int[] scratch) {
+    int end = INTS.loopBound(rowCount);
+    for (int row = 0; row < end; row += INTS.length()) {
+      IntVector.fromArray(INTS, bitIndexes, row)
+          .lanewise(VectorOperators.LSHR, 5)
+          .intoArray(scratch, row);
+    }
+    int count = 0;
+    for (int row = 0; row < end; row += INTS.length()) {
+      IntVector indexes = IntVector.fromArray(INTS, bitIndexes, row);
+      VectorMask<Integer> mask =
+          IntVector.fromArray(INTS, bitmap, 0, scratch, row)
+              .lanewise(VectorOperators.LSHR, indexes)
+              .and(1)
+              .eq(1);
+      mask.intoArray(flags, row);
+      indexes.compress(mask).intoArray(bitIndexes, count);
+      count += mask.trueCount();
+    }
+    return ScalarKernels.flagSetBits(bitmap, bitIndexes, end, rowCount, flags, count);
+  }
+
+  @Override
   public int getMaxMaskedSlotCount() {
     return LONGS.length() / 4 * 4;
   }

@@ -41,7 +41,7 @@ public final class Window {
   private final ColumnSource partitionKeys;
   private final GroupTable partitionTable;
   private final RowSorter sorter;
-private final List<ResultBuffers> resultBuffers;
+  private final List<ResultBuffers> resultBuffers;
   private final GatheredColumns sortedColumns;
   private final ExecutionLimits limits;
   private int[] partitionsByRow = {};
@@ -61,7 +61,7 @@ private final List<ResultBuffers> resultBuffers;
     partitionKeys = arguments.selectColumns(Layouts.getColumnIndexes(window.partitionBy(), layout));
     partitionTable = GroupTable.createTable(Layouts.getTypes(window.partitionBy()), limits);
     sorter = new RowSorter(limits);
-resultBuffers = window.calls().stream().map(_ -> new ResultBuffers()).toList();
+    resultBuffers = window.calls().stream().map(_ -> new ResultBuffers()).toList();
     sortedColumns = new GatheredColumns(Layouts.getTypes(expressions));
   }
 
@@ -113,7 +113,8 @@ resultBuffers = window.calls().stream().map(_ -> new ResultBuffers()).toList();
     List<Vector> results = new ArrayList<>();
     for (WindowCall call : window.calls()) {
       limits.checkCancellation();
-      results.add(new WindowFunctions(rows, call, resultBuffers.get(results.size())).computeColumn());
+      results.add(
+          new WindowFunctions(rows, call, resultBuffers.get(results.size())).computeColumn());
     }
     return new BatchOperator.Rows(
         index ->

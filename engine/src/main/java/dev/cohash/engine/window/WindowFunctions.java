@@ -1,6 +1,5 @@
 package dev.cohash.engine.window;
 
-import dev.cohash.engine.kernel.Kernels;
 import static dev.cohash.engine.column.Chunks.NO_ROW;
 
 import dev.cohash.common.error.SqlException;
@@ -13,6 +12,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.column.GatherBuffer;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
@@ -22,10 +22,11 @@ final class WindowFunctions {
   private final WindowRows rows;
   private final WindowCall call;
   private final ResultBuffers buffers;
-private final int rowCount;
+  private final int rowCount;
   private final Runs partitions;
 
-  WindowFunctions(WindowRows rows, WindowCall call, ResultBuffers buffers) { this.buffers = buffers;
+  WindowFunctions(WindowRows rows, WindowCall call, ResultBuffers buffers) {
+    this.buffers = buffers;
     this.rows = rows;
     this.call = call;
     rowCount = rows.rowCount();
@@ -142,11 +143,14 @@ private final int rowCount;
 
   private Vector shiftValues(int direction) {
     Vector values = getArgument(0);
-boolean defaultsToNull = call.arguments().get(2) instanceof Literal(_, Object value) && value == null;
+    boolean defaultsToNull =
+        call.arguments().get(2) instanceof Literal(_, Object value) && value == null;
     int[] sourceRows = buffers.getInts(rowCount);
     if (call.arguments().get(1) instanceof Literal(_, Long offset)) {
       int distance = direction * Math.clamp(offset, -rowCount, rowCount);
-if (defaultsToNull && values instanceof LongVector longs) { return shiftLongs(longs, distance); }
+      if (defaultsToNull && values instanceof LongVector longs) {
+        return shiftLongs(longs, distance);
+      }
       for (int row = 0; row < rowCount; row++) {
         sourceRows[row] = findShiftedRow(row, distance);
       }
@@ -176,25 +180,31 @@ if (defaultsToNull && values instanceof LongVector longs) { return shiftLongs(lo
   }
 
   /** Moves all rows with one copy, and marks those that have left their partition as NULL. */
-private Vector shiftLongs(LongVector input, int distance) {
-int source = Math.max(distance, 0);
-int target = Math.max(-distance, 0);
-int count = rowCount - Math.abs(distance);
-long[] values = buffers.getLongs(rowCount);
-System.arraycopy(input.values(), source, values, target, count);
-int[] runIndexes = partitions.runIndexes();
-int[] differences = buffers.getInts(rowCount);
-int firstUncoveredRow = distance < 0 ? 0 : count;
-Arrays.fill(differences, firstUncoveredRow, firstUncoveredRow + rowCount - count, Integer.MAX_VALUE);
-System.arraycopy(runIndexes, source, differences, target, count);
-for (int row = 0; row < rowCount; row++) { differences[row] ^= runIndexes[row]; }
-boolean[] nulls = buffers.getFlags(rowCount);
-var _ = Kernels.getCurrent().flagInts(differences, 1, Integer.MAX_VALUE, rowCount, nulls);
-boolean[] inputNulls = input.nulls();
-for (int row = 0; inputNulls != null && row < count; row++) { nulls[target + row] |= inputNulls[source + row]; }
-return new LongVector(values, nulls, input.min(), input.max()); }
+  private Vector shiftLongs(LongVector input, int distance) {
+    int source = Math.max(distance, 0);
+    int target = Math.max(-distance, 0);
+    int count = rowCount - Math.abs(distance);
+    long[] values = buffers.getLongs(rowCount);
+    System.arraycopy(input.values(), source, values, target, count);
+    int[] runIndexes = partitions.runIndexes();
+    int[] differences = buffers.getInts(rowCount);
+    int firstUncoveredRow = distance < 0 ? 0 : count;
+    Arrays.fill(
+        differences, firstUncoveredRow, firstUncoveredRow + rowCount - count, Integer.MAX_VALUE);
+    System.arraycopy(runIndexes, source, differences, target, count);
+    for (int row = 0; row < rowCount; row++) {
+      differences[row] ^= runIndexes[row];
+    }
+    boolean[] nulls = buffers.getFlags(rowCount);
+    var _ = Kernels.getCurrent().flagInts(differences, 1, Integer.MAX_VALUE, rowCount, nulls);
+    boolean[] inputNulls = input.nulls();
+    for (int row = 0; inputNulls != null && row < count; row++) {
+      nulls[target + row] |= inputNulls[source + row];
+    }
+    return new LongVector(values, nulls, input.min(), input.max());
+  }
 
-/**
+  /**
    * Returns {@code NO_ROW} outside the partition, without a branch, which would be mispredicted.
    */
   private int findShiftedRow(int row, int distance) {

@@ -1,11 +1,12 @@
 package dev.cohash.engine.expression.predicate;
 
-import com.google.common.collect.ImmutableSet;
+import dev.cohash.common.memory.ArrayAllocator;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.LongVector;
+import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.expression.graph.Buffers;
@@ -20,6 +21,7 @@ import dev.cohash.engine.fused.RowOperations;
 import dev.cohash.engine.fused.Term;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ public final class InListNode extends CallNode {
 
   private final DataType operandType;
   private final Object[] sortedValues;
-  private final ImmutableSet<Object> valueSet;
+  private final TextInterner texts = new TextInterner(ArrayAllocator.UNACCOUNTED);
   private final long[] sortedLongs;
   private final boolean hasNullCandidate;
 
@@ -58,7 +60,7 @@ public final class InListNode extends CallNode {
     hasNullCandidate = valueCount < values.length;
     sortedValues = Arrays.copyOf(values, valueCount);
     Arrays.sort(sortedValues, ValueOrder::compareValues);
-    valueSet = ImmutableSet.copyOf(sortedValues);
+
     sortedLongs = longs.build().sorted().toArray();
     int filterSize =
         Math.clamp(
@@ -77,7 +79,11 @@ public final class InListNode extends CallNode {
     long[] result = buffers.getLongs(rowCount);
     if (input instanceof TextVector text) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
-        result[rowIndex] = valueSet.contains(text.getValue(operandType, rowIndex)) ? 1 : 0;
+        result[rowIndex] =
+            !text.isNull(rowIndex)
+                    && texts.resolveId(text.dictionary(), text.codes()[rowIndex], false) >= 0
+                ? 1
+                : 0;
       }
     } else if (!(input instanceof LongVector longs)) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -115,7 +121,10 @@ public final class InListNode extends CallNode {
   }
 
   private void addEncoding(Object value, LongStream.Builder longs) {
-    if (operandType.hasLongEncoding()) {
+    if (value instanceof String text) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      var _ = texts.resolveId(bytes, 0, bytes.length, true);
+    } else if (operandType.hasLongEncoding()) {
       BigDecimal units = LongRange.toEncodedUnits(operandType, value);
       long encoded = units.setScale(0, RoundingMode.DOWN).longValue();
       if (units.compareTo(BigDecimal.valueOf(encoded)) == 0) {

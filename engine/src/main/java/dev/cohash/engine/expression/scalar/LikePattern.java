@@ -2,6 +2,7 @@ package dev.cohash.engine.expression.scalar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -68,6 +69,16 @@ public final class LikePattern {
           "escape string \"%s\" must be empty or one character".formatted(escape));
     }
     return escape.isEmpty() ? -1 : escape.codePointAt(0);
+  }
+
+  /** Returns up to {@code maxLength} consecutive bytes that every match contains. */
+  public byte[] findRequiredBytes(int maxLength) {
+    int start = Ints.indexOf(literalLengths, Ints.max(literalLengths));
+    byte[] bytes = new byte[Math.min(maxLength, literalLengths[start])];
+    for (int index = 0; index < bytes.length; index++) {
+      bytes[index] = (byte) tokens[start + index];
+    }
+    return bytes;
   }
 
   /** Matches {@code bytes[start, end)}. A mismatch needs to retry only the most recent %. */
