@@ -24,10 +24,11 @@ public final class JvmOptions {
           "-XX:CompileCommand=inline,*.SimdKernels::loadInts",
           "-XX:CompileCommand=inline,*.SimdKernels::storeInts");
 
-  /** The loops over rows call only small methods. Inlining all other code as deeply as by default costs C2 two thirds more CPU, and gains nothing. */
-private static final List<String> INLINING_OPTIONS = List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800", "-XX:MaxInlineLevel=6");
+  /** Saves compilation time on a coordinator. On a node, memory segments need deeper inlining. */
+  private static final List<String> INLINING_OPTIONS =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=800", "-XX:MaxInlineLevel=6");
 
-/** Thresholds that a test lowers, so that small data takes the code paths of large data. */
+  /** Thresholds that a test lowers, so that small data takes the code paths of large data. */
   private static final List<String> FORWARDED_PROPERTIES =
       List.of("cohash.minBucketedRowCount", "cohash.minSplitBytes");
 
@@ -157,7 +158,7 @@ private static final List<String> INLINING_OPTIONS = List.of("-XX:FreqInlineSize
   private static List<String> getCoordinatorOptions(int coordinatorCount, long maxHeapMib) {
     List<String> options = new ArrayList<>(G1_COLLECTOR_OPTIONS);
     options.addAll(INLINING_OPTIONS);
-options.add("-Xms256m");
+    options.add("-Xms256m");
     options.add(
         formatMaxHeap(chooseHeapMib(4 * coordinatorCount, MIN_COORDINATOR_HEAP_MIB, maxHeapMib)));
     return options;
@@ -196,7 +197,6 @@ options.add("-Xms256m");
       options.addAll(SHARED_CORE_COMPILER_OPTIONS);
     } else {
       options.addAll(VECTOR_OPTIONS);
-options.addAll(INLINING_OPTIONS);
     }
     for (String name : FORWARDED_PROPERTIES) {
       String value = System.getProperty(name);

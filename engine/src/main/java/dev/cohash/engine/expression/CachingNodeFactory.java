@@ -117,7 +117,7 @@ final class CachingNodeFactory implements NodeFactory {
   private static boolean isCostly(Call call) {
     return !call.type().equals(DataType.NUMERIC)
         && switch (call.function()) {
-          case LN, LOG10, EXP, POWER, CBRT, HISTOGRAM_BIN -> true;
+          case LN, LOG10, EXP, POWER, CBRT -> true;
           case CAST, ROUND, FLOOR, CEIL ->
               call.arguments().getFirst().type().equals(DataType.NUMERIC);
           default -> false;
