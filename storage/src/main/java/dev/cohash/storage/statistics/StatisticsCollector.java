@@ -1,5 +1,6 @@
 package dev.cohash.storage.statistics;
 
+import java.util.Arrays;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.util.Objects.requireNonNull;
@@ -31,7 +32,7 @@ public final class StatisticsCollector {
   private static final double MAX_EXACT_MAGNITUDE = 0x1p53;
 
   private final IntArray families;
-  private final MemorySegment familySums;
+  private final FamilySums familySums;
   private final double[] numbers;
 
   /**
@@ -40,15 +41,16 @@ public final class StatisticsCollector {
    */
   public StatisticsCollector(IntArray families, MemorySegment familySums) {
     this.families = families;
-    this.familySums = familySums;
+    this.familySums = new FamilySums(families, familySums);
     this.numbers = new double[Math.min(families.getLength(), BLOCK_ROW_COUNT)];
   }
 
   public TableStatistics collectStatistics(List<DataType> types, SegmentSource source) {
-    for (int rowIndex = 0; rowIndex < families.getLength(); rowIndex++) {
-      addToFamily(rowIndex, 1);
+    Arrays.fill(numbers, 1);
+    for (int start = 0; start < families.getLength(); start += numbers.length) {
+      familySums.addMagnitudes(start, Math.min(numbers.length, families.getLength() - start), numbers);
     }
-    long maxFamilyRowCount = (long) takeMaxFamilySum();
+    long maxFamilyRowCount = (long) familySums.takeMaxSum();
     List<ColumnStatistics> columns = new ArrayList<>();
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
       columns.add(collectColumn(types.get(columnIndex), source.openColumn(columnIndex)));
@@ -70,16 +72,15 @@ public final class StatisticsCollector {
       boolean[] nulls = vector.nulls();
       for (int index = 0; index < count; index++) {
         if (nulls != null && nulls[offset + index]) {
-          nullCount++;
+          nullCount++; numbers[index] = 0;
         } else if (isNumber) {
           // SQL orders NaN above every number.
           double number = Double.isNaN(numbers[index]) ? Double.POSITIVE_INFINITY : numbers[index];
           min = number < min ? number : min;
           max = number > max ? number : max;
-          sum += numbers[index];
-          addToFamily(start + index, Math.abs(number));
-        }
-      }
+          sum += numbers[index]; numbers[index] = number;
+          } }
+ if (isNumber) { familySums.addMagnitudes(start, count, numbers); }
     }
     if (type.kind().isText()) {
       return new ColumnStatistics(
@@ -91,7 +92,7 @@ public final class StatisticsCollector {
       min = isRounded ? Math.nextDown(Math.nextDown(min)) : min;
       max = isRounded ? Math.nextUp(Math.nextUp(max)) : max;
     }
-    return new ColumnStatistics(nullCount, min, max, sum, takeMaxFamilySum());
+    return new ColumnStatistics(nullCount, min, max, sum, familySums.takeMaxSum());
   }
 
   /** Stores some rows in {@code numbers}, in SQL units; returns false for text. */
@@ -119,21 +120,5 @@ public final class StatisticsCollector {
     return true;
   }
 
-  private void addToFamily(int rowIndex, double amount) {
-    int family = families.getValue(rowIndex);
-    familySums.setAtIndex(JAVA_DOUBLE, family, familySums.getAtIndex(JAVA_DOUBLE, family) + amount);
-  }
-
-  /** Returns an upper bound of the sum of any family, and clears the sums. */
-  private double takeMaxFamilySum() {
-    double maxSum = 0;
-    for (long family = UNKNOWN_FAMILY + 1;
-        family < familySums.byteSize() / Double.BYTES;
-        family++) {
-      maxSum = Math.max(maxSum, familySums.getAtIndex(JAVA_DOUBLE, family));
-    }
-    maxSum += familySums.getAtIndex(JAVA_DOUBLE, UNKNOWN_FAMILY);
-    familySums.fill((byte) 0);
-    return maxSum;
-  }
+  
 }
