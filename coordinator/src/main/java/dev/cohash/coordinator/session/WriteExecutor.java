@@ -66,10 +66,8 @@ record WriteExecutor(
   }
 
   private long applyChanges(Table table, QueryPlan source, List<RowChange> changes) {
-    // A resend stores nothing, so it must not stage anything.
-    if (isResend() && RowChange.deletesByValue(table, changes)) {
-      return 0;
-    }
+    // The digest covers such a statement by its text, and a resend is only compared.
+    if (isResend()) { return 0; }
     QueryRunner.PlannedQuery query = queryRunner.planExactQuery(source, Set.of(), execution.read());
     if (queryRunner.estimateRowCount(query)
             >= Long.getLong(MIN_ROW_COUNT_PROPERTY, MIN_NODE_WRITE_ROW_COUNT)
@@ -101,9 +99,6 @@ record WriteExecutor(
   }
 
   private long writeOnNodes(Table table, QueryPlan source, List<RowChange> changes) {
-    if (isResend()) {
-      return 0;
-    }
     LoadBatch batch = transaction.getBatch();
     batch.prepareNodeWrite(table);
     // The plan no longer carries the rows that have just been staged.

@@ -260,7 +260,7 @@ public final class Transaction {
   void recordStatement(
       ParsedStatement parsed, List<@Nullable Object> parameters, StatementScope scope) {
     if (batch != null && SchemaDigest.affectsLaterWrites(parsed.command())) {
-      batch.getStatementOrder().endSegment();
+      batch.getStatementOrder().recordAlteration();
     }
     attempt.addStatement(
         parsed, parameters, batch == null ? 0 : batch.getStatementOrder().getSegmentIndex(), scope);

@@ -1,5 +1,6 @@
 package dev.cohash.load.digest;
 
+import com.google.common.base.Splitter;
 import static dev.cohash.load.digest.HashSum.hashText;
 import static java.util.Objects.requireNonNull;
 
@@ -138,11 +139,19 @@ public final class ContentDigest {
     return tableKeysById.isEmpty();
   }
 
+  /**
+   * Returns one or two totals. An alteration shifts the segments, so a resend without its schema statements
+   * can match only the sequential one.
+   */
   public String formatDigest() {
-    return getTree(order.hasRepeatedKey() ? Format.SEQUENTIAL : Format.SEGMENTED)
-        .listTotals()
-        .getFirst()
-        .formatSum();
+    if (order.hasRepeatedKey()) {
+      return formatTotal(Format.SEQUENTIAL);
+    }
+    return formatTotal(Format.SEGMENTED) + (order.hasAlteration() ? "." + formatTotal(Format.SEQUENTIAL) : "");
+  }
+
+  private String formatTotal(Format format) {
+    return getTree(format).listTotals().getFirst().formatSum();
   }
 
   /**
@@ -178,7 +187,8 @@ public final class ContentDigest {
   }
 
   private boolean hasTotal(Format format, String digest) {
-    return getTree(format).listTotals().stream().map(HashSum::formatSum).anyMatch(digest::equals);
+    List<String> storedTotals = Splitter.on('.').splitToStream(digest).limit(order.hasAlteration() ? 1 : 2).toList();
+    return getTree(format).listTotals().stream().map(HashSum::formatSum).anyMatch(storedTotals::contains);
   }
 
   private DigestTree getTree(Format format) {

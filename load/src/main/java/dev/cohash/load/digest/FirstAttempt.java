@@ -110,33 +110,21 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
    */
   private static Stream<Integer> streamEarlierIds(Table table, Catalog committed) {
     Set<Integer> tableIds = committed.tables().stream().map(Table::id).collect(Collectors.toSet());
-    Stream<Integer> similarIds =
+    Stream<Integer> compatibleIds =
         committed.tables().reversed().stream()
             .filter(other -> !isCommitted(table, committed) && hasColumnTypesOf(other, table))
             .sorted(
-                Comparator.comparingInt(
-                    other ->
-                        countDifferentCharacters(
-                            other.name().localName(), table.name().localName())))
+                Comparator.comparing(other -> !other.name().equals(table.name())))
             .limit(MAX_TABLE_KEY_COUNT / 2)
             .map(Table::id);
     Stream<Integer> droppedIds =
         IntStream.iterate(table.id() - 1, id -> id > 0, id -> id - 1)
             .filter(id -> !tableIds.contains(id))
             .boxed();
-    return Stream.concat(similarIds, droppedIds);
+    return Stream.concat(compatibleIds, droppedIds);
   }
 
-  /**
-   * Counts those outside the common prefix or suffix, as in {@code sales_new} and {@code sales}.
-   */
-  private static int countDifferentCharacters(String first, String second) {
-    int commonLength =
-        Math.max(
-            Strings.commonPrefix(first, second).length(),
-            Strings.commonSuffix(first, second).length());
-    return first.length() + second.length() - 2 * commonLength;
-  }
+  
 
   private static boolean hasColumnTypesOf(Table table, Table narrowerTable) {
     return table.getColumnTypes().stream()

@@ -14,6 +14,7 @@ public final class StatementOrder {
   private long segmentIndex;
   private long segmentStartCount;
   private boolean hasRepeatedKey;
+  private boolean hasAlteration;
 
   public synchronized void endStatement() {
     statementCount++;
@@ -25,6 +26,16 @@ public final class StatementOrder {
       segmentIndex++;
       segmentStartCount = statementCount;
     }
+  }
+
+  /** Ends the segment at a schema change that may affect later writes. */
+  public synchronized void recordAlteration() {
+    hasAlteration = true;
+    endSegment();
+  }
+
+  synchronized boolean hasAlteration() {
+    return hasAlteration;
   }
 
   public synchronized boolean isSegmentEmpty() {

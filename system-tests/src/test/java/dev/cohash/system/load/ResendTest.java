@@ -240,6 +240,19 @@ class ResendTest {
   }
 
   @Test
+  void recognizesWritesWithoutTheAlterationBetweenThem() throws SQLException {
+    String alteration = "ALTER TABLE stage ALTER price SET DEFAULT 5;";
+    String first = "INSERT INTO stage VALUES (3, 30);";
+    String second = "INSERT INTO stage VALUES (4, 40);";
+    assertThat(sendBatch(first + alteration + second)).isFalse();
+
+    assertResendOutcome(true, first + second);
+    assertResendOutcome(false, second + first);
+    assertResendOutcome(false, alteration + first + second);
+    assertResendOutcome(false, first + second + alteration);
+  }
+
+  @Test
   void repeatsFailedWritesBeyondTheRecordLimit() throws SQLException {
     for (boolean isResend : new boolean[] {false, true}) {
       beginBatch(connection);

@@ -2,6 +2,7 @@ package dev.cohash.system.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.system.NodeWrites;
 import dev.cohash.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,12 +23,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs each file of src/test/resources/scenarios on a new, empty cluster. Its first record is
- * {@code cluster node_count=N partition_count=N}. The others are {@link SqlLogicRecord}s, which may
+ * {@code cluster node_count=N partition_count=N [node_writes=all]}. The others are {@link SqlLogicRecord}s, which may
  * interleave sessions and may fail transactions. Each is sent as one simple query.
  */
 final class SqlScenarioTest {
   private static final Pattern CLUSTER_DIRECTIVE =
-      Pattern.compile("cluster node_count=(\\d+) partition_count=(\\d+)");
+      Pattern.compile("cluster node_count=(\\d+) partition_count=(\\d+)( node_writes=all)?");
 
   /** {@code -Dscenarios=REGEX} selects the files whose names contain a match. */
   static List<Path> listFiles() throws IOException {
@@ -50,10 +51,11 @@ final class SqlScenarioTest {
             .findFirst()
             .orElseThrow();
     Map<String, Connection> connections = new HashMap<>();
-    try (TestCluster cluster =
+    try (NodeWrites nodeWrites = new NodeWrites(); TestCluster cluster =
         TestCluster.start(
             directory, Integer.parseInt(counts.group(1)), Integer.parseInt(counts.group(2)))) {
-      for (SqlLogicRecord record : records.subList(1, records.size())) {
+      nodeWrites.setForced(counts.group(3) != null);
+for (SqlLogicRecord record : records.subList(1, records.size())) {
         if (!connections.containsKey(record.getConnectionName())) {
           connections.put(record.getConnectionName(), openConnection(cluster));
         }
