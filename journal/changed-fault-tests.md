@@ -138,3 +138,9 @@ No second model has reviewed these yet.
 
 `planning_outlasts_deadline.py` required an answer under a deadline that is shorter than planning, and was expected to fail. [No system can promise that](waves.md#the-minimum-deadline).
 It now requires the documented behavior for the same query and deadline: the error that names planning, within 1 s, and the exact count under a longer deadline. This is a weaker promise, not a fix. The review is pending.
+
+## The restarts of `RandomWriteTest`
+
+Its first draft, which was never committed, restarted the next node as soon as replication was complete, about 0.5 s after the previous restart. An exact query then failed with "2 down" for
+the partitions of those two nodes. The likely cause is that a heartbeat summary names a node by id, and so keeps it down for up to a second after it has registered again.
+The test now waits 2 s before each restart, so that one node is down at a time. Its assertions are unchanged.

@@ -6,6 +6,6 @@
 - **Fix.** Each creation of a table, view or column has its own hash (`SchemaHashes`), and a resend may have any subsequence of them. `IF NOT EXISTS` counts only if it creates the table.
 - **Rejected.** Letting a resend omit any statement: a script corrected by removing a final `DROP TABLE` would be acknowledged and not stored.
 - **Cost.** Up to 9 characters per creation and id, for 32 creations; more share one hash.
-- **Not fixed.** An omitted `ALTER TABLE` between two writes changes the later rows' positions (`resend_omitting_alter_is_refused.py`). Ignoring that position would
-  acknowledge a corrected script without storing it, which is worse. A second stored row digest might solve it, and was not tried.
+- **Fixed later.** An omitted `ALTER TABLE` between two writes changes the later rows' positions (`resend_omitting_alter_is_refused.py`). Ignoring that position would
+  acknowledge a corrected script without storing it, which is worse. Such a batch now also stores the digest of its writes in order, which only a resend without an alteration may match.
 - **Tests.** `resend_omitting_creation_is_refused.py`, `ResendTest`.

@@ -127,13 +127,13 @@ public final class WriteJobs {
     }
   }
 
-  /** Like {@link #runJobs}, for an idempotent task that every live replica should run. */
-  public void runOnAllReplicas(
+  /** Like {@link #runJobs}, for an idempotent task that every live replica should run. Returns whether all did. */
+  public boolean runOnAllReplicas(
       Collection<Integer> partitionIndexes, Function<Assignment, Job> jobFactory) {
     ListMultimap<Integer, Integer> partitionsByNode = ArrayListMultimap.create();
     partitionIndexes.forEach(
         index -> listLiveReplicas(index).forEach(nodeId -> partitionsByNode.put(nodeId, index)));
-    Set<Integer> remainingIndexes = new HashSet<>(partitionIndexes);
+    Multiset<Integer> finishedIndexes = HashMultiset.create();
     try {
       for (int nodeId : partitionsByNode.keySet()) {
         Assignment assignment = new Assignment(nodeId, List.of(), 0, partitionsByNode.get(nodeId));
@@ -148,14 +148,15 @@ public final class WriteJobs {
                 .getResult()
                 .join()
                 .receipts()
-                .forEach(receipt -> remainingIndexes.remove(receipt.partitionIndex()));
+                .forEach(receipt -> finishedIndexes.add(receipt.partitionIndex()));
           }
         }
       }
     } finally {
       cancelJobs();
     }
-    runJobs(remainingIndexes, jobFactory, _ -> {});
+    runJobs(partitionIndexes.stream().filter(index -> !finishedIndexes.contains(index)).toList(), jobFactory, _ -> {});
+ return finishedIndexes.size() == partitionsByNode.size();
   }
 
   private void startJob(Assignment assignment, Job job) {

@@ -1,5 +1,6 @@
 package dev.cohash.load.step;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -44,6 +45,7 @@ final class NodeStep implements BatchStep {
   private final Set<RowChange.Kind> kinds;
   private final boolean hasDistinctKeys;
   private final long readVersion;
+  private final Set<Object> splitParentKeys;
 
   /** By attempt index, so that no staging id ever has two versions of a partition's deltas. */
   private final List<Long> stagingIds = new ArrayList<>();
@@ -65,13 +67,13 @@ final class NodeStep implements BatchStep {
       LoadContext context,
       Table table,
       Set<RowChange.Kind> kinds,
-      boolean hasDistinctKeys,
-      long readVersion) {
+      boolean hasDistinctKeys, ClusterState readState) {
     this.context = context;
     this.table = table;
     this.kinds = kinds;
     this.hasDistinctKeys = hasDistinctKeys;
-    this.readVersion = readVersion;
+    readVersion = readState.getLoadVersion();
+ splitParentKeys = listSplitParentKeys(table, readState);
     checkedVersion = readVersion;
     stagedRevision = context.metadata().getRevision();
   }
@@ -132,7 +134,14 @@ final class NodeStep implements BatchStep {
     if (removals == null
         || listWritesSince(checkedVersion, committed).stream()
             .anyMatch(write -> isAffectedBy(write, deletedIds, committed.catalog()))) {
-      removals = validateDeltas(base);
+      try {
+        removals = validateDeltas(committed.catalog(), base);
+      } catch (SqlException e) {
+        // A parent that is no longer in the partition may have moved to another.
+        throw removals != null && e.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
+            ? LoadContext.createRetryableError("could not serialize access: after a concurrent batch, " + e.getMessage())
+            : e;
+      }
     }
     checkedVersion = committed.getLoadVersion();
     Map<Integer, PartitionStatistics> removed = removals;
@@ -221,12 +230,12 @@ final class NodeStep implements BatchStep {
    * Fails if the deltas violate a key or conflict with a batch up to {@code base}; returns the
    * removals.
    */
-  private Map<Integer, PartitionStatistics> validateDeltas(Supplier<ClusterState> base) {
+  private Map<Integer, PartitionStatistics> validateDeltas(Catalog catalog, Supplier<ClusterState> base) {
     // The writers have found each parent themselves.
     List<ForeignKey> foreignKeys =
         getRowCount() == 0
             ? List.of()
-            : table.foreignKeys().stream()
+            : catalog.getTable(table.id()).foreignKeys().stream()
                 .filter(key -> removals != null || !LocalConstraints.isParentKey(table, key))
                 .toList();
     if (getWriteSet().isAppendOnly() && table.primaryKey().isEmpty() && foreignKeys.isEmpty()) {
@@ -266,14 +275,14 @@ final class NodeStep implements BatchStep {
 
   /** Fails on the conflicts that no partition can rule out by itself. */
   private void checkConcurrentWrites(List<TableWrite> writes, ClusterState state) {
+    // The children of a key that was split since may be in any partition.
+    boolean hasNewSplitKeys = !splitParentKeys.containsAll(listSplitParentKeys(table, state));
+    Predicate<TableWrite> isConflict =
+        table.primaryKey().isEmpty()
+            ? write -> deletionCount > 0 && write.removesRows()
+            : write -> mayRepeatRemoteKeys(write.keys()) || (hasNewSplitKeys && keys.overlapsWith(write.keys()));
     if ((deletionCount > 0 && !new LocalConstraints(table, state).isLocallyReferenced())
-        || writes.stream()
-            .filter(write -> write.tableId() == table.id())
-            .anyMatch(
-                write ->
-                    table.primaryKey().isEmpty()
-                        ? deletionCount > 0 && write.removesRows()
-                        : mayRepeatRemoteKeys(write.keys()))) {
+        || writes.stream().filter(write -> write.tableId() == table.id()).anyMatch(isConflict)) {
       throw KeyViolations.createConcurrentWriteError(table);
     }
   }
@@ -343,5 +352,12 @@ final class NodeStep implements BatchStep {
                             counts.merge(tableId, -removed.rowCount(), Long::sum)));
     counts.values().removeIf(count -> count == 0);
     return counts;
+  }
+
+private static Set<Object> listSplitParentKeys(Table table, ClusterState state) {
+    return table.findParentKey()
+        .flatMap(key -> state.manifest().findSplitKeys(state.catalog().getTable(key.referencedTableId())))
+        .map(splitKeys -> splitKeys.getRowsByKey().keySet())
+        .orElse(Set.of());
   }
 }

@@ -83,7 +83,7 @@ record NodeWriter(
   private Optional<Outcome> tryWriteRows(Set<RowChange.Kind> localKinds) {
     NodeStep step =
         new NodeStep(
-            context, write.table(), localKinds, write.hasDistinctKeys(), state.getLoadVersion());
+            context, write.table(), localKinds, write.hasDistinctKeys(), state);
     boolean keepsStep = false;
     try {
       SpooledChanges routed = new SpooledChanges();

@@ -1,5 +1,7 @@
 package dev.cohash.load.step;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.load.KeyRanges;
@@ -41,6 +43,9 @@ public final class StepChain implements AutoCloseable {
   private final LoadContext context;
   private final List<Entry> entries = new ArrayList<>();
 
+  /** The pass of the last statement, without which the time of each would grow with the steps before it. */
+  private @Nullable Pass lastPass;
+
   public StepChain(LoadContext context) {
     this.context = context;
   }
@@ -67,7 +72,7 @@ public final class StepChain implements AutoCloseable {
         entries.stream()
             .filter(entry -> entry.step().getWriteSet().tableIds().equals(Set.of(tableId)))
             .toList();
-    entries.removeAll(dropped);
+    entries.removeAll(dropped); lastPass = null;
     dropped.forEach(entry -> entry.step().close());
   }
 
@@ -82,9 +87,9 @@ public final class StepChain implements AutoCloseable {
   public void stageRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
     appendRows(contents, overlay);
     try (var _ = context.metadata().leaseVersion(committed)) {
-      var _ = new Pass(committed).checkStep(entries.size() - 1);
+      var _ = resumePass(committed).checkStep(entries.size() - 1);
     } catch (RuntimeException e) {
-      entries.removeLast().step().close();
+      lastPass = null; entries.removeLast().step().close();
       throw e;
     }
   }
@@ -154,12 +159,20 @@ public final class StepChain implements AutoCloseable {
     entries.forEach(entry -> entry.step().close());
   }
 
+  private Pass resumePass(ClusterState committed) {
+    if (lastPass == null || !lastPass.isValidAt(committed)) {
+      lastPass = new Pass(committed);
+    }
+    lastPass.states.replaceAll(state -> committed.replaceManifest(state.manifest()));
+    return lastPass;
+  }
+
   private ClusterState applyPrefix(int stepCount, ClusterState committed) {
     if (stepCount == 0) {
       return committed;
     }
     try (var _ = context.metadata().leaseVersion(committed)) {
-      return new Pass(committed).applySteps(stepCount);
+      return resumePass(committed).applySteps(stepCount);
     }
   }
 
@@ -181,8 +194,22 @@ public final class StepChain implements AutoCloseable {
     /** Element i includes the first i steps. */
     private final List<ClusterState> states = new ArrayList<>();
 
+    private final long revision = context.metadata().getRevision();
+    private final Set<Integer> liveNodeIds;
+    private boolean hasSkippedReplica;
+
     Pass(ClusterState committed) {
       states.add(committed);
+      liveNodeIds = Set.copyOf(Sets.filter(committed.nodes().keySet(), context.nodes()::isUp));
+    }
+
+    /** Returns whether {@code committed} has the same version, and its replicas still have the private ones. */
+    boolean isValidAt(ClusterState committed) {
+      ClusterState first = states.getFirst();
+      return !hasSkippedReplica && first.getLoadVersion() == committed.getLoadVersion()
+          && first.placement().version() == committed.placement().version()
+          && committed.nodes().keySet().stream()
+              .allMatch(nodeId -> context.nodes().isUp(nodeId) == liveNodeIds.contains(nodeId) && (!liveNodeIds.contains(nodeId) || context.metadata().isNodeIntactSince(nodeId, revision)));
     }
 
     CheckedStep checkStep(int stepIndex) {
@@ -223,7 +250,7 @@ public final class StepChain implements AutoCloseable {
     private ClusterState applyStep(CheckedStep step, ClusterState base) {
       Map<Integer, StagedDeltas> deltas =
           Maps.uniqueIndex(step.deltas(), StagedDeltas::partitionIndex);
-      new WriteJobs(context, base, false, "the earlier writes of the transaction cannot be read")
+      hasSkippedReplica |= !new WriteJobs(context, base, false, "the earlier writes of the transaction cannot be read")
           .runOnAllReplicas(
               deltas.keySet(),
               assignment ->
