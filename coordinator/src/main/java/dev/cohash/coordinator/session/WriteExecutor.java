@@ -67,7 +67,9 @@ record WriteExecutor(
 
   private long applyChanges(Table table, QueryPlan source, List<RowChange> changes) {
     // The digest covers such a statement by its text, and a resend is only compared.
-    if (isResend()) { return 0; }
+    if (isResend()) {
+      return 0;
+    }
     QueryRunner.PlannedQuery query = queryRunner.planExactQuery(source, Set.of(), execution.read());
     if (queryRunner.estimateRowCount(query)
             >= Long.getLong(MIN_ROW_COUNT_PROPERTY, MIN_NODE_WRITE_ROW_COUNT)

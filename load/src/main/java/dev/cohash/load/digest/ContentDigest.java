@@ -1,9 +1,9 @@
 package dev.cohash.load.digest;
 
-import com.google.common.base.Splitter;
 import static dev.cohash.load.digest.HashSum.hashText;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.plan.Expression;
@@ -140,14 +140,15 @@ public final class ContentDigest {
   }
 
   /**
-   * Returns one or two totals. An alteration shifts the segments, so a resend without its schema statements
-   * can match only the sequential one.
+   * Returns one or two totals. An alteration shifts the segments, so a resend without its schema
+   * statements can match only the sequential one.
    */
   public String formatDigest() {
     if (order.hasRepeatedKey()) {
       return formatTotal(Format.SEQUENTIAL);
     }
-    return formatTotal(Format.SEGMENTED) + (order.hasAlteration() ? "." + formatTotal(Format.SEQUENTIAL) : "");
+    return formatTotal(Format.SEGMENTED)
+        + (order.hasAlteration() ? "." + formatTotal(Format.SEQUENTIAL) : "");
   }
 
   private String formatTotal(Format format) {
@@ -187,8 +188,11 @@ public final class ContentDigest {
   }
 
   private boolean hasTotal(Format format, String digest) {
-    List<String> storedTotals = Splitter.on('.').splitToStream(digest).limit(order.hasAlteration() ? 1 : 2).toList();
-    return getTree(format).listTotals().stream().map(HashSum::formatSum).anyMatch(storedTotals::contains);
+    List<String> storedTotals =
+        Splitter.on('.').splitToStream(digest).limit(order.hasAlteration() ? 1 : 2).toList();
+    return getTree(format).listTotals().stream()
+        .map(HashSum::formatSum)
+        .anyMatch(storedTotals::contains);
   }
 
   private DigestTree getTree(Format format) {

@@ -1,6 +1,5 @@
 package dev.cohash.load.digest;
 
-import com.google.common.base.Strings;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
@@ -113,8 +112,7 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
     Stream<Integer> compatibleIds =
         committed.tables().reversed().stream()
             .filter(other -> !isCommitted(table, committed) && hasColumnTypesOf(other, table))
-            .sorted(
-                Comparator.comparing(other -> !other.name().equals(table.name())))
+            .sorted(Comparator.comparing(other -> !other.name().equals(table.name())))
             .limit(MAX_TABLE_KEY_COUNT / 2)
             .map(Table::id);
     Stream<Integer> droppedIds =
@@ -123,8 +121,6 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
             .boxed();
     return Stream.concat(compatibleIds, droppedIds);
   }
-
-  
 
   private static boolean hasColumnTypesOf(Table table, Table narrowerTable) {
     return table.getColumnTypes().stream()

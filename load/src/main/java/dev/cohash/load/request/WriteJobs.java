@@ -127,7 +127,10 @@ public final class WriteJobs {
     }
   }
 
-  /** Like {@link #runJobs}, for an idempotent task that every live replica should run. Returns whether all did. */
+  /**
+   * Like {@link #runJobs}, for an idempotent task that every live replica should run. Returns
+   * whether all did.
+   */
   public boolean runOnAllReplicas(
       Collection<Integer> partitionIndexes, Function<Assignment, Job> jobFactory) {
     ListMultimap<Integer, Integer> partitionsByNode = ArrayListMultimap.create();
@@ -155,8 +158,11 @@ public final class WriteJobs {
     } finally {
       cancelJobs();
     }
-    runJobs(partitionIndexes.stream().filter(index -> !finishedIndexes.contains(index)).toList(), jobFactory, _ -> {});
- return finishedIndexes.size() == partitionsByNode.size();
+    runJobs(
+        partitionIndexes.stream().filter(index -> !finishedIndexes.contains(index)).toList(),
+        jobFactory,
+        _ -> {});
+    return finishedIndexes.size() == partitionsByNode.size();
   }
 
   private void startJob(Assignment assignment, Job job) {

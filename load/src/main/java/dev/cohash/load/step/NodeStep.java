@@ -1,6 +1,5 @@
 package dev.cohash.load.step;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,13 +67,14 @@ final class NodeStep implements BatchStep {
       LoadContext context,
       Table table,
       Set<RowChange.Kind> kinds,
-      boolean hasDistinctKeys, ClusterState readState) {
+      boolean hasDistinctKeys,
+      ClusterState readState) {
     this.context = context;
     this.table = table;
     this.kinds = kinds;
     this.hasDistinctKeys = hasDistinctKeys;
     readVersion = readState.getLoadVersion();
- splitParentKeys = listSplitParentKeys(table, readState);
+    splitParentKeys = listSplitParentKeys(table, readState);
     checkedVersion = readVersion;
     stagedRevision = context.metadata().getRevision();
   }
@@ -139,7 +140,8 @@ final class NodeStep implements BatchStep {
       } catch (SqlException e) {
         // A parent that is no longer in the partition may have moved to another.
         throw removals != null && e.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
-            ? LoadContext.createRetryableError("could not serialize access: after a concurrent batch, " + e.getMessage())
+            ? LoadContext.createRetryableError(
+                "could not serialize access: after a concurrent batch, " + e.getMessage())
             : e;
       }
     }
@@ -230,7 +232,8 @@ final class NodeStep implements BatchStep {
    * Fails if the deltas violate a key or conflict with a batch up to {@code base}; returns the
    * removals.
    */
-  private Map<Integer, PartitionStatistics> validateDeltas(Catalog catalog, Supplier<ClusterState> base) {
+  private Map<Integer, PartitionStatistics> validateDeltas(
+      Catalog catalog, Supplier<ClusterState> base) {
     // The writers have found each parent themselves.
     List<ForeignKey> foreignKeys =
         getRowCount() == 0
@@ -280,7 +283,9 @@ final class NodeStep implements BatchStep {
     Predicate<TableWrite> isConflict =
         table.primaryKey().isEmpty()
             ? write -> deletionCount > 0 && write.removesRows()
-            : write -> mayRepeatRemoteKeys(write.keys()) || (hasNewSplitKeys && keys.overlapsWith(write.keys()));
+            : write ->
+                mayRepeatRemoteKeys(write.keys())
+                    || (hasNewSplitKeys && keys.overlapsWith(write.keys()));
     if ((deletionCount > 0 && !new LocalConstraints(table, state).isLocallyReferenced())
         || writes.stream().filter(write -> write.tableId() == table.id()).anyMatch(isConflict)) {
       throw KeyViolations.createConcurrentWriteError(table);
@@ -354,9 +359,12 @@ final class NodeStep implements BatchStep {
     return counts;
   }
 
-private static Set<Object> listSplitParentKeys(Table table, ClusterState state) {
-    return table.findParentKey()
-        .flatMap(key -> state.manifest().findSplitKeys(state.catalog().getTable(key.referencedTableId())))
+  private static Set<Object> listSplitParentKeys(Table table, ClusterState state) {
+    return table
+        .findParentKey()
+        .flatMap(
+            key ->
+                state.manifest().findSplitKeys(state.catalog().getTable(key.referencedTableId())))
         .map(splitKeys -> splitKeys.getRowsByKey().keySet())
         .orElse(Set.of());
   }

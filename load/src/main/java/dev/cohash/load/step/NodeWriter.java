@@ -82,8 +82,7 @@ record NodeWriter(
    */
   private Optional<Outcome> tryWriteRows(Set<RowChange.Kind> localKinds) {
     NodeStep step =
-        new NodeStep(
-            context, write.table(), localKinds, write.hasDistinctKeys(), state);
+        new NodeStep(context, write.table(), localKinds, write.hasDistinctKeys(), state);
     boolean keepsStep = false;
     try {
       SpooledChanges routed = new SpooledChanges();

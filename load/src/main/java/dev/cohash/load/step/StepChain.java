@@ -1,8 +1,7 @@
 package dev.cohash.load.step;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.Manifest;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of one batch, in order. A statement or a step that depends on earlier steps reads
@@ -43,7 +43,10 @@ public final class StepChain implements AutoCloseable {
   private final LoadContext context;
   private final List<Entry> entries = new ArrayList<>();
 
-  /** The pass of the last statement, without which the time of each would grow with the steps before it. */
+  /**
+   * The pass of the last statement, without which the time of each would grow with the steps before
+   * it.
+   */
   private @Nullable Pass lastPass;
 
   public StepChain(LoadContext context) {
@@ -72,7 +75,8 @@ public final class StepChain implements AutoCloseable {
         entries.stream()
             .filter(entry -> entry.step().getWriteSet().tableIds().equals(Set.of(tableId)))
             .toList();
-    entries.removeAll(dropped); lastPass = null;
+    entries.removeAll(dropped);
+    lastPass = null;
     dropped.forEach(entry -> entry.step().close());
   }
 
@@ -89,7 +93,8 @@ public final class StepChain implements AutoCloseable {
     try (var _ = context.metadata().leaseVersion(committed)) {
       var _ = resumePass(committed).checkStep(entries.size() - 1);
     } catch (RuntimeException e) {
-      lastPass = null; entries.removeLast().step().close();
+      lastPass = null;
+      entries.removeLast().step().close();
       throw e;
     }
   }
@@ -203,13 +208,21 @@ public final class StepChain implements AutoCloseable {
       liveNodeIds = Set.copyOf(Sets.filter(committed.nodes().keySet(), context.nodes()::isUp));
     }
 
-    /** Returns whether {@code committed} has the same version, and its replicas still have the private ones. */
+    /**
+     * Returns whether {@code committed} has the same version, and its replicas still have the
+     * private ones.
+     */
     boolean isValidAt(ClusterState committed) {
       ClusterState first = states.getFirst();
-      return !hasSkippedReplica && first.getLoadVersion() == committed.getLoadVersion()
+      return !hasSkippedReplica
+          && first.getLoadVersion() == committed.getLoadVersion()
           && first.placement().version() == committed.placement().version()
           && committed.nodes().keySet().stream()
-              .allMatch(nodeId -> context.nodes().isUp(nodeId) == liveNodeIds.contains(nodeId) && (!liveNodeIds.contains(nodeId) || context.metadata().isNodeIntactSince(nodeId, revision)));
+              .allMatch(
+                  nodeId ->
+                      context.nodes().isUp(nodeId) == liveNodeIds.contains(nodeId)
+                          && (!liveNodeIds.contains(nodeId)
+                              || context.metadata().isNodeIntactSince(nodeId, revision)));
     }
 
     CheckedStep checkStep(int stepIndex) {
@@ -250,14 +263,16 @@ public final class StepChain implements AutoCloseable {
     private ClusterState applyStep(CheckedStep step, ClusterState base) {
       Map<Integer, StagedDeltas> deltas =
           Maps.uniqueIndex(step.deltas(), StagedDeltas::partitionIndex);
-      hasSkippedReplica |= !new WriteJobs(context, base, false, "the earlier writes of the transaction cannot be read")
-          .runOnAllReplicas(
-              deltas.keySet(),
-              assignment ->
-                  new DeltaJob(
-                      new WriteTask.ApplyPrivately(
-                          DeltaJob.listRanges(assignment, deltas, context)),
-                      _ -> {}));
+      hasSkippedReplica |=
+          !new WriteJobs(
+                  context, base, false, "the earlier writes of the transaction cannot be read")
+              .runOnAllReplicas(
+                  deltas.keySet(),
+                  assignment ->
+                      new DeltaJob(
+                          new WriteTask.ApplyPrivately(
+                              DeltaJob.listRanges(assignment, deltas, context)),
+                          _ -> {}));
       Map<Integer, PartitionEntry> privateEntries = new HashMap<>();
       deltas.forEach(
           (index, staged) -> {

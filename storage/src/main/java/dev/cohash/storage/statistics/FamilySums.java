@@ -1,14 +1,14 @@
 package dev.cohash.storage.statistics;
 
-import java.util.Arrays;
 import dev.cohash.storage.file.IntArray;
-import java.lang.foreign.MemorySegment;
 import dev.cohash.storage.table.TableSnapshot;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 
 /**
- * One sum for each family of some rows. The sums of a delta, or of up to a million families, are in an
- * array, because an access to a memory segment is not inlined where its class varies.
+ * One sum for each family of some rows. The sums of a delta, or of up to a million families, are in
+ * an array, because an access to a memory segment is not inlined where its class varies.
  */
 final class FamilySums {
   private static final int MAX_HEAP_SUM_COUNT = 1 << 20;
@@ -37,7 +37,10 @@ final class FamilySums {
         heapSums[family] += Math.abs(numbers[index]);
       } else {
         long offset = family - heapSums.length;
-        overflowSums.setAtIndex(ValueLayout.JAVA_DOUBLE, offset, overflowSums.getAtIndex(ValueLayout.JAVA_DOUBLE, offset) + Math.abs(numbers[index]));
+        overflowSums.setAtIndex(
+            ValueLayout.JAVA_DOUBLE,
+            offset,
+            overflowSums.getAtIndex(ValueLayout.JAVA_DOUBLE, offset) + Math.abs(numbers[index]));
       }
     }
   }

@@ -1,8 +1,6 @@
 package dev.cohash.storage.statistics;
 
-import java.util.Arrays;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.manifest.ColumnStatistics;
@@ -19,6 +17,7 @@ import dev.cohash.storage.segment.RunWriter.SegmentSource;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -48,7 +47,8 @@ public final class StatisticsCollector {
   public TableStatistics collectStatistics(List<DataType> types, SegmentSource source) {
     Arrays.fill(numbers, 1);
     for (int start = 0; start < families.getLength(); start += numbers.length) {
-      familySums.addMagnitudes(start, Math.min(numbers.length, families.getLength() - start), numbers);
+      familySums.addMagnitudes(
+          start, Math.min(numbers.length, families.getLength() - start), numbers);
     }
     long maxFamilyRowCount = (long) familySums.takeMaxSum();
     List<ColumnStatistics> columns = new ArrayList<>();
@@ -72,15 +72,20 @@ public final class StatisticsCollector {
       boolean[] nulls = vector.nulls();
       for (int index = 0; index < count; index++) {
         if (nulls != null && nulls[offset + index]) {
-          nullCount++; numbers[index] = 0;
+          nullCount++;
+          numbers[index] = 0;
         } else if (isNumber) {
           // SQL orders NaN above every number.
           double number = Double.isNaN(numbers[index]) ? Double.POSITIVE_INFINITY : numbers[index];
           min = number < min ? number : min;
           max = number > max ? number : max;
-          sum += numbers[index]; numbers[index] = number;
-          } }
- if (isNumber) { familySums.addMagnitudes(start, count, numbers); }
+          sum += numbers[index];
+          numbers[index] = number;
+        }
+      }
+      if (isNumber) {
+        familySums.addMagnitudes(start, count, numbers);
+      }
     }
     if (type.kind().isText()) {
       return new ColumnStatistics(
@@ -119,6 +124,4 @@ public final class StatisticsCollector {
     }
     return true;
   }
-
-  
 }

@@ -148,7 +148,8 @@ final class TextCopier {
       positions[end++] -= firstOrdinal;
     } while (end < count && positions[end] >= firstOrdinal && positions[end] < endOrdinal);
     StoredColumn column = table.getSegment(segmentIndex).findColumn(columnIndex);
-    if (column == null) {
+    // A numeric column has entries only in the segments that have wide values.
+    if (column == null || column.entries() == null) {
       Arrays.fill(positions, start, end, -1);
     } else {
       column.values().translateIndexes(positions, start, end);

@@ -23,8 +23,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs each file of src/test/resources/scenarios on a new, empty cluster. Its first record is
- * {@code cluster node_count=N partition_count=N [node_writes=all]}. The others are {@link SqlLogicRecord}s, which may
- * interleave sessions and may fail transactions. Each is sent as one simple query.
+ * {@code cluster node_count=N partition_count=N [node_writes=all]}. The others are {@link
+ * SqlLogicRecord}s, which may interleave sessions and may fail transactions. Each is sent as one
+ * simple query.
  */
 final class SqlScenarioTest {
   private static final Pattern CLUSTER_DIRECTIVE =
@@ -51,11 +52,12 @@ final class SqlScenarioTest {
             .findFirst()
             .orElseThrow();
     Map<String, Connection> connections = new HashMap<>();
-    try (NodeWrites nodeWrites = new NodeWrites(); TestCluster cluster =
-        TestCluster.start(
-            directory, Integer.parseInt(counts.group(1)), Integer.parseInt(counts.group(2)))) {
+    try (NodeWrites nodeWrites = new NodeWrites();
+        TestCluster cluster =
+            TestCluster.start(
+                directory, Integer.parseInt(counts.group(1)), Integer.parseInt(counts.group(2)))) {
       nodeWrites.setForced(counts.group(3) != null);
-for (SqlLogicRecord record : records.subList(1, records.size())) {
+      for (SqlLogicRecord record : records.subList(1, records.size())) {
         if (!connections.containsKey(record.getConnectionName())) {
           connections.put(record.getConnectionName(), openConnection(cluster));
         }
