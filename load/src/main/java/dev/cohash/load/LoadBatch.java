@@ -1,5 +1,6 @@
 package dev.cohash.load;
 
+import dev.cohash.common.query.ResultRows;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -244,13 +245,7 @@ public final class LoadBatch implements AutoCloseable {
    * row that they replace or delete.
    */
   public long applyChanges(Table table, List<RowChange> changes, Batch result, long readVersion) {
-    if (RowChange.deletesByValue(table, changes)) {
-      SpooledChanges spooled = new SpooledChanges();
-      changes.forEach(
-          change ->
-              spooled.spoolRows(table, change.kind(), change.selectRows(result), List.of(), spool));
-      return result.rowCount() - appendChanges(table, changes, spooled, readVersion);
-    }
+    
     if (changes.stream().anyMatch(change -> change.kind() == RowChange.Kind.DELETE)
         && result.rowCount() > 0) {
       stageReferencingRows(table);
@@ -269,6 +264,17 @@ public final class LoadBatch implements AutoCloseable {
       }
     }
     return rowCount;
+  }
+
+  /**
+   * Like {@link #applyChanges}, for a result of any size, or one that deletes rows of a table without a primary key.
+   *
+   * @param limitedColumns as in {@link NodeWrite}
+   */
+  public long applyPages(Table table, List<RowChange> changes, ResultRows result, List<Integer> limitedColumns, long readVersion) {
+    SpooledChanges spooled = new SpooledChanges();
+    result.readPages().forEach(page -> changes.forEach(change -> spooled.spoolRows(table, change.kind(), change.selectRows(page), limitedColumns, spool)));
+    return result.getRowCount() - appendChanges(table, changes, spooled, readVersion);
   }
 
   /**

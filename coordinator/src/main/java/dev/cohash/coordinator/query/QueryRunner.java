@@ -439,6 +439,11 @@ public final class QueryRunner {
   }
 
   private Answer executeWithSettings(QueryPlan plan, StateRead read, long receiptNanos) {
+    return runWithSpooler(() -> executeSamples(plan, read, receiptNanos));
+  }
+
+  /** Runs {@code execution}, whose result may be spooled. The caller closes the result. */
+  public Answer runWithSpooler(Supplier<Answer> execution) {
     SpillSpace space = spillStore.openSpace(user);
     spooler =
         new FileSpooler(
@@ -449,7 +454,7 @@ public final class QueryRunner {
             });
     boolean isSpooled = false;
     try {
-      Answer answer = executeSamples(plan, read, receiptNanos);
+      Answer answer = execution.get();
       isSpooled = answer.result().isSpooled();
       return answer;
     } finally {

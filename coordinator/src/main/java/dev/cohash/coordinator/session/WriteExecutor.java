@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -76,9 +77,9 @@ record WriteExecutor(
         && planStage(query).isPresent()) {
       return writeOnNodes(table, source, changes);
     }
-    Batch rows;
+    ResultRows rows;
     try {
-      rows = queryRunner.executeExactQuery(query).rows();
+      rows = gatherRows(query);
     } catch (SqlException e) {
       if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || planStage(query).isEmpty()) {
         throw e;
@@ -88,16 +89,25 @@ record WriteExecutor(
     return applyResult(table, source, changes, query, rows);
   }
 
+  /** A large result, such as that of a hash exchange, arrives in pages and is spooled. */
+  private ResultRows gatherRows(QueryRunner.PlannedQuery query) {
+    return queryRunner.runWithSpooler(() -> queryRunner.executeExactQuery(query)).result();
+  }
+
   private long applyResult(
       Table table,
       QueryPlan source,
       List<RowChange> changes,
-      QueryRunner.PlannedQuery query,
-      Batch rows) {
-    checkLengths(table, source, changes, rows);
-    return transaction
-        .getBatch()
-        .applyChanges(table, changes, rows, query.read().state().getLoadVersion());
+      QueryRunner.PlannedQuery query, ResultRows result) {
+    long readVersion = query.read().state().getLoadVersion();
+    try (result) {
+      if (result.isSpooled() || RowChange.deletesByValue(table, changes)) {
+        return transaction.getBatch().applyPages(table, changes, result, ValueLengthCheck.listLimitedColumns(source.root(), changes), readVersion);
+      }
+      Batch rows = result.toBatch();
+      checkLengths(table, source, changes, rows);
+      return transaction.getBatch().applyChanges(table, changes, rows, readVersion);
+    }
   }
 
   private long writeOnNodes(Table table, QueryPlan source, List<RowChange> changes) {
@@ -109,7 +119,7 @@ record WriteExecutor(
     WriterStage stage = planStage(query).orElse(null);
     if (stage == null) {
       return applyResult(
-          table, source, changes, query, queryRunner.executeExactQuery(query).rows());
+          table, source, changes, query, gatherRows(query));
     }
     return queryRunner.runNodeWrite(
         query,

@@ -36,7 +36,7 @@ final class FamilySums {
       if (family < heapSums.length) {
         heapSums[family] += Math.abs(numbers[index]);
       } else {
-        long offset = family - heapSums.length;
+        int offset = family - heapSums.length;
         overflowSums.setAtIndex(
             ValueLayout.JAVA_DOUBLE,
             offset,
