@@ -68,13 +68,13 @@ with start_cluster(node_count=2, partition_count=8) as cluster, ThreadPoolExecut
     check_revision("killed writer", update.result(), 1)
 
     update = start_update("BEGIN; " + UPDATE)
-    with pause_processes([] if IS_CONTROL else [faulty_node]):
+    with pause_processes([] if IS_CONTROL else cluster.list_processes("node")[:1]):
         time.sleep(0 if IS_CONTROL else 12)
     update.result()
     check_revision("paused writer", execute_statement(connection, "COMMIT"), 2)
 
     connection.execute("BEGIN; " + UPDATE)
-    restart_process(faulty_node, wipe=True)
+    restart_process(cluster.list_processes("node")[0], wipe=True)
     check_revision("lost disk", execute_statement(connection, "COMMIT"), 3)
 
     update = start_update()

@@ -1,6 +1,5 @@
 package dev.cohash.load;
 
-import dev.cohash.common.query.ResultRows;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -18,6 +17,7 @@ import dev.cohash.common.load.RowChange;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.memory.SessionMemory;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.BatchRows;
@@ -245,7 +245,7 @@ public final class LoadBatch implements AutoCloseable {
    * row that they replace or delete.
    */
   public long applyChanges(Table table, List<RowChange> changes, Batch result, long readVersion) {
-    
+
     if (changes.stream().anyMatch(change -> change.kind() == RowChange.Kind.DELETE)
         && result.rowCount() > 0) {
       stageReferencingRows(table);
@@ -267,13 +267,26 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   /**
-   * Like {@link #applyChanges}, for a result of any size, or one that deletes rows of a table without a primary key.
+   * Like {@link #applyChanges}, for a result of any size, or one that deletes rows of a table
+   * without a primary key.
    *
    * @param limitedColumns as in {@link NodeWrite}
    */
-  public long applyPages(Table table, List<RowChange> changes, ResultRows result, List<Integer> limitedColumns, long readVersion) {
+  public long applyPages(
+      Table table,
+      List<RowChange> changes,
+      ResultRows result,
+      List<Integer> limitedColumns,
+      long readVersion) {
     SpooledChanges spooled = new SpooledChanges();
-    result.readPages().forEach(page -> changes.forEach(change -> spooled.spoolRows(table, change.kind(), change.selectRows(page), limitedColumns, spool)));
+    result
+        .readPages()
+        .forEach(
+            page ->
+                changes.forEach(
+                    change ->
+                        spooled.spoolRows(
+                            table, change.kind(), change.selectRows(page), limitedColumns, spool)));
     return result.getRowCount() - appendChanges(table, changes, spooled, readVersion);
   }
 

@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -13,6 +12,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.query.QueryRunner;
 import dev.cohash.coordinator.transaction.Transaction;
@@ -98,11 +98,19 @@ record WriteExecutor(
       Table table,
       QueryPlan source,
       List<RowChange> changes,
-      QueryRunner.PlannedQuery query, ResultRows result) {
+      QueryRunner.PlannedQuery query,
+      ResultRows result) {
     long readVersion = query.read().state().getLoadVersion();
     try (result) {
       if (result.isSpooled() || RowChange.deletesByValue(table, changes)) {
-        return transaction.getBatch().applyPages(table, changes, result, ValueLengthCheck.listLimitedColumns(source.root(), changes), readVersion);
+        return transaction
+            .getBatch()
+            .applyPages(
+                table,
+                changes,
+                result,
+                ValueLengthCheck.listLimitedColumns(source.root(), changes),
+                readVersion);
       }
       Batch rows = result.toBatch();
       checkLengths(table, source, changes, rows);
@@ -118,8 +126,7 @@ record WriteExecutor(
         queryRunner.planExactQuery(source, Set.of(table.id()), execution.read());
     WriterStage stage = planStage(query).orElse(null);
     if (stage == null) {
-      return applyResult(
-          table, source, changes, query, gatherRows(query));
+      return applyResult(table, source, changes, query, gatherRows(query));
     }
     return queryRunner.runNodeWrite(
         query,
