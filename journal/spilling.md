@@ -1,6 +1,6 @@
 # Slices, spilling and spooled results
 
-All timings are from a shared machine. Those on real processes are single runs at a load average above 100.
+All timings are from a shared machine. Those on real processes are one to three runs on new JVMs, at a load average above 100.
 
 ## Problem
 
@@ -35,10 +35,18 @@ On 100 million lines, four nodes with 512 MiB heaps, and four cores in all:
 
 | Query | Time | CPU | Most spill space |
 |---|---|---|---|
-| `lag` by product | 52 s | 175 s | 588 MiB |
-| Lines joined to lines on two columns | 50 s | 169 s | 942 MiB |
+| `lag` by product | 44 and 52 s | 167 and 175 s | 778 MiB |
+| Lines joined to lines on two columns | 41 to 51 s | 143 to 169 s | 947 MiB |
 | Full join, with 25 million build rows of one key | 19 s | 60 s | 589 MiB |
 | `max` from the current row to the end of one partition of 20 million rows | 16 s | 26 s | 350 MiB |
+
+The full join equals a colocated query for the same totals, and the window equals NumPy's result. The first two were not compared with a reference at this size.
+A cancellation during the window left no spill bytes after 1 s. With a node killed by `kill -9`, it returned the same answer and left no file.
+
+| Change | Gain by itself |
+|---|---|
+| An exchange hash that differs from that of `HashIndex` | The full join: over 838 s of CPU before, and 60 s after |
+| Compare integer keys with range boundaries in their arrays | Three skewed keys into 200 ranges, alternating: 81, 78 and 82 ns a row before, and 62, 63 and 66 after |
 
 ## Large results
 
@@ -46,6 +54,8 @@ On 100 million lines, four nodes with 512 MiB heaps, and four cores in all:
 |---|---|
 | Read from the nodes as the client fetches | Not built. An idle cursor would hold leases and files on every node, and a lost node would fail a result that is already labelled exact. |
 | Spool to a file on the coordinator | **Chosen.** A lost node costs a rerun, and cursors can scroll. The first row waits for the last, and the result must fit the coordinator's disk. |
+
+`COPY` of 20 million sorted rows, 328 MB as CSV, took 28 s through a coordinator with a 1 GiB heap.
 
 ## Failures and wrong guesses
 
@@ -56,7 +66,7 @@ On 100 million lines, four nodes with 512 MiB heaps, and four cores in all:
 ## Remaining work, in order
 
 1. Run 200 million lines with 1 GiB heaps, many exchanges at once, and a disk that is really full. Only the quota and a simulated volume are tested.
-2. `lag` by product spends a quarter of its CPU on comparing rows with range boundaries whose first key is equal. Compare the later keys in columns.
+2. The join of lines spends 36% of its Java samples in `HashIndex.findBucket`, probably on cache misses. Try ranges that fit the cache. Compilation took 30% of the CPU of these runs.
 3. Build the hash table of a broadcast or a replicated table once per node, not once per range, and reuse buffers between ranges: growing arrays are two thirds of all allocation.
 4. Send the requests that open, renew and commit an exchange through the cell aggregators. The coordinator sends them to every node.
 5. Spool a result that is large for its long values, and an unordered one without an exchange.

@@ -13,6 +13,7 @@ import dev.cohash.engine.column.LongValues;
 import dev.cohash.engine.expression.scalar.ValueOrder;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Orders the rows of different batches, whose columns are the values of {@code sortKeys}. */
@@ -35,6 +36,34 @@ record KeyOrder(List<SortKey> sortKeys) {
       }
     }
     return 0;
+  }
+
+  /** Returns {@link #compareRows} for two batches, which is faster if their keys are longs. */
+  IntBinaryOperator bindBatches(Batch left, Batch right) {
+    long[][] leftValues = new long[sortKeys.size()][];
+    long[][] rightValues = new long[sortKeys.size()][];
+    int[] signs = new int[sortKeys.size()];
+    for (int index = 0; index < signs.length; index++) {
+      if (!(left.columns().get(index) instanceof LongVector leftLongs
+          && right.columns().get(index) instanceof LongVector rightLongs
+          && leftLongs.nulls() == null
+          && rightLongs.nulls() == null)) {
+        return (leftRow, rightRow) -> compareRows(left, leftRow, right, rightRow);
+      }
+      leftValues[index] = leftLongs.values();
+      rightValues[index] = rightLongs.values();
+      signs[index] = sortKeys.get(index).descending() ? -1 : 1;
+    }
+    return (leftRow, rightRow) -> {
+      int order = 0;
+      for (int index = 0; order == 0 && index < signs.length; index++) {
+        order =
+            signs[index]
+                * Integer.signum(
+                    Long.compare(leftValues[index][leftRow], rightValues[index][rightRow]));
+      }
+      return order;
+    };
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.cohash.common.vector.Batch;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -67,9 +68,10 @@ public final class RangePartitioner implements Partitioner {
     for (int step = abbreviatedBoundaries.length / 2; step > 0; step /= 2) {
       advanceSearches(abbreviatedBoundaries, abbreviatedKeys, step, ranges);
     }
+    IntBinaryOperator comparator = order.bindBatches(boundaries, keys);
     for (int row = 0; row < ranges.length; row++) {
       if (abbreviatedBoundaries[ranges[row]] == abbreviatedKeys[row]) {
-        ranges[row] = resolveTie(keys, row, ranges[row]);
+        ranges[row] = resolveTie(comparator, row, ranges[row]);
       }
     }
     return ranges;
@@ -81,10 +83,10 @@ public final class RangePartitioner implements Partitioner {
    */
   public int[] findRangesAndTies(Batch keys) {
     int[] ranges = findRanges(keys);
+    IntBinaryOperator comparator = order.bindBatches(boundaries, keys);
     for (int row = 0; row < ranges.length; row++) {
       int range = ranges[row];
-      boolean isTie =
-          range < boundaries.rowCount() && order.compareRows(boundaries, range, keys, row) == 0;
+      boolean isTie = range < boundaries.rowCount() && comparator.applyAsInt(range, row) == 0;
       ranges[row] = 2 * range + (isTie ? 1 : 0);
     }
     return ranges;
@@ -99,13 +101,13 @@ public final class RangePartitioner implements Partitioner {
   }
 
   /** The boundary at {@code firstIndex} is the first with the abbreviated key of {@code row}. */
-  private int resolveTie(Batch keys, int row, int firstIndex) {
+  private int resolveTie(IntBinaryOperator comparator, int row, int firstIndex) {
     int low = firstIndex;
     int high = boundaries.rowCount();
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (abbreviatedBoundaries[middle] == abbreviatedBoundaries[firstIndex]
-          && order.compareRows(boundaries, middle, keys, row) < 0) {
+          && comparator.applyAsInt(middle, row) < 0) {
         low = middle + 1;
       } else {
         high = middle;
