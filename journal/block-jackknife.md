@@ -37,3 +37,21 @@ Half-width per true error, from `sweep-coverage questions --lines 5000000 --part
 | `brand_concentration` | 15 | 2.7 | 16 | 3.8 |
 
 `product_correlation` went from 34 to 1.9 on 400,000 lines. It first kept its old width, because the estimate of the group count ignored `IN` lists.
+
+On 20 million lines in 4,000 partitions (seed 541, 10 draws at 99.5%), the lift has 2.4, the two correlations 2.3 and 2.5, and `weekly_elasticity` 8.6, with a quarter of its values hidden.
+Its 20 products are not chosen by popularity, and many probably have only a few lines per week. I did not isolate the term.
+
+32 random contrasts (seed 501, 400 partitions) covered at least 96.7% at 5%, 50%, 90% and 99.5%.
+
+## Cost
+
+CPU milliseconds of the coordinator's merge and estimation, at 90% of 40 partitions and a million lines. Both versions ran side by side three times on a shared machine, and each figure is the best of eight executions.
+
+| Query | Before | After |
+|---|---|---|
+| `lift_against_control_stores` | 135, 143, 144 | 146, 142, 124 |
+| `weekly_elasticity` | 389, 359, 363 | 368, 340, 352 |
+| The same for 150 products | 1,197, 1,178, 1,212 | 1,333, 1,290, 1,250 |
+| `weekend_lift` | 278, 285, 254 | 278, 256, 252 |
+
+The nodes' part of `weekly_elasticity` grew from about 15 to 40 ms, which exact answers pay too. That is why larger groupings get no blocks.

@@ -37,3 +37,31 @@ A result with thousands of groups has no allowance to lose, and pays 6% to 14%.
 
 A missing part of the stratum is estimated from its counted part, with an allowance of its own. The margins of the two strata are added, which in the last column is mostly worse than having no stratum.
 A query therefore gets none if over 2% of the partitions are down when its sample is planned. That column predates the centering of the stratum's variance.
+
+For `min` or `max`, the same share goes to the partitions with the most extreme values. At half, that took `largest_line` from ±11% to a proven value, and `price_range` by category only from ±97% to ±61%.
+
+## Missed targets
+
+The targets with half of 20 million lines are a median ratio of 2, a 90th percentile of 10, and 70% of the answers within ±5%. On 28 hard questions (seed 541, 10 draws) the stratum gives 8.0, 93 and 50%, against 17, 281 and 36% without it.
+
+| Query | Ratio at 99.5% | At 50% | Remaining term |
+|---|---:|---:|---|
+| `margin_by_channel`, `markdown_depth` | 2.0, 1.8 | 17, 93 | The largest families outside the stratum buy only the dearest or the cheapest product. Cauchy-Schwarz would not help, since one factor is in a replicated table. |
+| `one_category_last_quarter`, `one_product_price` | 1.6, 2.8 | 8.0, 541 | Those families lie wholly inside the filter. The manifest proves nothing about a filter on another table. |
+| `mean_daily_revenue` | 2.6 | 91 | The worst case, probably because each row of those families may form a group of an unlisted text key. |
+| `product_correlation` | 2.3 | 58 | A query with two groupings gets no stratum. |
+| `list_revenue_of_product_totals` | 21 | 51 | Probably too many groups for [block totals](block-jackknife.md); on 5 million lines it has 2.4. |
+| `large_store_revenue` | 20 | 55 | Probably the common shift, which stays where groups are compared. |
+| `first_order_revenue`, `frequent_customer_revenue` | 249, 21 | 29, 37 | The split keys are added at their worst ends, and each may have an unseen first order of the largest size. |
+
+## What is left, in order
+
+1. A stratum of families with further copies, for outages and for a gain beyond three times. The same by bucket, for large partitions.
+2. Block totals for over 25,000 groups, at least where the answer is known to be approximate.
+3. One stratum for all groupings of a query.
+4. The split keys' branch: a binomial limit of the keys that lack their first row, and a sum in quadrature.
+5. Each column's largest sum of squares per family, for products within one table. It adds a fifth number to every column's statistics in the log.
+6. Rows above a subquery's mean, which still have no estimate unless narrow. The difference between the rows that the threshold's two margins add and remove would bound the bias of a tie, but not on a lattice of values.
+7. A join of rows to estimates on the nodes, which puts all estimates at their worst ends: `price_against_product_mean` is ±0.1% at 99.5%, or 96 true errors.
+8. `TermMutationCheck` finds no failing test for the term "Rounding". Only 21 of its entries were run.
+9. `TotalBounds.sumLargestContributions` evaluates about 25 ranks for a first wave, a fifth of the coordinator's CPU time there. Doubling ranks would need fewer.

@@ -62,6 +62,12 @@ A type describes a column, but a total of two seen rows is biased in a column wh
 
 A mean is exempt, since the mean of any random rows is unbiased. A conditional total counts the units in which it is not 0, which costs the nodes one more column.
 
+## Estimates that came back
+
+- A sum after `HAVING` over groups of nine or more units is left to the replicates, whose bias already counts the groups at the threshold.
+- `ntile` over customers ignores the totals of split keys, as a percentile does.
+- A sum with a bounded branch of split keys is shown if that branch's bounds are within 5% of the sum. For first rows those bounds are far too wide. But a true first row is a seen first row unless it is missing, so the bias is at most r times the branch's estimate.
+
 ## What remains biased
 
 - No rule removes the selection at its own threshold. A lone small group among large ones is shown from three contributors on, and is then too high.

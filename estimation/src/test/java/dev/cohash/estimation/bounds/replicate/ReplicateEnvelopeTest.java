@@ -23,6 +23,7 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.TestContexts;
+import dev.cohash.estimation.bounds.source.BlockDeletions;
 import dev.cohash.estimation.bounds.source.Clustering;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.Source;
@@ -33,7 +34,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,6 +55,7 @@ final class ReplicateEnvelopeTest {
   private IntToDoubleFunction standardErrors = _ -> 1;
   private IntToDoubleFunction supports = _ -> 1000;
   private double bias;
+  private @Nullable BlockDeletions blocks;
   private double maxFamilySize = 1;
   private double meanFamilySize = 1;
   private GroupErrors.UnseenAmounts unseenAmounts = GroupErrors.UnseenAmounts.NONE;
@@ -84,6 +88,26 @@ final class ReplicateEnvelopeTest {
     meanFamilySize = 50;
 
     assertThat(Quantiles.median().compute(drawMargins())).isBetween(196.0, 250.0);
+  }
+
+  /** Each deletion moves all groups by 1, where independent errors move their sum by about 45. */
+  @Test
+  void measuresAnErrorThatAllGroupsShare() {
+    blocks =
+        new BlockDeletions(
+            List.of(),
+            1.0 / 9,
+            DoubleStream.generate(() -> 1.0 / 8).limit(8).toArray(),
+            7,
+            IntStream.generate(() -> -1).limit(groupCount).toArray(),
+            Map.of(
+                total,
+                IntStream.range(0, 8)
+                    .mapToObj(block -> listValues(_ -> block % 2 == 0 ? 99 : 101))
+                    .toArray(double[][]::new)));
+
+    // The residuals of 1,575 give a deviation of 1,673, so 3,957 before the skew and the step.
+    assertThat(boundSum(total).high() - 100 * groupCount).isBetween(4900.0, 5150.0);
   }
 
   /** Independent losses would be 30 ± 11 groups. */
@@ -270,7 +294,7 @@ final class ReplicateEnvelopeTest {
         0,
         new Clustering(maxFamilySize, meanFamilySize, listValues(_ -> 1), true),
         false,
-        null);
+        blocks);
   }
 
   private double[] listValues(IntToDoubleFunction valuesByGroup) {
