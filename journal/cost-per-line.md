@@ -1,0 +1,74 @@
+# Halving the cost per line
+
+## Problem
+The pricing mix saturates the cores at full depth. The targets were half the arithmetic mean CPU of 095798ba, and 8 times DuckDB on untuned queries.
+
+**Both are missed by far.** Three alternating passes of the mix took 24.3, 24.8 and 23.9 CPU seconds on 095798ba, and 23.3, 29.6 and 22.2 on fbd6326a; the second probably met the [digest](#what-failed).
+Queries on text gained 1.3 to 4 times, and windows and groupings by a parent 10 to 25%. Plain scans gained nothing. `category_share` and `store_category_revenue` cost 14 to 40% more in
+each of three comparisons; the cause was not isolated, and the build has other changes.
+
+Single runs against DuckDB gave 6.2 for the mix (095798ba: 5.3, after a shorter warm-up), 1.9 for TPC-H, and 3.0 for the parcel queries (3.1), of which a third apparently met the digest. All 382 answers were right.
+
+## Method
+One partition of 40 million rows (TPC-H: 12 million), two nodes, through the protocol, on 4 vCPUs of a Sapphire Rapids with AVX-512. The machine was shared, at a load average of 15 to 190 on 32 vCPUs.
+Figures are CPU ms of all processes without the compiler threads. Those of the pricing mix alternate with 095798ba query by query, three times. The others are the best of two or three
+executions before and after a group of changes, not alternated, so **a difference under 15% is noise.** A change's gain is read from the query that isolates it.
+The parcel queries were profiled for this work, so they are no longer untuned.
+
+## Roofline
+Loops in isolation, in ns per row of a chunk; the checksums are for 16-bit values in a mapped file.
+
+| Step | AVX-512 | AVX2 |
+|---|--:|--:|
+| Waiting for memory | 0.20 | 0.27 |
+| The same with CRC-32C through a copy; in place | 0.29; 0.30 | 0.44; 0.39 |
+| A SIMD pass over ints in the L2 cache; in L1 | 0.14; 0.07 | 0.15; 0.12 |
+| A gather from 2,000 ints: scalar; hardware | 0.62; 0.37 | 0.67; 0.45 |
+| A gather from 100,000 bytes: scalar; hardware | 0.81; 0.70 | 0.82; 0.77 |
+| Adding a word to its slot; with a masked index | 1.02; 1.00 | 1.07; 1.20 |
+| Adding two words in one loop; interleaved | 1.96; 2.40 | 1.98; 2.51 |
+
+A grouped scan of three columns with one lookup thus needs 0.9 for memory, 0.8 for the gather and 1.0 for the addition before it unpacks anything. It takes 4 to 6.
+The aim of 0.7 is below the wait for memory of such a scan. No method has over 5% of the mix's profile.
+
+## Each change
+
+| Change | Query | Before | After |
+|---|---|--:|--:|
+| Pages are verified once per range, and text is copied by segment | `returns_on_other_services` | 856 | 420 |
+| ILIKE is LIKE of `lower`, which maps eight ASCII bytes at a time | `dispute_comment_search`; `company_search` | 273; 239 | 62; 141 |
+| A chunk with at most 8 adjacent slots (AVX2: 4) is summed in registers | `monthly_net_revenue` | 171 | 139 |
+| Exact sums of doubles share one counting sort, and add slices with SIMD | `cost_curve`; `line_price_spread` | 857; 730 | 651; 614 |
+| A join on text indexes the dictionary codes | `surcharge_increase_scenario` | 258 | 185 |
+| Unique text is buffered unhashed, and ranked without boxing | `top_shippers_per_industry` | 665 | 494 |
+| Ascending keys need no table; SIMD prefix sums; first rows from runs | `basket_size`; `orders_above_own_average` | 295; 654 | 242; 533 |
+| A window sorts only partitions with a descent, reuses its arrays, and shifts by one copy | `days_between_orders`; `repurchase_price_ratio` | 578; 1,790 | 447; 1,404 |
+| A filtered dimension is probed in a bitmap, by hardware gathers | `top_products`: **unclear** | 353 | 320 |
+| Results find their runs with `Arrays.mismatch`, and pack two values at a time | `products_by_store`: **unclear** | 826 | 755 |
+| LIKE searches a literal across the chunk, with `String.indexOf` | TPC-H q13, nodes with their JIT: **unclear** | 740 | 570 |
+
+A large generated loop missed the fixed limit of 1.25 ns a row on this machine in three of four runs, and was never used (`price_bands` 280 against 215). The limit now grows with the loop.
+
+## Skipping blocks
+Only comparisons of a column with a constant skipped blocks. Inverting each function into a range would need a rule per function, with its rounding. `BlockCondition` instead runs the
+query's own predicate: on every value between a block's bounds if there are at most 128, which serves any function of a date, and otherwise on the two bounds of a monotonic function.
+A join to a replicated or broadcast input adds the range of its keys. After a scan has skipped one chunk, it also trims single blocks from the others.
+
+Of 40 million charges, a list of eight days takes 17 ms on the nodes, `extract(month ...) = 3` takes 38, and a disjunction on the parent's timestamp 23. They were not timed before, and the gain of join ranges is unmeasured.
+
+## What failed
+- **Checksums in place** are no faster than through a copy, since both wait for memory, and a read fault in the intrinsic would crash the JVM.
+- **Several words in one loop**, interleaved sums and masked indexes: see the roofline. Hardware gathers would save about 2% here, and [lose on AMD](generated-loops.md#roofline).
+- **Less inlining on nodes** (`MaxInlineLevel=6`, `FreqInlineSize=100`, `InlineSmallCode=800`; bf1481a7, removed in fbd6326a). In 15 passes of TPC-H, the compiler threads of all processes, with the replicas' digest, fell from 86 to 52 s at the same query time. But
+  `refund_reasons` ran 25% slower than on 095798ba, and 15% without them; its profile pointed to accesses to memory segments. Only coordinators keep the options.
+- **A lookup table of histogram bins:** `price_percentile` 1,394 to 1,483.
+- I took a tripled CPU time in passes 5 to 8 after a start for a deoptimized kernel. The replication thread took 25 s of it per node, and a profile shows `ReplicaDigest`, which hashes all text with SipHash. Short benchmarks should avoid that window.
+
+## Remaining work, in order
+1. Large groupings. One partition is cut into over 32 sampling units, whose groups are each buffered, split, packed and merged: about 15% of the mix, from profiles. Fewer units would change the intervals, and help only clusters with few partitions.
+2. Planning costs the coordinator 15 to 40 ms, so the shortest queries stay slower than DuckDB. TPC-H q15 runs its grouping twice.
+   A join on `fact.day = a.start + b.offset` is planned as a cross join of the fact table with `a`, and takes 250 times the CPU of DuckDB.
+3. `ReplicaDigest` could use a faster hash.
+4. Offsets for nullable columns: a nullable parent key still goes through 64-bit passes.
+5. Sums per parent before the lookup of its attributes (estimated from the roofline: 2% of the mix), and `row_number() = 1` as an extreme.
+6. Numeric division and `price_percentile` are unchanged. Text and floating-point columns skip no blocks.
