@@ -54,7 +54,12 @@ public final class QueryExecutor {
   private final QueryPlan plan;
   private final QueryEnvironment environment;
   private final AnswerShape shape;
-  private final Supplier<StageScheduler> scheduler = Suppliers.memoize(this::createScheduler);
+  private final Supplier<StageScheduler> scheduler;
+
+  /** That of the plan, or of what remains of it after its exchanges. */
+  private volatile Supplier<StageScheduler> currentScheduler;
+
+  private volatile BooleanSupplier isExchanging = () -> false;
   private volatile ExecutionPhase phase = ExecutionPhase.OTHER;
 
   /** Prepares one execution of a planned query. */
@@ -62,7 +67,8 @@ public final class QueryExecutor {
     this.plan = plan;
     this.environment = environment;
     this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
-  }
+ scheduler = Suppliers.memoize(() -> createScheduler(plan.root()));
+ currentScheduler = scheduler; }
 
   /** Returns the phase of {@link #computeAnswer}. Any thread may call it. */
   public ExecutionPhase getPhase() {
@@ -101,7 +107,8 @@ public final class QueryExecutor {
       return gatherAnswer();
     }
 
-    try {
+    isExchanging = shuffled::isExchanging;
+try {
       return shuffled.runIfLarge().orElseGet(this::gatherAnswer);
     } catch (SqlException error) {
       if (!SizeErrors.isSizeError(error)) {
@@ -116,7 +123,7 @@ public final class QueryExecutor {
     return new ShuffledQuery(
         createShuffleContext(),
         runner,
-        (stage, rounds) -> createAnswer(stage, rounds, false),
+        (root, rounds) -> gatherAnswer(Suppliers.memoize(() -> createScheduler(root)), rounds),
         spooler == null || !createLabel(List.of()).isExact()
             ? null
             : (pages, rounds) ->
@@ -149,11 +156,10 @@ public final class QueryExecutor {
   }
 
   /** Runs the plan as it is, with only gathers and broadcasts. */
-  private Answer gatherAnswer() {
-    while (true) {
-      try {
-        StageEstimator stage = scheduler.get().runRounds();
-        List<RoundResult> rounds = scheduler.get().getRounds();
+  private Answer gatherAnswer() { return gatherAnswer(scheduler, List.of()); }
+
+private Answer gatherAnswer(Supplier<StageScheduler> stages, List<RoundResult> earlierRounds) { currentScheduler = stages; while (true) { try { StageEstimator stage = stages.get().runRounds(); List<RoundResult> rounds = new ArrayList<>(earlierRounds);
+stages.get().getRounds().forEach(round -> rounds.add(round.addEarlierRounds(earlierRounds.size())));
         phase =
             shape.allowsApproximation() && rounds.stream().anyMatch(QueryExecutor::isLarge)
                 ? ExecutionPhase.LARGE_FINAL_PLAN
@@ -171,10 +177,7 @@ public final class QueryExecutor {
    * grouping, or must be exact. See journal/fallback-answer.md.
    */
   public Optional<Answer> computeFallback(long maxSampleBytes) {
-    if (!plan.readsUserTable() || !shape.allowsApproximation()) {
-      return Optional.empty();
-    }
-    StageScheduler sampling = scheduler.get().createSamplingScheduler(maxSampleBytes, false);
+    if (!plan.readsUserTable() || !shape.allowsApproximation() || isExchanging.getAsBoolean()) { return Optional.empty(); } StageScheduler sampling = currentScheduler.get().createSamplingScheduler(maxSampleBytes, false);
     StageEstimator stage = sampling.runRounds();
     List<RoundResult> rounds = sampling.getRounds();
     return rounds.stream().anyMatch(round -> round.isGroupSample() && round.rowCount() > 0)
@@ -237,12 +240,12 @@ public final class QueryExecutor {
     return lines;
   }
 
-  private StageScheduler createScheduler() {
+  private StageScheduler createScheduler(PlanNode distributed) {
     PlanNode root =
         shape.allowsApproximation()
             ? new FamilyHashes(environment.catalog(), environment.manifest(), plan.variables())
-                .addFamilyHashes(plan.root())
-            : plan.root();
+                .addFamilyHashes(distributed)
+            : distributed;
     QueryScope scope =
         new QueryScope(
             root,

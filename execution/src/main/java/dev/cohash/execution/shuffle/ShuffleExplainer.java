@@ -39,7 +39,10 @@ public final class ShuffleExplainer implements ShuffleBackend {
     return explainer.hasExchange ? explainer.lines : List.of();
   }
 
-  @Override
+  /** Returns the plan that would remain after the exchanges of {@code plan}. */
+static PlanNode planFinalStage(ShufflePlan plan) { return ShufflePlanner.shuffleOperators(plan, new ShuffleExplainer(plan.context().getCatalog())); }
+
+@Override
   public int exchangeRows(
       List<Part> parts, ExchangeSink.Partitioning partitioning, int rangeCount) {
     hasExchange = true;

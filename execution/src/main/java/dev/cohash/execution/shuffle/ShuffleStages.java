@@ -59,7 +59,7 @@ final class ShuffleStages implements ShuffleBackend {
   }
 
   /** Runs the rounds of {@code plan}, a distributed one, and returns its final stage. */
-  StageEstimator runRounds(PlanNode plan) {
+  private StageEstimator runRounds(PlanNode plan) {
     StageScheduler scheduler =
         new StageScheduler(
             context.createScope(plan),
@@ -67,12 +67,8 @@ final class ShuffleStages implements ShuffleBackend {
             context.execution(),
             context.deadlineNanos());
     StageEstimator stage = scheduler.runRounds();
-    scheduler
-        .getRounds()
-        .forEach(
-            round ->
-                recordRound(
-                    round.isPartitioned(), round.result(), round.elapsedTime(), round.rowCount()));
+    int earlierCount = rounds.size();
+ scheduler.getRounds().forEach(round -> rounds.add(round.addEarlierRounds(earlierCount)));
     if (!stage.isExact()) {
       throw ShuffleContext.createTimeoutError("a round was incomplete");
     }
@@ -84,9 +80,9 @@ final class ShuffleStages implements ShuffleBackend {
       List<Part> parts, ExchangeSink.Partitioning partitioning, int rangeCount) {
     List<DataType> types =
         parts.getFirst().plan().getOutputs().stream().map(Variable::type).toList();
-    long exchangeId = awaitResult(shuffle.openExchange(types, rangeCount));
+    long exchangeId = awaitStep(shuffle.openExchange(types, rangeCount));
     ExchangeSink sink = new ExchangeSink(exchangeId, partitioning);
-    awaitResult(shuffle.commitExchange(exchangeId, runParts(parts, sink)));
+    awaitStep(shuffle.commitExchange(exchangeId, runParts(parts, sink)));
     exchangeIds.add(exchangeId);
     return exchangeIds.size() - 1;
   }
@@ -102,7 +98,7 @@ final class ShuffleStages implements ShuffleBackend {
     for (Part part : parts) {
       PartFragment fragment = createFragment(part, null);
       pages.addAll(
-          awaitResult(
+          awaitStep(
               shuffle.holdRanges(
                   IntStream.range(0, ((Part.Ranges) part.site()).rangeCount()).boxed().toList(),
                   fragment::getFragment,
@@ -137,7 +133,7 @@ final class ShuffleStages implements ShuffleBackend {
         int partitionCount = context.catalog().partitionCount();
         int sampleSize = getSampleSize(partitionCount);
         FragmentResult result =
-            awaitResult(
+            awaitStep(
                 shuffle.runSample(
                     createFragment(sampled.apply(sampleSize), null).getFragment(),
                     (double) sampleSize / partitionCount,
@@ -183,7 +179,7 @@ final class ShuffleStages implements ShuffleBackend {
   private List<Batch> runProducer(Part part, @Nullable ExchangeSink sink) {
     Fragment fragment = createFragment(part, sink).getFragment();
     long startNanos = System.nanoTime();
-    FragmentResult result = awaitResult(shuffle.runProducer(fragment, context.deadlineNanos()));
+    FragmentResult result = awaitStep(shuffle.runProducer(fragment, context.deadlineNanos()));
     int partitionCount = context.catalog().partitionCount();
     int completeCount = result.getCompletePartitions().cardinality();
     if (completeCount < partitionCount) {
@@ -201,7 +197,7 @@ final class ShuffleStages implements ShuffleBackend {
   private List<Batch> consumeRanges(PartFragment fragment, List<Integer> rangeIndexes) {
     long startNanos = System.nanoTime();
     List<Batch> results =
-        awaitResult(
+        awaitStep(
             shuffle.consumeRanges(
                 rangeIndexes,
                 fragment::getFragment,
@@ -212,6 +208,12 @@ final class ShuffleStages implements ShuffleBackend {
         Duration.ofNanos(System.nanoTime() - startNanos),
         fragment.getFragment().sink() == null ? countRows(results) : 0);
     return results;
+  }
+
+  private <T> T awaitStep(CompletableFuture<T> step) {
+    return awaitResult(
+        step.orTimeout(context.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
+            .exceptionallyCompose(error -> CompletableFuture.failedFuture(error instanceof TimeoutException ? ShuffleContext.createTimeoutError("a stage was still running") : error)));
   }
 
   private PartFragment createFragment(Part part, @Nullable ExchangeSink sink) {

@@ -37,11 +37,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers a query exactly through hash and range exchanges, if it moves many rows and every
+ * Answers a query through hash and range exchanges, if it moves many rows and every
  * partition responds. In any other case the caller runs the query's usual plan, which can estimate.
  */
 public final class ShuffledQuery {
-  /** Builds an exact answer from a final stage or from pages of rows, and the rounds before. */
+  /** Builds the answer from the remaining plan or from pages of rows, and the rounds before. */
   public interface AnswerFactory<T> {
     Answer createAnswer(T rows, List<RoundResult> rounds);
   }
@@ -52,18 +52,20 @@ public final class ShuffledQuery {
 
   private final ShuffleContext context;
   private final ShuffleRunner runner;
-  private final AnswerFactory<StageEstimator> answers;
+  private final AnswerFactory<PlanNode> answers;
   private final @Nullable AnswerFactory<Iterator<Batch>> spooledAnswers;
   private final Map<PlanNode, Double> measuredRowCounts = new HashMap<>();
 
   /** Whether every partition responded to the last pilot. */
   private boolean hasAllPartitions = true;
 
+ private volatile boolean isExchanging;
+
   /** {@code spooledAnswers} is null if the result must be in memory. */
   public ShuffledQuery(
       ShuffleContext context,
       ShuffleRunner runner,
-      AnswerFactory<StageEstimator> answers,
+      AnswerFactory<PlanNode> answers,
       @Nullable AnswerFactory<Iterator<Batch>> spooledAnswers) {
     this.answers = answers;
     this.spooledAnswers = spooledAnswers;
@@ -91,7 +93,10 @@ public final class ShuffledQuery {
     return ShuffleExplainer.explainShuffle(plan).isEmpty() ? Optional.empty() : runAttempts(plan);
   }
 
-  private ShuffleChooser createChooser(ShuffleCosts costs) {
+  /** Returns whether exchanges are running. Any thread may call it. */
+ public boolean isExchanging() { return isExchanging; }
+
+private ShuffleChooser createChooser(ShuffleCosts costs) {
     return new ShuffleChooser(
         context.plan(),
         context.catalog(),
@@ -109,50 +114,66 @@ public final class ShuffledQuery {
     if (plan.costs().isExcessive(plan.estimateMaxRowCount(), remainingTime)) {
       return Optional.empty();
     }
+    // The rounds that follow the exchanges can end with a sample, if they are left some time.
+    long endNanos =
+        !context.requiresExact() && findPartitionedScan(ShuffleExplainer.planFinalStage(plan)).isPresent()
+            ? context.deadlineNanos() - remainingTime.toNanos() / 2
+            : context.deadlineNanos();
+    Optional<Supplier<Answer>> finalStage;
+    isExchanging = true;
+    try {
+      finalStage = repeatAttempts(plan, endNanos);
+    } catch (SqlException error) {
+      if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
+        throw error;
+      }
+      return Optional.empty();
+    } finally {
+      isExchanging = false;
+    }
+    return finalStage.map(Supplier::get);
+  }
+
+  /** Returns empty if the answer may be approximate, and a partition does not respond. */
+  private Optional<Supplier<Answer>> repeatAttempts(ShufflePlan plan, long endNanos) {
     boolean hasRecentPilot = !measuredRowCounts.isEmpty();
-    for (Duration delay = MIN_RETRY_DELAY;
-        ;
-        delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY)) {
+    Duration delay = MIN_RETRY_DELAY;
+    while (true) {
       if (!context.requiresExact()) {
         if (!hasRecentPilot) {
-          probePartitions();
+          findPartitionedScan(context.plan().root()).ifPresent(this::countRows);
         }
         if (!hasAllPartitions) {
           return Optional.empty();
         }
       }
       try {
-        return Optional.of(runAttempt(plan));
+        return Optional.of(runAttempt(plan, endNanos));
       } catch (ResultLostException loss) {
-        LOG.info("A shuffle starts again, because {}", loss.getMessage());
-        if (context.deadlineNanos() - System.nanoTime() < delay.toNanos()) {
+        if (endNanos - System.nanoTime() < delay.toNanos()) {
           throw ShuffleContext.createTimeoutError(requireNonNull(loss.getMessage()));
         }
-        hasRecentPilot = false;
-      } catch (SqlException error) {
-        if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
-          throw error;
-        }
-        return Optional.empty();
+        LOG.info("A shuffle starts again, because {}", loss.getMessage());
       }
-
+      hasRecentPilot = false;
       Uninterruptibles.sleepUninterruptibly(delay);
+      delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY);
     }
   }
 
-  private Answer runAttempt(ShufflePlan plan) {
-    ShuffleStages stages;
-    PlanNode finalPlan;
+  /** Runs the exchanges, and returns the rest of the query. */
+  private Supplier<Answer> runAttempt(ShufflePlan plan, long endNanos) {
     try (Shuffle shuffle = runner.openShuffle()) {
-      stages = new ShuffleStages(context, shuffle);
-      finalPlan = ShufflePlanner.shuffleOperators(plan, stages);
+      ShuffleStages stages = new ShuffleStages(context.withDeadline(endNanos), shuffle);
+      PlanNode finalPlan = ShufflePlanner.shuffleOperators(plan, stages);
       ResultStream stream = stages.findResultStream();
-      if (stream != null) {
-        return requireNonNull(spooledAnswers)
-            .createAnswer(stream.openPlan(finalPlan), stages.getRounds());
+      if (stream == null) {
+        return () -> answers.createAnswer(finalPlan, stages.getRounds());
       }
+      Answer answer =
+          requireNonNull(spooledAnswers).createAnswer(stream.openPlan(finalPlan), stages.getRounds());
+      return () -> answer;
     }
-    return answers.createAnswer(stages.runRounds(finalPlan), stages.getRounds());
   }
 
   /** A Gather that waits for a broadcast is too costly to measure. */
@@ -169,15 +190,10 @@ public final class ShuffledQuery {
     return rowCount == null ? OptionalDouble.empty() : OptionalDouble.of(rowCount);
   }
 
-  private void probePartitions() {
-    for (PlanNode node :
-        Traverser.forTree(PlanNode::getInputs).breadthFirst(context.plan().root())) {
-      if (node instanceof PlanNode.Scan scan
-          && !context.catalog().getTable(scan.tableId()).isReplicated()) {
-        var _ = countRows(scan);
-        return;
-      }
-    }
+  private Optional<PlanNode> findPartitionedScan(PlanNode plan) {
+    return Streams.stream(Traverser.forTree(PlanNode::getInputs).breadthFirst(plan))
+        .filter(node -> node instanceof PlanNode.Scan scan && !context.catalog().getTable(scan.tableId()).isReplicated())
+        .findFirst();
   }
 
   /** Extrapolates the row count of {@code rows}, a plan for the partitions, from a pilot. */
