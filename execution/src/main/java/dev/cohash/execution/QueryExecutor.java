@@ -1,5 +1,6 @@
 package dev.cohash.execution;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
@@ -108,14 +109,17 @@ public final class QueryExecutor {
     }
 
     isExchanging = shuffled::isExchanging;
-try {
-      return shuffled.runIfLarge().orElseGet(this::gatherAnswer);
-    } catch (SqlException error) {
-      if (!SizeErrors.isSizeError(error)) {
-        throw error;
-      }
-      return shuffled.runPessimistically().orElseThrow(() -> error);
-    }
+return shuffled.runIfLarge().orElseGet(this::gatherAnswer); }
+
+  /**
+   * Runs the query with exchanges wherever they can divide an operator, after another executor of
+   * it has failed with {@code sizeError}. Throws that error if they cannot.
+   */
+  public Answer retryWithExchanges(SqlException sizeError) {
+    ShuffledQuery shuffled = environment.runner().findShuffleRunner().map(this::createShuffledQuery).orElseThrow(() -> sizeError);
+    isExchanging = shuffled::isExchanging;
+    phase = ExecutionPhase.BROADCASTING; // The first wave is as urgent.
+    return shuffled.runPessimistically().orElseThrow(() -> sizeError);
   }
 
   private ShuffledQuery createShuffledQuery(ShuffleRunner runner) {

@@ -111,32 +111,46 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     if (cancellation.isDone()) {
       return CompletableFuture.failedFuture(cancellation.join());
     }
-    DispatchedQuery rounds =
-        dispatcher.openWave(state, demand, scanSize, wave, prefix, activityListener);
-    openRounds.add(rounds);
-    boolean isUrgent = wave instanceof Wave.First first && first.isUrgent();
-    Execution execution =
-        new Execution(
-            rounds,
-            executorFactory.createExecutor(
-                rounds, isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE));
-    if (wave instanceof Wave.First) {
-      long maxSampleBytes = isUrgent ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
-      return execution.startTask(
-          executor -> assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, isUrgent)));
+    if (wave instanceof Wave.First first) {
+      long maxSampleBytes = first.isUrgent() ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
+      return openExecution(wave, activityListener)
+          .startTask(executor -> assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, first.isUrgent())));
     }
+    // The second execution has its own memory account, since the first one's may be revoked.
+    return startLastWave(wave, activityListener, QueryExecutor::computeAnswer)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof SqlException error && SizeErrors.isSizeError(error)
+                    ? startLastWave(wave, activityListener, executor -> executor.retryWithExchanges(error))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private synchronized CompletableFuture<WaveAnswer<Answer>> startLastWave(
+      Wave wave, Consumer<Activity> activityListener, Function<QueryExecutor, Answer> computation) {
+    if (cancellation.isDone()) {
+      return CompletableFuture.failedFuture(cancellation.join());
+    }
+    Execution execution = openExecution(wave, activityListener);
     lastWave = execution;
     return execution
-        .startTask(executor -> assessAnswer(executor.computeAnswer()))
+        .startTask(executor -> assessAnswer(computation.apply(executor)))
         .whenComplete(
             (_, failure) -> {
               if (failure != null
                   && (getPhase() != ExecutionPhase.LARGE_FINAL_PLAN
                       || (failure.getCause() instanceof SqlException error
                           && SizeErrors.isSizeError(error)))) {
-                rounds.close(); // The first wave may need its memory.
+                execution.rounds().close(); // The next execution may need its memory.
               }
             });
+  }
+
+  private synchronized Execution openExecution(Wave wave, Consumer<Activity> activityListener) {
+    DispatchedQuery rounds =
+        dispatcher.openWave(state, demand, scanSize, wave, prefix, activityListener);
+    openRounds.add(rounds);
+    boolean isUrgent = wave instanceof Wave.First first && first.isUrgent();
+    return new Execution(rounds, executorFactory.createExecutor(rounds, isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE));
   }
 
   @Override

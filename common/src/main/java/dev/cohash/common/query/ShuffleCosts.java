@@ -1,5 +1,6 @@
 package dev.cohash.common.query;
 
+import dev.cohash.common.memory.MemoryPool;
 import java.time.Duration;
 
 /**
@@ -21,8 +22,11 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   /** Gathering a broadcast, and encoding it, each cost about as much as one further node. */
   private static final int COORDINATOR_COST = 2;
 
-  /** A broadcast of more values, which are rows times columns, may not fit into one message. */
-  private static final double MAX_BROADCAST_VALUE_COUNT = 24e6;
+  /** The limit on rows times columns of a broadcast. Decoded, they take 400 MB on each node. */
+  public static final long MAX_BROADCAST_VALUE_COUNT = 50_000_000;
+
+  /** The coordinator holds a broadcast value as received, merged, materialized and encoded. */
+  private static final int BYTES_PER_BROADCAST_VALUE = 4 * Long.BYTES;
 
   private static final double MAX_ROWS_PER_NODE = 1e9;
   private static final double MIN_LARGE_RESULT_BYTES = 64 << 20;
@@ -66,7 +70,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   public boolean prefersExchange(double buildRowCount, int buildColumnCount, double probeRowCount) {
     return isLarge(buildRowCount)
         && (!allowsLargeBroadcasts
-            || buildRowCount * buildColumnCount > MAX_BROADCAST_VALUE_COUNT
+            || buildRowCount * buildColumnCount > Math.min(MAX_BROADCAST_VALUE_COUNT, MemoryPool.getProcessPool().getCapacityBytes() / BYTES_PER_BROADCAST_VALUE)
             || buildRowCount * (nodeCount + COORDINATOR_COST)
                 > EXCHANGE_COST * (buildRowCount + probeRowCount));
   }

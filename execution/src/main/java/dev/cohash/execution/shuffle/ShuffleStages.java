@@ -1,5 +1,7 @@
 package dev.cohash.execution.shuffle;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import static dev.cohash.common.query.QueryFutures.awaitResult;
 
 import dev.cohash.common.plan.ExchangeSink;

@@ -1,5 +1,7 @@
 package dev.cohash.execution.shuffle;
 
+import com.google.common.collect.Streams;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;

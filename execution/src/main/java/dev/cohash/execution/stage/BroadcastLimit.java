@@ -1,5 +1,6 @@
 package dev.cohash.execution.stage;
 
+import dev.cohash.common.query.ShuffleCosts;
 import static dev.cohash.common.plan.Expressions.createBigint;
 import static java.util.Objects.requireNonNull;
 
@@ -41,8 +42,7 @@ import java.util.function.UnaryOperator;
  * @param keys some keys of the site's Aggregate, or none if the site gathers rows
  */
 record BroadcastLimit(NodePlan plan, List<Variable> keys, long maxRowCount, QueryScope scope) {
-  /** Rows times columns. Decoded, they take 400 MB on each node. */
-  private static final long MAX_VALUE_COUNT = 50_000_000;
+  
 
   /** The expected size of the hash sample of a grouping that is exactly at the limit. */
   private static final int SAMPLED_GROUP_COUNT = 40_000;
@@ -89,7 +89,7 @@ record BroadcastLimit(NodePlan plan, List<Variable> keys, long maxRowCount, Quer
               combinationCount,
               scope.getMaxGroupCount(aggregate.input(), aggregate.keys()));
     }
-    long maxRowCount = MAX_VALUE_COUNT / columnCount;
+    long maxRowCount = ShuffleCosts.MAX_BROADCAST_VALUE_COUNT / columnCount;
     return rowCount > maxRowCount
         ? Optional.of(new BroadcastLimit(plan, keys, maxRowCount, scope))
         : Optional.empty();
@@ -119,7 +119,7 @@ record BroadcastLimit(NodePlan plan, List<Variable> keys, long maxRowCount, Quer
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the relation to broadcast has more than %d rows; the limit is %d values (rows times columns)"
-              .formatted(maxRowCount, MAX_VALUE_COUNT),
+              .formatted(maxRowCount, ShuffleCosts.MAX_BROADCAST_VALUE_COUNT),
           Fragment.BROADCAST_LIMIT_HINT);
     }
   }
