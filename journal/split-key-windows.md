@@ -38,3 +38,7 @@ Two nodes with 4 cores each on a shared host (load average 40 to 55), 50 million
 - With any bucket missing, a row's predecessor is unknown. The coordinator then bounds a uniform sample as before, which is useless for a `lag` of a price.
 - One window partition has one owner. On thousands of full nodes the most popular product would exceed the size of a range, so the answer would be useless again.
 - A window by the customer alone has one window partition per split key, so it still runs on the coordinator.
+
+## Replacement
+
+The [hash exchange](exchanges.md) replaced this use of the range merge, and its class `WindowShuffle`. It takes the same time, and also divides a single large window partition.

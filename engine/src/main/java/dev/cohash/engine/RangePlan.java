@@ -46,7 +46,7 @@ public record RangePlan(
         columns.addAll(input.outputs());
       }
     }
-    int keyCount = fragment.mergePlan() == null ? 0 : getMergePlan(fragment).keys().size();
+    int keyCount = getMergePlan(fragment).keys().size();
     List<Integer> columnIndexes =
         IntStream.range(0, columns.size())
             .filter(index -> index < keyCount || used.contains(columns.get(index)))
@@ -133,10 +133,6 @@ public record RangePlan(
   }
 
   private Batch mergeParts(List<Batch> parts, ExecutionContext context) {
-    if (resultFragment.mergePlan() == null) {
-      return Batch.concatenateBatches(
-          Layouts.getTypes(getMergedColumns(resultFragment.plan())), parts);
-    }
     PlanNode.Aggregate merge = getMergePlan(resultFragment);
     List<Variable> outputs = getMergedColumns(merge);
     PlanNode plan =

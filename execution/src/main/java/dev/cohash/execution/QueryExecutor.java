@@ -1,6 +1,5 @@
 package dev.cohash.execution;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
@@ -35,7 +34,6 @@ import dev.cohash.execution.shuffle.ShuffleContext;
 import dev.cohash.execution.shuffle.ShuffleExplainer;
 import dev.cohash.execution.shuffle.ShuffledQuery;
 import dev.cohash.execution.stage.RoundResult;
-import dev.cohash.execution.stage.SizeErrors;
 import dev.cohash.execution.stage.StageScheduler;
 import dev.cohash.planner.shuffle.ShuffleChooser;
 import dev.cohash.planner.stage.StagePlanner;
@@ -45,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Runs planned queries and labels their answers. */
@@ -68,8 +67,9 @@ public final class QueryExecutor {
     this.plan = plan;
     this.environment = environment;
     this.shape = AnswerShape.deriveShape(plan, environment.answerMode());
- scheduler = Suppliers.memoize(() -> createScheduler(plan.root()));
- currentScheduler = scheduler; }
+    scheduler = Suppliers.memoize(() -> createScheduler(plan.root()));
+    currentScheduler = scheduler;
+  }
 
   /** Returns the phase of {@link #computeAnswer}. Any thread may call it. */
   public ExecutionPhase getPhase() {
@@ -109,14 +109,20 @@ public final class QueryExecutor {
     }
 
     isExchanging = shuffled::isExchanging;
-return shuffled.runIfLarge().orElseGet(this::gatherAnswer); }
+    return shuffled.runIfLarge().orElseGet(this::gatherAnswer);
+  }
 
   /**
    * Runs the query with exchanges wherever they can divide an operator, after another executor of
    * it has failed with {@code sizeError}. Throws that error if they cannot.
    */
   public Answer retryWithExchanges(SqlException sizeError) {
-    ShuffledQuery shuffled = environment.runner().findShuffleRunner().map(this::createShuffledQuery).orElseThrow(() -> sizeError);
+    ShuffledQuery shuffled =
+        environment
+            .runner()
+            .findShuffleRunner()
+            .map(this::createShuffledQuery)
+            .orElseThrow(() -> sizeError);
     isExchanging = shuffled::isExchanging;
     phase = ExecutionPhase.BROADCASTING; // The first wave is as urgent.
     return shuffled.runPessimistically().orElseThrow(() -> sizeError);
@@ -160,10 +166,20 @@ return shuffled.runIfLarge().orElseGet(this::gatherAnswer); }
   }
 
   /** Runs the plan as it is, with only gathers and broadcasts. */
-  private Answer gatherAnswer() { return gatherAnswer(scheduler, List.of()); }
+  private Answer gatherAnswer() {
+    return gatherAnswer(scheduler, List.of());
+  }
 
-private Answer gatherAnswer(Supplier<StageScheduler> stages, List<RoundResult> earlierRounds) { currentScheduler = stages; while (true) { try { StageEstimator stage = stages.get().runRounds(); List<RoundResult> rounds = new ArrayList<>(earlierRounds);
-stages.get().getRounds().forEach(round -> rounds.add(round.addEarlierRounds(earlierRounds.size())));
+  private Answer gatherAnswer(Supplier<StageScheduler> stages, List<RoundResult> earlierRounds) {
+    currentScheduler = stages;
+    while (true) {
+      try {
+        StageEstimator stage = stages.get().runRounds();
+        List<RoundResult> rounds = new ArrayList<>(earlierRounds);
+        stages
+            .get()
+            .getRounds()
+            .forEach(round -> rounds.add(round.addEarlierRounds(earlierRounds.size())));
         phase =
             shape.allowsApproximation() && rounds.stream().anyMatch(QueryExecutor::isLarge)
                 ? ExecutionPhase.LARGE_FINAL_PLAN
@@ -181,7 +197,10 @@ stages.get().getRounds().forEach(round -> rounds.add(round.addEarlierRounds(earl
    * grouping, or must be exact. See journal/fallback-answer.md.
    */
   public Optional<Answer> computeFallback(long maxSampleBytes) {
-    if (!plan.readsUserTable() || !shape.allowsApproximation() || isExchanging.getAsBoolean()) { return Optional.empty(); } StageScheduler sampling = currentScheduler.get().createSamplingScheduler(maxSampleBytes, false);
+    if (!plan.readsUserTable() || !shape.allowsApproximation() || isExchanging.getAsBoolean()) {
+      return Optional.empty();
+    }
+    StageScheduler sampling = currentScheduler.get().createSamplingScheduler(maxSampleBytes, false);
     StageEstimator stage = sampling.runRounds();
     List<RoundResult> rounds = sampling.getRounds();
     return rounds.stream().anyMatch(round -> round.isGroupSample() && round.rowCount() > 0)

@@ -112,16 +112,20 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
       return CompletableFuture.failedFuture(cancellation.join());
     }
     if (wave instanceof Wave.First first) {
-      long maxSampleBytes = first.isUrgent() ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
+      long maxSampleBytes =
+          first.isUrgent() ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
       return openExecution(wave, activityListener)
-          .startTask(executor -> assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, first.isUrgent())));
+          .startTask(
+              executor ->
+                  assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, first.isUrgent())));
     }
     // The second execution has its own memory account, since the first one's may be revoked.
     return startLastWave(wave, activityListener, QueryExecutor::computeAnswer)
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof SqlException error && SizeErrors.isSizeError(error)
-                    ? startLastWave(wave, activityListener, executor -> executor.retryWithExchanges(error))
+                    ? startLastWave(
+                        wave, activityListener, executor -> executor.retryWithExchanges(error))
                     : CompletableFuture.failedFuture(failure));
   }
 
@@ -150,7 +154,10 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
         dispatcher.openWave(state, demand, scanSize, wave, prefix, activityListener);
     openRounds.add(rounds);
     boolean isUrgent = wave instanceof Wave.First first && first.isUrgent();
-    return new Execution(rounds, executorFactory.createExecutor(rounds, isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE));
+    return new Execution(
+        rounds,
+        executorFactory.createExecutor(
+            rounds, isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE));
   }
 
   @Override

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param minUnitsPerPartition a node cuts what it reads of a bucketed partition into at least about
  *     this many sampling units
  * @param rangeKeyIndexes some outputs of {@code plan}, which are keys of the Aggregate that {@code
- *     mergePlan} is unless it is null. A large result stays on its node, split by their hash;
- *     without any, every result is sent to the coordinator.
+ *     mergePlan} is. A large result stays on its node, split by their hash; without any, every
+ *     result is sent to the coordinator.
  * @param isPilot whether a few buckets of each large partition suffice
  * @param sink if not null, it receives the rows of {@code plan}, and {@code mergePlan} is null
  */

@@ -70,7 +70,10 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   public boolean prefersExchange(double buildRowCount, int buildColumnCount, double probeRowCount) {
     return isLarge(buildRowCount)
         && (!allowsLargeBroadcasts
-            || buildRowCount * buildColumnCount > Math.min(MAX_BROADCAST_VALUE_COUNT, MemoryPool.getProcessPool().getCapacityBytes() / BYTES_PER_BROADCAST_VALUE)
+            || buildRowCount * buildColumnCount
+                > Math.min(
+                    MAX_BROADCAST_VALUE_COUNT,
+                    MemoryPool.getProcessPool().getCapacityBytes() / BYTES_PER_BROADCAST_VALUE)
             || buildRowCount * (nodeCount + COORDINATOR_COST)
                 > EXCHANGE_COST * (buildRowCount + probeRowCount));
   }

@@ -64,7 +64,7 @@ public final class RangeKeys {
                     .toList());
   }
 
-  public static boolean hasManyValues(Variable key, RowSource source) {
+  private static boolean hasManyValues(Variable key, RowSource source) {
     return key.type().kind().isInteger() && source.getDomainSize(key) >= MIN_VALUE_COUNT;
   }
 

@@ -33,9 +33,12 @@ public record ShuffleContext(
   /** A pilot takes at most the remaining time divided by this. */
   private static final int PILOT_TIME_DIVISOR = 5;
 
-  ShuffleContext withDeadline(long newDeadlineNanos) { return new ShuffleContext(plan, catalog, manifest, runner, execution, newDeadlineNanos, requiresExact); }
+  ShuffleContext withDeadline(long newDeadlineNanos) {
+    return new ShuffleContext(
+        plan, catalog, manifest, runner, execution, newDeadlineNanos, requiresExact);
+  }
 
-/** Returns the scope of {@code root}, a distributed plan that must be exact. */
+  /** Returns the scope of {@code root}, a distributed plan that must be exact. */
   QueryScope createScope(PlanNode root) {
     return new QueryScope(root, plan.variables(), catalog, manifest, false);
   }

@@ -40,9 +40,11 @@ public final class ShuffleExplainer implements ShuffleBackend {
   }
 
   /** Returns the plan that would remain after the exchanges of {@code plan}. */
-static PlanNode planFinalStage(ShufflePlan plan) { return ShufflePlanner.shuffleOperators(plan, new ShuffleExplainer(plan.context().getCatalog())); }
+  static PlanNode planFinalStage(ShufflePlan plan) {
+    return ShufflePlanner.shuffleOperators(plan, new ShuffleExplainer(plan.context().getCatalog()));
+  }
 
-@Override
+  @Override
   public int exchangeRows(
       List<Part> parts, ExchangeSink.Partitioning partitioning, int rangeCount) {
     hasExchange = true;

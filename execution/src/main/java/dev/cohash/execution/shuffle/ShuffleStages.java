@@ -1,7 +1,5 @@
 package dev.cohash.execution.shuffle;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import static dev.cohash.common.query.QueryFutures.awaitResult;
 
 import dev.cohash.common.plan.ExchangeSink;
@@ -28,6 +26,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -70,7 +70,7 @@ final class ShuffleStages implements ShuffleBackend {
             context.deadlineNanos());
     StageEstimator stage = scheduler.runRounds();
     int earlierCount = rounds.size();
- scheduler.getRounds().forEach(round -> rounds.add(round.addEarlierRounds(earlierCount)));
+    scheduler.getRounds().forEach(round -> rounds.add(round.addEarlierRounds(earlierCount)));
     if (!stage.isExact()) {
       throw ShuffleContext.createTimeoutError("a round was incomplete");
     }
@@ -215,7 +215,12 @@ final class ShuffleStages implements ShuffleBackend {
   private <T> T awaitStep(CompletableFuture<T> step) {
     return awaitResult(
         step.orTimeout(context.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
-            .exceptionallyCompose(error -> CompletableFuture.failedFuture(error instanceof TimeoutException ? ShuffleContext.createTimeoutError("a stage was still running") : error)));
+            .exceptionallyCompose(
+                error ->
+                    CompletableFuture.failedFuture(
+                        error instanceof TimeoutException
+                            ? ShuffleContext.createTimeoutError("a stage was still running")
+                            : error)));
   }
 
   private PartFragment createFragment(Part part, @Nullable ExchangeSink sink) {

@@ -1,10 +1,9 @@
 package dev.cohash.execution.shuffle;
 
-import com.google.common.collect.Streams;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.error.SqlException;
@@ -22,7 +21,6 @@ import dev.cohash.common.query.ShuffleRunner;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.Answer;
-import dev.cohash.estimation.round.StageEstimator;
 import dev.cohash.execution.stage.RoundResult;
 import dev.cohash.planner.shuffle.ShuffleChooser;
 import dev.cohash.planner.shuffle.ShufflePlan;
@@ -34,13 +32,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers a query through hash and range exchanges, if it moves many rows and every
- * partition responds. In any other case the caller runs the query's usual plan, which can estimate.
+ * Answers a query through hash and range exchanges, if it moves many rows and every partition
+ * responds. In any other case the caller runs the query's usual plan, which can estimate.
  */
 public final class ShuffledQuery {
   /** Builds the answer from the remaining plan or from pages of rows, and the rounds before. */
@@ -61,7 +60,7 @@ public final class ShuffledQuery {
   /** Whether every partition responded to the last pilot. */
   private boolean hasAllPartitions = true;
 
- private volatile boolean isExchanging;
+  private volatile boolean isExchanging;
 
   /** {@code spooledAnswers} is null if the result must be in memory. */
   public ShuffledQuery(
@@ -96,9 +95,11 @@ public final class ShuffledQuery {
   }
 
   /** Returns whether exchanges are running. Any thread may call it. */
- public boolean isExchanging() { return isExchanging; }
+  public boolean isExchanging() {
+    return isExchanging;
+  }
 
-private ShuffleChooser createChooser(ShuffleCosts costs) {
+  private ShuffleChooser createChooser(ShuffleCosts costs) {
     return new ShuffleChooser(
         context.plan(),
         context.catalog(),
@@ -118,7 +119,8 @@ private ShuffleChooser createChooser(ShuffleCosts costs) {
     }
     // The rounds that follow the exchanges can end with a sample, if they are left some time.
     long endNanos =
-        !context.requiresExact() && findPartitionedScan(ShuffleExplainer.planFinalStage(plan)).isPresent()
+        !context.requiresExact()
+                && findPartitionedScan(ShuffleExplainer.planFinalStage(plan)).isPresent()
             ? context.deadlineNanos() - remainingTime.toNanos() / 2
             : context.deadlineNanos();
     Optional<Supplier<Answer>> finalStage;
@@ -173,7 +175,8 @@ private ShuffleChooser createChooser(ShuffleCosts costs) {
         return () -> answers.createAnswer(finalPlan, stages.getRounds());
       }
       Answer answer =
-          requireNonNull(spooledAnswers).createAnswer(stream.openPlan(finalPlan), stages.getRounds());
+          requireNonNull(spooledAnswers)
+              .createAnswer(stream.openPlan(finalPlan), stages.getRounds());
       return () -> answer;
     }
   }
@@ -194,7 +197,10 @@ private ShuffleChooser createChooser(ShuffleCosts costs) {
 
   private Optional<PlanNode> findPartitionedScan(PlanNode plan) {
     return Streams.stream(Traverser.forTree(PlanNode::getInputs).breadthFirst(plan))
-        .filter(node -> node instanceof PlanNode.Scan scan && !context.catalog().getTable(scan.tableId()).isReplicated())
+        .filter(
+            node ->
+                node instanceof PlanNode.Scan scan
+                    && !context.catalog().getTable(scan.tableId()).isReplicated())
         .findFirst();
   }
 

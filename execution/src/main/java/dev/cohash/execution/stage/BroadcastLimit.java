@@ -1,6 +1,5 @@
 package dev.cohash.execution.stage;
 
-import dev.cohash.common.query.ShuffleCosts;
 import static dev.cohash.common.plan.Expressions.createBigint;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -42,7 +42,6 @@ import java.util.function.UnaryOperator;
  * @param keys some keys of the site's Aggregate, or none if the site gathers rows
  */
 record BroadcastLimit(NodePlan plan, List<Variable> keys, long maxRowCount, QueryScope scope) {
-  
 
   /** The expected size of the hash sample of a grouping that is exactly at the limit. */
   private static final int SAMPLED_GROUP_COUNT = 40_000;

@@ -16,14 +16,12 @@ import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.QueryBudget;
-import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
 import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.ResultSample;
-import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.Certainty;
 import dev.cohash.estimation.bounds.source.Source;
@@ -34,11 +32,9 @@ import dev.cohash.estimation.round.GroupFilter;
 import dev.cohash.estimation.round.GroupGather;
 import dev.cohash.estimation.round.NodePlan;
 import dev.cohash.estimation.round.QueryScope;
-import dev.cohash.estimation.round.RowGather;
 import dev.cohash.estimation.round.RowSample;
 import dev.cohash.estimation.round.SampledRows;
 import dev.cohash.estimation.statistics.PercentileSelector;
-import dev.cohash.execution.stage.WindowShuffle.ReceivedRows;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -49,7 +45,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -120,10 +115,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
         return hasExactInputs ? filtered.get() : filtered.get().dropProofs();
       }
     }
-    Optional<WindowShuffle> shuffle =
-        WindowShuffle.findShuffle(exchange, plan, scope).filter(_ -> hasExactInputs);
-    RowSample rowSample =
-        shuffle.isPresent() ? RowSample.ALL : chooseRowSample(exchange, plan, laterRoundCount);
+    RowSample rowSample = chooseRowSample(exchange, plan, laterRoundCount);
     // All fragments share one sample, which for any other would no longer be random.
     boolean ownsSample = !position.hasSiblings() && laterRoundCount == 0 && inputs.isEmpty();
     GatherTask task =
@@ -134,8 +126,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
             rowSample,
             filtersGroups,
             ownsSample && exchange.isPartitioned() ? runner.findSampleSize() : OptionalInt.empty());
-    Fragment fragment =
-        shuffle.map(window -> window.addRangeKeys(task.getFragment())).orElseGet(task::getFragment);
+    Fragment fragment = task.getFragment();
     if (ownsSample && task instanceof GroupGather groups) {
       runner.requirePartitions(groups.getStratum());
       runner.preferPartitions(groups.getPreferredPartitions());
@@ -160,37 +151,8 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     FragmentResult result =
         awaitResult(firstResult.thenCompose(DeduplicatingRunner::followReplacements));
     checkIncludedPartitions(exchange, result);
-    PlanNode mergedRows = executor.readResult(fragment, result);
-
-    ReceivedRows received =
-        shuffle.isEmpty() || result.heldRows() == null
-            ? new ReceivedRows(exchange.getReplacedNode(), mergedRows, rowSample)
-            : shuffle
-                .get()
-                .reduceRows(
-                    mergedRows,
-                    isComplete(result)
-                        ? Optional.empty()
-                        : Optional.of(
-                            SplitRowSampler.sampleHeldRows(
-                                result.heldRows(),
-                                exchange,
-                                plan,
-                                scope,
-                                deadlineNanos - System.nanoTime())),
-                    node ->
-                        executeInTime(
-                            node,
-                            laterRoundCount == 0
-                                ? budget.getExtendedEndNanos()
-                                : budget.getGraceEndNanos(deadlineNanos)))
-                .orElse(null);
-    if (received == null) {
-      return sampleGroups(exchange, task, fragment, firstResult.join(), GroupFilter.NONE)
-          .orElseThrow();
-    }
-    PlanNode replacedNode = received.replacedNode();
-    PlanNode rows = received.rows();
+    PlanNode rows = executor.readResult(fragment, result);
+    PlanNode replacedNode = exchange.getReplacedNode();
     Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
     roundListener.accept(
         new RoundResult(
@@ -199,13 +161,9 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
             result,
             elapsedTime,
             rows instanceof PlanNode.Values values ? values.rows().rowCount() : 0,
-            new ResultSample(
-                1 - received.sample().skippedDataShare(), received.sample().share() == 1),
+            new ResultSample(1 - rowSample.skippedDataShare(), rowSample.share() == 1),
             false));
 
-    if (!replacedNode.equals(exchange.getReplacedNode())) {
-      return new Output(replacedNode, _ -> BoundedPlan.createCertain(rows), true);
-    }
     if (hasExactInputs && isComplete(result) && task instanceof GroupGather groups) {
       SelectionRounds selection = new SelectionRounds(exchange, laterRoundCount, result);
       Source relation =
@@ -215,10 +173,6 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
               selection);
       return new Output(replacedNode, relation, !selection.hasIncompleteRound);
     }
-    GatherTask interpreter =
-        received.sample().equals(rowSample)
-            ? task
-            : new RowGather(exchange, plan, scope, received.sample());
     Source relation =
         task instanceof GroupGather groups && rows instanceof PlanNode.Gather held
             ? new HeldGroupSource(
@@ -229,12 +183,12 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
                 executor,
                 scope.variables(),
                 budget.deadlineNanos())
-            : interpreter.interpretResult(result, rows, this::runReplicatedQuery);
+            : task.interpretResult(result, rows, this::runReplicatedQuery);
     Output interpreted =
         new Output(
             replacedNode,
             relation,
-            !exchange.isPartitioned() || (received.sample().share() == 1 && isComplete(result)));
+            !exchange.isPartitioned() || (rowSample.share() == 1 && isComplete(result)));
     return hasExactInputs ? interpreted : interpreted.dropProofs();
   }
 
@@ -350,24 +304,6 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
               new ResultSample(1, !hasIncompleteRound),
               false));
       return rows;
-    }
-  }
-
-  /** Returns empty if the answer may be approximate, and {@code plan} is too slow or too large. */
-  private Optional<Batch> executeInTime(PlanNode plan, long endNanos) {
-    if (!scope.needsEstimates()) {
-      return Optional.of(executor.executePlan(plan));
-    }
-    try {
-      return awaitResult(
-          QueryThreads.startTask(() -> Optional.of(executor.executePlan(plan)))
-              .completeOnTimeout(
-                  Optional.empty(), endNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
-    } catch (SqlException error) {
-      if (!SizeErrors.isSizeError(error)) {
-        throw error;
-      }
-      return Optional.empty();
     }
   }
 

@@ -27,9 +27,12 @@ public record RoundResult(
     int rowCount,
     ResultSample sample,
     boolean isGroupSample) {
-  public RoundResult addEarlierRounds(int count) { return new RoundResult(roundNumber + count, isPartitioned, result, elapsedTime, rowCount, sample, isGroupSample); }
+  public RoundResult addEarlierRounds(int count) {
+    return new RoundResult(
+        roundNumber + count, isPartitioned, result, elapsedTime, rowCount, sample, isGroupSample);
+  }
 
-public RoundStatistics toStatistics() {
+  public RoundStatistics toStatistics() {
     Map<MissingReason, Integer> missingCounts = new EnumMap<>(MissingReason.class);
     result
         .missingPartitions()

@@ -19,7 +19,6 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.query.FragmentResult;
-import dev.cohash.common.query.HeldRows;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.type.DataType;
@@ -125,19 +124,6 @@ record SplitRowSampler(
             * scope.catalog().partitionCount()
             * Buckets.COUNT
             / Math.max(1, counts.units().stream().mapToInt(SamplingUnit::bucketCount).sum());
-    return chooseSample(rowCount, scope);
-  }
-
-  /** Returns the part of {@code rows}, a result of {@code site}, that can be gathered in time. */
-  static RowSample sampleHeldRows(
-      HeldRows rows, GatherExchange site, NodePlan plan, QueryScope scope, long remainingNanos) {
-    double rowCount = (double) rows.getByteCount() / Long.BYTES / site.gather().getOutputs().size();
-    return createSampler(site, plan, scope, remainingNanos)
-        .flatMap(sampler -> sampler.chooseSample(rowCount, scope))
-        .orElse(RowSample.ALL);
-  }
-
-  private Optional<RowSample> chooseSample(double rowCount, QueryScope scope) {
     if (rowCount <= maxRowCount) {
       return Optional.empty();
     }

@@ -23,15 +23,16 @@ public record ShufflePlan(
   }
 
   private double estimateMaxRowCount(PlanNode node, boolean isInPartitions) {
-    // Only the groups of such an Aggregate move, not the rows of its Gather.
-    PlanNode source =
-        node instanceof PlanNode.Aggregate aggregate && ShuffleChooser.isMergedByTree(aggregate)
-            ? aggregate.input()
-            : node;
+    if (node instanceof PlanNode.Aggregate aggregate && ShuffleChooser.isMergedByTree(aggregate)) {
+      // Only its state moves, not the rows of its Gather.
+      return Math.max(
+          sizes.estimateStateCount(aggregate),
+          estimateMaxRowCount(aggregate.input().getInputs().getFirst(), true));
+    }
     boolean hasLocalInputs =
-        source instanceof PlanNode.Gather
+        node instanceof PlanNode.Gather
             || (isInPartitions && !(node instanceof PlanNode.Broadcast));
-    return source.getInputs().stream()
+    return node.getInputs().stream()
         .mapToDouble(input -> estimateMaxRowCount(input, hasLocalInputs))
         .reduce(isInPartitions ? 0 : sizes.estimateRowCount(node), Math::max);
   }

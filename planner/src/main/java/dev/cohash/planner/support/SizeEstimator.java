@@ -2,6 +2,7 @@ package dev.cohash.planner.support;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Call;
@@ -80,7 +81,7 @@ public final class SizeEstimator {
       case PlanNode.Scan _, PlanNode.Values _ -> relations.estimateRowCount(node);
       case PlanNode.Gather gather ->
           measurements.apply(gather).orElseGet(() -> estimateRowCount(gather.input()));
-      case PlanNode.Filter filter when !isPessimistic ->
+      case PlanNode.Filter filter when !isPessimistic && !selectsSplitKeys(filter) ->
           estimateRowCount(filter.input())
               * new ValueEstimator(context.getProperties(filter.input()), context)
                   .estimateSelectivity(filter.predicate());
@@ -91,6 +92,12 @@ public final class SizeEstimator {
       case PlanNode.Join join -> estimateJoin(join);
       default -> node.getInputs().stream().mapToDouble(this::estimateRowCount).sum();
     };
+  }
+
+  /** A split key has far more rows than the mean of its column. */
+  private boolean selectsSplitKeys(PlanNode node) {
+    return context.getProperties(node).getPartitionKeys().stream()
+        .anyMatch(key -> key.kind() == PartitionKey.Kind.SPLIT_KEY);
   }
 
   /** Assumes that a row of the larger input has one match, unless a filter has removed that. */
@@ -110,7 +117,7 @@ public final class SizeEstimator {
   }
 
   private double estimateSelectivity(PlanNode node) {
-    return isPessimistic ? 1 : relations.estimateSelectivity(node);
+    return isPessimistic || selectsSplitKeys(node) ? 1 : relations.estimateSelectivity(node);
   }
 
   private double estimateGroupCount(PlanNode input, Collection<Variable> keys) {
