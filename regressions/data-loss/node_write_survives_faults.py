@@ -11,6 +11,7 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 from harness import IS_CONTROL, copy_rows, execute_statement, pause_processes, report_inconclusive, report_result, start_cluster
 
 ROW_COUNT = 400_000
@@ -31,7 +32,16 @@ def wait_until(condition):
     return True
 
 
+def accepts_connections():
+    try:
+        cluster.open_connection().close()
+    except psycopg.OperationalError:
+        return False
+    return True
+
+
 def open_connection():
+    wait_until(accepts_connections)
     opened = cluster.open_connection()
     opened.execute("SET cohash.answer_mode = exact; SET cohash.deadline = '60s'")
     return opened
