@@ -1,5 +1,10 @@
 package dev.cohash.load.step;
 
+import dev.cohash.common.catalog.Catalog;
+import java.util.stream.Collectors;
+import dev.cohash.common.catalog.ForeignKey;
+import java.util.Set;
+import dev.cohash.common.manifest.SplitKeys;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -56,11 +61,19 @@ final class RoutedStep implements BatchStep {
   private @Nullable Validation validation;
   private boolean countsStoredRows = true;
   private boolean hasFixedRoutes;
+ private boolean hasChangedBase;
 
-  RoutedStep(LoadContext context, BatchContents contents) {
+  RoutedStep(LoadContext context, BatchContents contents, Catalog catalog) {
     this.context = context;
     this.contents = contents;
-    writeSet = new WriteSet(contents.listTableIds(), contents.isAppendOnly());
+    Set<Integer> tableIds = contents.listTableIds();
+    // Children may split the keys of their root, which copies its rows to every partition.
+    Set<Integer> parentIds =
+        contents.pages().stream().flatMap(page -> page.getTable().findParentKey().stream()).map(ForeignKey::referencedTableId).collect(Collectors.toSet());
+    catalog.tables().stream()
+        .filter(table -> parentIds.contains(table.id()) && SplitKeys.supportsSplitting(table))
+        .forEach(root -> tableIds.add(root.id()));
+    writeSet = new WriteSet(tableIds, contents.isAppendOnly());
   }
 
   /**
@@ -71,11 +84,15 @@ final class RoutedStep implements BatchStep {
     hasFixedRoutes = true;
   }
 
+  /** Makes the next check route the rows again, because an earlier step has changed. */
+  void invalidateRoutes() {
+    hasChangedBase = true;
+  }
+
   @Override
   public CheckedStep checkStep(ClusterState committed, Supplier<ClusterState> base) {
     checkTables(committed);
-    if (staging == null
-        || validation == null
+    if (staging == null || validation == null || hasChangedBase
         || !writeSet
             .listConcurrentWrites(
                 context.metadata(),
@@ -83,7 +100,7 @@ final class RoutedStep implements BatchStep {
                 validation.loadVersion(),
                 committed.getLoadVersion())
             .isEmpty()) {
-      validation = validateRows(base.get());
+      validation = validateRows(base.get()); hasChangedBase = false;
     }
 
     validation =

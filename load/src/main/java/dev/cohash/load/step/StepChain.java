@@ -1,5 +1,6 @@
 package dev.cohash.load.step;
 
+import java.util.IdentityHashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
@@ -42,6 +43,7 @@ public final class StepChain implements AutoCloseable {
 
   private final LoadContext context;
   private final List<Entry> entries = new ArrayList<>();
+ private final IdentityHashMap<BatchStep, Long> stagingIds = new IdentityHashMap<>();
 
   /**
    * The pass of the last statement, without which the time of each would grow with the steps before
@@ -69,20 +71,20 @@ public final class StepChain implements AutoCloseable {
             step -> step.getRowCount() > 0 && step.getWriteSet().tableIds().contains(tableId));
   }
 
-  /** Discards the steps that write only {@code tableId}. Nodes ignore that table in the others. */
+  /**
+   * Discards the last steps, if they write only {@code tableId}. A later step may depend on any other, so those stay,
+   * and the nodes ignore their rows of that table.
+   */
   public void dropTable(int tableId) {
-    List<Entry> dropped =
-        entries.stream()
-            .filter(entry -> entry.step().getWriteSet().tableIds().equals(Set.of(tableId)))
-            .toList();
-    entries.removeAll(dropped);
-    lastPass = null;
-    dropped.forEach(entry -> entry.step().close());
+    while (!entries.isEmpty() && entries.getLast().step().getWriteSet().tableIds().equals(Set.of(tableId))) {
+      lastPass = null;
+      entries.removeLast().step().close();
+    }
   }
 
   /** Appends {@code contents} as a step, which {@link #checkSteps} validates. */
   public void appendRows(BatchContents contents, CatalogOverlay overlay) {
-    entries.add(new Entry(new RoutedStep(context, contents), overlay));
+    entries.add(new Entry(createStep(contents, overlay), overlay));
   }
 
   /**
@@ -101,7 +103,7 @@ public final class StepChain implements AutoCloseable {
 
   /** Fails as {@link #stageRows} would on a key violation, and stages nothing more. */
   public void checkKeys(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    RoutedStep step = new RoutedStep(context, contents);
+    RoutedStep step = createStep(contents, overlay);
     step.checkKeys(
         overlay.applyChanges(applyPrerequisites(step.getWriteSet(), overlay, committed)));
   }
@@ -162,6 +164,22 @@ public final class StepChain implements AutoCloseable {
   @Override
   public void close() {
     entries.forEach(entry -> entry.step().close());
+  }
+
+  private RoutedStep createStep(BatchContents contents, CatalogOverlay overlay) {
+    return new RoutedStep(context, contents, overlay.applyChanges(context.metadata().getLastKnownState().catalog()));
+  }
+
+  /** A step that was staged again may have placed rows, or split keys, differently. */
+  private void recordStagingId(int stepIndex, long stagingId) {
+    Long previousId = stagingIds.put(entries.get(stepIndex).step(), stagingId);
+    if (previousId != null && previousId != stagingId) {
+      for (Entry later : entries.subList(stepIndex + 1, entries.size())) {
+        if (later.step() instanceof RoutedStep routed) {
+          routed.invalidateRoutes();
+        }
+      }
+    }
   }
 
   private Pass resumePass(ClusterState committed) {
@@ -248,7 +266,7 @@ public final class StepChain implements AutoCloseable {
                     context
                         .stagedKeys()
                         .merge(write.tableId(), write.keys(), KeyRanges::computeUnion));
-        checkedSteps.put(stepIndex, checked);
+        recordStagingId(stepIndex, checked.stagingId()); checkedSteps.put(stepIndex, checked);
       }
       return checked;
     }
