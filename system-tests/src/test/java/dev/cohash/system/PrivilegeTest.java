@@ -282,6 +282,23 @@ final class PrivilegeTest {
   }
 
   @Test
+  void stopsAWriteOnTheNodesAtTheMaximumDeadline() throws SQLException {
+    execute(maria, "CREATE TABLE drafts AS SELECT * FROM generate_series(1, 100) id");
+    execute(admin, "ALTER ROLE maria SET cohash.max_deadline = '3s'");
+    try (NodeWrites nodeWrites = new NodeWrites()) {
+      nodeWrites.setForced(true);
+      String sql =
+          """
+          INSERT INTO drafts SELECT id FROM drafts, generate_series(1, 10000) a, generate_series(1, 10000) b
+          WHERE md5((id + a + b)::text) = ''""";
+      assertSqlState("53000", () -> execute(maria, sql))
+          .hasMessageContaining("cohash.max_deadline");
+    } finally {
+      execute(admin, "ALTER ROLE maria RESET cohash.max_deadline");
+    }
+  }
+
+  @Test
   void enforcesTheQuotaOfASchema() throws SQLException {
     execute(
         maria,

@@ -144,7 +144,10 @@ record WriteExecutor(
                   query.plan().keyIndexes(),
                   ValueLengthCheck.listLimitedColumns(source.root(), changes),
                   transaction.getStatus() != TransactionStatus.IDLE || execution.inStatementList());
-          return batch.writeOnNodes(write, query.read().state().manifest(), progressListener.andThen(rowCount -> checkLimits(write, query, rowCount)));
+          return batch.writeOnNodes(
+              write,
+              query.read().state().manifest(),
+              progressListener.andThen(rowCount -> checkLimits(write, query, rowCount)));
         });
   }
 
@@ -232,7 +235,10 @@ record WriteExecutor(
     return transaction.getAttempt().findFirstAttempt().isPresent();
   }
 
-  /** Stops a running {@code write} at its deadline, or before its rows fill the disks beyond a quota. */
+  /**
+   * Stops a running {@code write} at its deadline, or before its rows fill the disks beyond a
+   * quota.
+   */
   private static void checkLimits(NodeWrite write, QueryRunner.PlannedQuery query, long rowCount) {
     if (System.nanoTime() - query.deadlineNanos() > 0) {
       throw new SqlException(
@@ -241,12 +247,15 @@ record WriteExecutor(
           "Nothing was stored. Write fewer rows at a time, or have an admin raise that limit of the role.");
     }
     String schemaName = write.table().name().schemaName();
-    Long maxRowCount = query.read().state().catalog().findSchema(schemaName).map(Schema::maxRowCount).orElse(null);
-    if (maxRowCount != null && rowCount > maxRowCount
+    Long maxRowCount =
+        query.read().state().catalog().findSchema(schemaName).map(Schema::maxRowCount).orElse(null);
+    if (maxRowCount != null
+        && rowCount > maxRowCount
         && write.changes().stream().allMatch(change -> change.kind() == RowChange.Kind.INSERT)) {
       throw new SqlException(
           SqlState.DISK_FULL,
-          "the statement inserts more rows than the quota of schema \"%s\", which is %d".formatted(schemaName, maxRowCount),
+          "the statement inserts more rows than the quota of schema \"%s\", which is %d"
+              .formatted(schemaName, maxRowCount),
           "Nothing was stored. Select fewer rows, or have an admin raise max_rows with ALTER SCHEMA.");
     }
   }

@@ -1,17 +1,15 @@
 package dev.cohash.load.step;
 
-import dev.cohash.common.catalog.Catalog;
-import java.util.stream.Collectors;
-import dev.cohash.common.catalog.ForeignKey;
-import java.util.Set;
-import dev.cohash.common.manifest.SplitKeys;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyViolations;
+import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
@@ -27,8 +25,10 @@ import dev.cohash.rpc.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +61,7 @@ final class RoutedStep implements BatchStep {
   private @Nullable Validation validation;
   private boolean countsStoredRows = true;
   private boolean hasFixedRoutes;
- private boolean hasChangedBase;
+  private boolean hasChangedBase;
 
   RoutedStep(LoadContext context, BatchContents contents, Catalog catalog) {
     this.context = context;
@@ -69,7 +69,10 @@ final class RoutedStep implements BatchStep {
     Set<Integer> tableIds = contents.listTableIds();
     // Children may split the keys of their root, which copies its rows to every partition.
     Set<Integer> parentIds =
-        contents.pages().stream().flatMap(page -> page.getTable().findParentKey().stream()).map(ForeignKey::referencedTableId).collect(Collectors.toSet());
+        contents.pages().stream()
+            .flatMap(page -> page.getTable().findParentKey().stream())
+            .map(ForeignKey::referencedTableId)
+            .collect(Collectors.toSet());
     catalog.tables().stream()
         .filter(table -> parentIds.contains(table.id()) && SplitKeys.supportsSplitting(table))
         .forEach(root -> tableIds.add(root.id()));
@@ -92,7 +95,9 @@ final class RoutedStep implements BatchStep {
   @Override
   public CheckedStep checkStep(ClusterState committed, Supplier<ClusterState> base) {
     checkTables(committed);
-    if (staging == null || validation == null || hasChangedBase
+    if (staging == null
+        || validation == null
+        || hasChangedBase
         || !writeSet
             .listConcurrentWrites(
                 context.metadata(),
@@ -100,7 +105,8 @@ final class RoutedStep implements BatchStep {
                 validation.loadVersion(),
                 committed.getLoadVersion())
             .isEmpty()) {
-      validation = validateRows(base.get()); hasChangedBase = false;
+      validation = validateRows(base.get());
+      hasChangedBase = false;
     }
 
     validation =

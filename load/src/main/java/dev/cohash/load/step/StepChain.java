@@ -1,6 +1,5 @@
 package dev.cohash.load.step;
 
-import java.util.IdentityHashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
@@ -19,6 +18,7 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.WriteTask;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +43,7 @@ public final class StepChain implements AutoCloseable {
 
   private final LoadContext context;
   private final List<Entry> entries = new ArrayList<>();
- private final IdentityHashMap<BatchStep, Long> stagingIds = new IdentityHashMap<>();
+  private final IdentityHashMap<BatchStep, Long> stagingIds = new IdentityHashMap<>();
 
   /**
    * The pass of the last statement, without which the time of each would grow with the steps before
@@ -72,11 +72,12 @@ public final class StepChain implements AutoCloseable {
   }
 
   /**
-   * Discards the last steps, if they write only {@code tableId}. A later step may depend on any other, so those stay,
-   * and the nodes ignore their rows of that table.
+   * Discards the last steps, if they write only {@code tableId}. A later step may depend on any
+   * other, so those stay, and the nodes ignore their rows of that table.
    */
   public void dropTable(int tableId) {
-    while (!entries.isEmpty() && entries.getLast().step().getWriteSet().tableIds().equals(Set.of(tableId))) {
+    while (!entries.isEmpty()
+        && entries.getLast().step().getWriteSet().tableIds().equals(Set.of(tableId))) {
       lastPass = null;
       entries.removeLast().step().close();
     }
@@ -167,7 +168,8 @@ public final class StepChain implements AutoCloseable {
   }
 
   private RoutedStep createStep(BatchContents contents, CatalogOverlay overlay) {
-    return new RoutedStep(context, contents, overlay.applyChanges(context.metadata().getLastKnownState().catalog()));
+    return new RoutedStep(
+        context, contents, overlay.applyChanges(context.metadata().getLastKnownState().catalog()));
   }
 
   /** A step that was staged again may have placed rows, or split keys, differently. */
@@ -266,7 +268,8 @@ public final class StepChain implements AutoCloseable {
                     context
                         .stagedKeys()
                         .merge(write.tableId(), write.keys(), KeyRanges::computeUnion));
-        recordStagingId(stepIndex, checked.stagingId()); checkedSteps.put(stepIndex, checked);
+        recordStagingId(stepIndex, checked.stagingId());
+        checkedSteps.put(stepIndex, checked);
       }
       return checked;
     }

@@ -64,6 +64,7 @@ public final class ColumnSources {
       TableSnapshot table, int columnIndex, DataType type, IntArray ordinals) {
     ColumnReader reader = new ColumnReader(columnIndex, type);
     int[] buffer = new int[Math.min(ordinals.getLength(), BLOCK_ROW_COUNT)];
+    boolean hasFixedSize = type.hasLongEncoding() && !table.hasWideValues(columnIndex);
     return new ColumnSource() {
       @Override
       public Vector readRows(int start, int count) {
@@ -73,6 +74,9 @@ public final class ColumnSources {
 
       @Override
       public int getChunkRowCount(int start, int count) {
+        if (hasFixedSize) {
+          return count;
+        }
         ordinals.copyTo(start, count, buffer);
         return RowChunks.limitRowCount(count, reader.getMaxValueByteCount(table, buffer, count));
       }
