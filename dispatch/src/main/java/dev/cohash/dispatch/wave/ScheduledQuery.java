@@ -147,6 +147,15 @@ public final class ScheduledQuery<T> {
     return lastWaveShare;
   }
 
+  /**
+   * Returns whether most nodes have worked on the last wave for longer than a first wave can wait.
+   */
+  boolean isLastWaveSlow(long nowNanos) {
+    return lastWave.state == State.RUNNING
+        && lastWave.isOnNodes()
+        && nowNanos - lastWave.startNanos > budget.getFirstWaveDueNanos() - budget.startNanos();
+  }
+
   /** Makes the first wave due at once. Returns false if it has already started. */
   boolean requestFirstWave() {
     startsWithFirstWave = true;

@@ -34,6 +34,9 @@ public final class WaveScheduler {
   /** Waiting first waves that stop last waves. It exceeds the count at which those start. */
   private static final int PREEMPTION_BACKLOG_COUNT = 3 * WINDOW_SIZE;
 
+  /** More slow last waves show overloaded nodes, on which a first wave needs the whole timeout. */
+  private static final int MAX_SLOW_WAVE_COUNT = 2;
+
   /** However small its sample, a wave has the fixed cost of this share of the data. */
   private static final double MIN_WAVE_LOAD = 0.25;
 
@@ -192,7 +195,11 @@ public final class WaveScheduler {
 
     RoleLoads unanswered =
         sumLoads(query -> query.hasAnswer() || query.dependsOnLastWave() ? 0 : 1);
+    RoleLoads slowWaves = sumLoads(query -> query.isLastWaveSlow(nowNanos) ? 1 : 0);
     for (ScheduledQuery<?> query : queries) {
+      if (!slowWaves.hasCapacity(query.demand.user(), 0, MAX_SLOW_WAVE_COUNT)) {
+        query.requestFirstWave();
+      }
       query.backlogNanos =
           (long)
               (unanswered.getCompetingLoad(query.demand.user())
@@ -315,6 +322,12 @@ public final class WaveScheduler {
                         || getLastWaveLoad(query, nowNanos, MAX_LAST_WAVE_AGE_NANOS) > 0
                     ? 1
                     : 0);
+    RoleLoads overdue =
+        sumLoads(
+            query ->
+                query.isLastWaveSlow(nowNanos) && !query.hasAnswer() && !query.dependsOnLastWave()
+                    ? 1
+                    : 0);
     Comparator<ScheduledQuery<?>> order =
         Comparator.<ScheduledQuery<?>>comparingDouble(
                 query -> query.getUsefulShare(meanUsefulShare))
@@ -331,7 +344,8 @@ public final class WaveScheduler {
       int maxLoad = neededShare <= fairShare ? 2 * WINDOW_SIZE : WINDOW_SIZE;
       if (share < query.demand.maxFraction() && query.requestFirstWave()) {
         requestPass();
-      } else if (loads.hasCapacity(user, MIN_WAVE_LOAD, maxLoad)) {
+      } else if (loads.hasCapacity(user, MIN_WAVE_LOAD, maxLoad)
+          && overdue.hasCapacity(user, 0, MAX_SLOW_WAVE_COUNT)) {
         loads.addLoad(user, Math.max(MIN_WAVE_LOAD, share));
         query.startLastWave(share);
       }

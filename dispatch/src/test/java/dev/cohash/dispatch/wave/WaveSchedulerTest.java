@@ -72,6 +72,24 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void slowLastWavesMakeLaterQueriesStartWithTheirFirstWaves() {
+    List<FakeQuery> slow = submitQueries("analyst", 3);
+    slow.forEach(query -> query.activityListener.accept(Activity.NODES));
+    clock.runFor(ofMillis(760));
+    assertThat(slow).allMatch(query -> query.firstWave != null);
+
+    FakeQuery later = submitQueries("analyst", 1).getFirst();
+    assertThat(later.firstWave).isNotNull();
+    later.finishFirstWave(1);
+    clock.runFor(ofMillis(20));
+    assertThat(later.lastWave).isNull();
+
+    slow.forEach(query -> query.finishFirstWave(1));
+    clock.runFor(ofMillis(20));
+    assertThat(later.lastWave).isEqualTo(new Wave.Last(1, OptionalDouble.of(1)));
+  }
+
+  @Test
   void burstOfOneRoleDelaysNoOther() {
     submitQueries("dashboards", 2_000);
     assertThat(submitQueries("analyst", 1).getFirst().lastWave)
