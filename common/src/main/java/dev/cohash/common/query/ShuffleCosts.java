@@ -25,8 +25,8 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   /** The limit on rows times columns of a broadcast. Decoded, they take 400 MB on each node. */
   public static final long MAX_BROADCAST_VALUE_COUNT = 50_000_000;
 
-  /** The coordinator holds a broadcast value as received, merged, materialized and encoded. */
-  private static final int BYTES_PER_BROADCAST_VALUE = 4 * Long.BYTES;
+  /** The coordinator holds a broadcast as received, merged, materialized and encoded. */
+  private static final int BROADCAST_POOL_DIVISOR = 6;
 
   private static final double MAX_ROWS_PER_NODE = 1e9;
   private static final double MIN_LARGE_RESULT_BYTES = 64 << 20;
@@ -67,13 +67,9 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
   }
 
   /** Returns whether a join exchanges both inputs, instead of broadcasting its build input. */
-  public boolean prefersExchange(double buildRowCount, int buildColumnCount, double probeRowCount) {
-    return isLarge(buildRowCount)
-        && (!allowsLargeBroadcasts
-            || buildRowCount * buildColumnCount
-                > Math.min(
-                    MAX_BROADCAST_VALUE_COUNT,
-                    MemoryPool.getProcessPool().getCapacityBytes() / BYTES_PER_BROADCAST_VALUE)
+  public boolean prefersExchange(double buildRowCount, double buildRowBytes, double probeRowCount) {
+    long maxBroadcastBytes = Math.min(MAX_BROADCAST_VALUE_COUNT * Long.BYTES, MemoryPool.getProcessPool().getCapacityBytes() / BROADCAST_POOL_DIVISOR);
+    return isLarge(buildRowCount) && (!allowsLargeBroadcasts || buildRowCount * buildRowBytes > maxBroadcastBytes
             || buildRowCount * (nodeCount + COORDINATOR_COST)
                 > EXCHANGE_COST * (buildRowCount + probeRowCount));
   }

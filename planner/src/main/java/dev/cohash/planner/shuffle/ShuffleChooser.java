@@ -102,7 +102,7 @@ public final class ShuffleChooser {
     return costs.isLarge(sizes.estimateRowCount(build))
         && costs.prefersExchange(
             sizes.estimateRowCount(build),
-            build.getOutputs().size(),
+            Relation.estimateRowBytes(build.getOutputs()),
             sizes.estimateRowCount(probe));
   }
 
