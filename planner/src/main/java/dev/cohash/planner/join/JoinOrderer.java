@@ -1,5 +1,6 @@
 package dev.cohash.planner.join;
 
+import dev.cohash.common.plan.Literal;
 import static dev.cohash.common.plan.Expressions.getVariables;
 
 import com.google.common.collect.Sets;
@@ -32,7 +33,9 @@ import java.util.function.Predicate;
  * per parent row.
  */
 public final class JoinOrderer {
-  private final PlannerContext context;
+  private static final double MAX_PRODUCT_ROW_COUNT = 1_000_000;
+
+private final PlannerContext context;
   private final RelationEstimator estimator;
   private final JoinGraph graph;
   private final boolean hasLocalRelation;
@@ -63,7 +66,8 @@ public final class JoinOrderer {
     PlanNode tree = joinLookups(takeRelation(probe), List.of());
     while (!graph.relations.isEmpty()) {
       PlanNode next = takeRelation(selectNextRelation(tree));
-      tree = joinLookups(joinInner(tree, joinLookups(next, List.of(tree))), List.of());
+      PlanNode build = connectRelation(tree, joinLookups(next, List.of(tree)));
+ tree = joinLookups(joinInner(tree, build), List.of());
     }
     while (!graph.dependentJoins.isEmpty()) {
       tree = joinDependent(tree, graph.dependentJoins.getFirst());
@@ -101,6 +105,23 @@ public final class JoinOrderer {
         tree = joinDependent(tree, dependent.get());
       }
     }
+  }
+
+  /**
+   * A condition such as {@code fact.day = a.x + b.y} connects {@code tree} with neither small
+   * relation alone. Returns their product in place of {@code relation}, if that is small too.
+   */
+  private PlanNode connectRelation(PlanNode tree, PlanNode relation) {
+    if (estimator.isLocal(relation) || !getKeys(tree, relation).isEmpty() || isConnected(tree, relation)) {
+      return relation;
+    }
+    double maxRowCount = Math.min(MAX_PRODUCT_ROW_COUNT, estimator.estimateRowCount(tree)) / estimator.estimateUnfilteredRowCount(relation);
+    return graph.relations.stream()
+        .filter(other -> !estimator.isLocal(other) && estimator.estimateUnfilteredRowCount(other) <= maxRowCount)
+        .filter(other -> isConnected(tree, new PlanNode.Join(JoinType.INNER, relation, other, List.of(), Literal.TRUE)))
+        .findFirst()
+        .map(other -> joinInner(relation, takeRelation(other)))
+        .orElse(relation);
   }
 
   private Optional<PlanNode> findLookup(PlanNode tree, List<PlanNode> enclosing) {

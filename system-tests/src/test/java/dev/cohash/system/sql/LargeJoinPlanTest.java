@@ -1,5 +1,6 @@
 package dev.cohash.system.sql;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.system.estimation.InProcessWarehouse;
@@ -48,6 +49,20 @@ final class LargeJoinPlanTest {
       assertThat(warehouse.prepareScaledQuery(sql, SCALE_FACTOR).formatPlan())
           .containsSubsequence("Broadcast", "Aggregate");
       assertSameResult(warehouse, sql);
+    }
+  }
+
+  @Test
+  void multipliesSmallTablesBeforeTheirJoinWithALargeOne() {
+    List<String> statements = List.of(
+      "CREATE TABLE steps (step integer PRIMARY KEY) DISTRIBUTED REPLICATED",
+      "CREATE TABLE facts (id integer PRIMARY KEY, day integer)",
+      "INSERT INTO steps SELECT * FROM generate_series(1, 3)",
+      "INSERT INTO facts SELECT i, i FROM generate_series(1, 100) i");
+    try (InProcessWarehouse warehouse = new InProcessWarehouse(directory, 20, statements)) {
+      InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery("SELECT count(*) FROM facts JOIN (SELECT a.step + b.step AS day FROM steps a, steps b) days USING (day)");
+      assertThat(query.formatPlan()).containsPattern("Join INNER ON day = \\w+\n");
+      assertThat(query.computeTruth().rows()).containsExactly(List.of("9"));
     }
   }
 
