@@ -59,6 +59,7 @@ public final class QueryExecutor {
   /** That of the plan, or of what remains of it after its exchanges. */
   private volatile Supplier<StageScheduler> currentScheduler;
 
+  private volatile Runnable exchangeBarrier = () -> {};
   private volatile BooleanSupplier isExchanging = () -> false;
   private volatile ExecutionPhase phase = ExecutionPhase.OTHER;
 
@@ -74,6 +75,11 @@ public final class QueryExecutor {
   /** Returns the phase of {@link #computeAnswer}. Any thread may call it. */
   public ExecutionPhase getPhase() {
     return phase;
+  }
+
+  /** Sets a call that may block, and that precedes the first exchange of this execution. */
+  void setExchangeBarrier(Runnable barrier) {
+    exchangeBarrier = barrier;
   }
 
   /** Returns the columns of the answer to {@code plan}, which need not have been planned. */
@@ -133,6 +139,7 @@ public final class QueryExecutor {
     return new ShuffledQuery(
         createShuffleContext(),
         runner,
+        exchangeBarrier,
         (root, rounds) -> gatherAnswer(Suppliers.memoize(() -> createScheduler(root)), rounds),
         spooler == null || !createLabel(List.of()).isExact()
             ? null

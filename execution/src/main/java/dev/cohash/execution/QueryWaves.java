@@ -23,10 +23,12 @@ import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
 import dev.cohash.execution.stage.SizeErrors;
 import dev.cohash.rpc.cluster.ClusterState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -53,6 +55,9 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
 
   private static final int URGENT_MISSING_GROUP_COUNT = 1;
 
+  /** With less time, exchanges wait for the first wave. */
+  private static final Duration MIN_TIME_FOR_CONCURRENT_WAVES = Duration.ofSeconds(15);
+
   private record Execution(DispatchedQuery rounds, QueryExecutor executor) {
     <T> CompletableFuture<T> startTask(Function<QueryExecutor, T> task) {
       return QueryThreads.startTask(() -> rounds.runComputation(() -> task.apply(executor)));
@@ -67,6 +72,8 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   private final SamplePrefix prefix = new SamplePrefix();
   private final List<DispatchedQuery> openRounds = new ArrayList<>();
   private final CompletableFuture<SqlException> cancellation = new CompletableFuture<>();
+  private final CompletableFuture<Void> exchangeRequest = new CompletableFuture<>();
+  private final CountDownLatch firstWaveEnd = new CountDownLatch(1);
   private volatile @Nullable Execution lastWave;
 
   /** {@code readsPartitions} is false for a query over only replicated tables or constants. */
@@ -91,6 +98,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   /** Queues the query, and blocks until its best answer is due. Called once. */
   public Answer awaitAnswer() {
     ScheduledQuery<Answer> query = dispatcher.getScheduler().submitQuery(demand, scanSize, this);
+    var _ = exchangeRequest.thenRun(query::startFirstWaveEarly);
     var _ = cancellation.thenAccept(query.getResult()::completeExceptionally);
     try {
       Uninterruptibles.getUninterruptibly(
@@ -117,7 +125,8 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
       return openExecution(wave, activityListener)
           .startTask(
               executor ->
-                  assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, first.isUrgent())));
+                  assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, first.isUrgent())))
+          .whenComplete((_, _) -> firstWaveEnd.countDown());
     }
     // The second execution has its own memory account, since the first one's may be revoked.
     return startLastWave(wave, activityListener, QueryExecutor::computeAnswer)
@@ -135,6 +144,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
       return CompletableFuture.failedFuture(cancellation.join());
     }
     Execution execution = openExecution(wave, activityListener);
+    execution.executor().setExchangeBarrier(this::awaitFirstWave);
     lastWave = execution;
     return execution
         .startTask(executor -> assessAnswer(computation.apply(executor)))
@@ -147,6 +157,15 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
                 execution.rounds().close(); // The next execution may need its memory.
               }
             });
+  }
+
+  /** Exchanges have no partial result, and could starve the first wave until a short deadline. */
+  private void awaitFirstWave() {
+    long remainingNanos = demand.budget().deadlineNanos() - System.nanoTime();
+    if (!demand.requiresExact() && remainingNanos < MIN_TIME_FOR_CONCURRENT_WAVES.toNanos()) {
+      exchangeRequest.complete(null);
+      var _ = Uninterruptibles.awaitUninterruptibly(firstWaveEnd, Duration.ofNanos(remainingNanos));
+    }
   }
 
   private synchronized Execution openExecution(Wave wave, Consumer<Activity> activityListener) {
@@ -198,6 +217,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   public synchronized void close() {
     cancelQuery();
     openRounds.forEach(DispatchedQuery::close);
+    firstWaveEnd.countDown();
   }
 
   static WaveAnswer<Answer> assessAnswer(Answer answer) {

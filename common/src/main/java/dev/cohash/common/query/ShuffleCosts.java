@@ -68,8 +68,13 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
 
   /** Returns whether a join exchanges both inputs, instead of broadcasting its build input. */
   public boolean prefersExchange(double buildRowCount, double buildRowBytes, double probeRowCount) {
-    long maxBroadcastBytes = Math.min(MAX_BROADCAST_VALUE_COUNT * Long.BYTES, MemoryPool.getProcessPool().getCapacityBytes() / BROADCAST_POOL_DIVISOR);
-    return isLarge(buildRowCount) && (!allowsLargeBroadcasts || buildRowCount * buildRowBytes > maxBroadcastBytes
+    long maxBroadcastBytes =
+        Math.min(
+            MAX_BROADCAST_VALUE_COUNT * Long.BYTES,
+            MemoryPool.getProcessPool().getCapacityBytes() / BROADCAST_POOL_DIVISOR);
+    return isLarge(buildRowCount)
+        && (!allowsLargeBroadcasts
+            || buildRowCount * buildRowBytes > maxBroadcastBytes
             || buildRowCount * (nodeCount + COORDINATOR_COST)
                 > EXCHANGE_COST * (buildRowCount + probeRowCount));
   }

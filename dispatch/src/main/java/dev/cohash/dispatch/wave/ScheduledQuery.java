@@ -107,6 +107,16 @@ public final class ScheduledQuery<T> {
     finishQuery(new DeadlineExceededException());
   }
 
+  /** Makes the first wave due at once, unless it has started or the query must be exact. */
+  public void startFirstWaveEarly() {
+    eventLoop.execute(
+        () -> {
+          if (requestFirstWave()) {
+            changeListener.run();
+          }
+        });
+  }
+
   boolean hasAnswer() {
     return keptAnswer != null;
   }

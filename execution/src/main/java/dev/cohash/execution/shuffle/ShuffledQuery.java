@@ -53,6 +53,7 @@ public final class ShuffledQuery {
 
   private final ShuffleContext context;
   private final ShuffleRunner runner;
+  private final Runnable barrier;
   private final AnswerFactory<PlanNode> answers;
   private final @Nullable AnswerFactory<Iterator<Batch>> spooledAnswers;
   private final Map<PlanNode, Double> measuredRowCounts = new HashMap<>();
@@ -62,16 +63,21 @@ public final class ShuffledQuery {
 
   private volatile boolean isExchanging;
 
-  /** {@code spooledAnswers} is null if the result must be in memory. */
+  /**
+   * {@code barrier} runs before the first exchange. {@code spooledAnswers} is null if the result
+   * must be in memory.
+   */
   public ShuffledQuery(
       ShuffleContext context,
       ShuffleRunner runner,
+      Runnable barrier,
       AnswerFactory<PlanNode> answers,
       @Nullable AnswerFactory<Iterator<Batch>> spooledAnswers) {
     this.answers = answers;
     this.spooledAnswers = spooledAnswers;
     this.context = context;
     this.runner = runner;
+    this.barrier = barrier;
   }
 
   /** Returns empty unless the estimated and then the measured row counts call for an exchange. */
@@ -126,6 +132,9 @@ public final class ShuffledQuery {
     Optional<Supplier<Answer>> finalStage;
     isExchanging = true;
     try {
+      if (hasAllPartitions) {
+        barrier.run();
+      }
       finalStage = repeatAttempts(plan, endNanos);
     } catch (SqlException error) {
       if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {

@@ -1,6 +1,5 @@
 package dev.cohash.planner.join;
 
-import dev.cohash.common.plan.Literal;
 import static dev.cohash.common.plan.Expressions.getVariables;
 
 import com.google.common.collect.Sets;
@@ -8,6 +7,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
@@ -35,7 +35,7 @@ import java.util.function.Predicate;
 public final class JoinOrderer {
   private static final double MAX_PRODUCT_ROW_COUNT = 1_000_000;
 
-private final PlannerContext context;
+  private final PlannerContext context;
   private final RelationEstimator estimator;
   private final JoinGraph graph;
   private final boolean hasLocalRelation;
@@ -67,7 +67,7 @@ private final PlannerContext context;
     while (!graph.relations.isEmpty()) {
       PlanNode next = takeRelation(selectNextRelation(tree));
       PlanNode build = connectRelation(tree, joinLookups(next, List.of(tree)));
- tree = joinLookups(joinInner(tree, build), List.of());
+      tree = joinLookups(joinInner(tree, build), List.of());
     }
     while (!graph.dependentJoins.isEmpty()) {
       tree = joinDependent(tree, graph.dependentJoins.getFirst());
@@ -112,13 +112,24 @@ private final PlannerContext context;
    * relation alone. Returns their product in place of {@code relation}, if that is small too.
    */
   private PlanNode connectRelation(PlanNode tree, PlanNode relation) {
-    if (estimator.isLocal(relation) || !getKeys(tree, relation).isEmpty() || isConnected(tree, relation)) {
+    if (estimator.isLocal(relation)
+        || !getKeys(tree, relation).isEmpty()
+        || isConnected(tree, relation)) {
       return relation;
     }
-    double maxRowCount = Math.min(MAX_PRODUCT_ROW_COUNT, estimator.estimateRowCount(tree)) / estimator.estimateUnfilteredRowCount(relation);
+    double maxRowCount =
+        Math.min(MAX_PRODUCT_ROW_COUNT, estimator.estimateRowCount(tree))
+            / estimator.estimateUnfilteredRowCount(relation);
     return graph.relations.stream()
-        .filter(other -> !estimator.isLocal(other) && estimator.estimateUnfilteredRowCount(other) <= maxRowCount)
-        .filter(other -> isConnected(tree, new PlanNode.Join(JoinType.INNER, relation, other, List.of(), Literal.TRUE)))
+        .filter(
+            other ->
+                !estimator.isLocal(other)
+                    && estimator.estimateUnfilteredRowCount(other) <= maxRowCount)
+        .filter(
+            other ->
+                isConnected(
+                    tree,
+                    new PlanNode.Join(JoinType.INNER, relation, other, List.of(), Literal.TRUE)))
         .findFirst()
         .map(other -> joinInner(relation, takeRelation(other)))
         .orElse(relation);

@@ -49,7 +49,8 @@ record JoinShuffler(Exchanges exchanges) {
             || !exchanges
                 .costs()
                 .withReceiverCount(receiverCount)
-                .prefersExchange(build.rowCount(), Relation.estimateRowBytes(build.outputs()), movedCount)
+                .prefersExchange(
+                    build.rowCount(), Relation.estimateRowBytes(build.outputs()), movedCount)
         ? joinByBroadcast(join, probe, build)
         : joinByHash(join, probe, build);
   }

@@ -1,12 +1,12 @@
 package dev.cohash.system.sql;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,13 +54,16 @@ final class LargeJoinPlanTest {
 
   @Test
   void multipliesSmallTablesBeforeTheirJoinWithALargeOne() {
-    List<String> statements = List.of(
-      "CREATE TABLE steps (step integer PRIMARY KEY) DISTRIBUTED REPLICATED",
-      "CREATE TABLE facts (id integer PRIMARY KEY, day integer)",
-      "INSERT INTO steps SELECT * FROM generate_series(1, 3)",
-      "INSERT INTO facts SELECT i, i FROM generate_series(1, 100) i");
+    List<String> statements =
+        List.of(
+            "CREATE TABLE steps (step integer PRIMARY KEY) DISTRIBUTED REPLICATED",
+            "CREATE TABLE facts (id integer PRIMARY KEY, day integer)",
+            "INSERT INTO steps SELECT * FROM generate_series(1, 3)",
+            "INSERT INTO facts SELECT i, i FROM generate_series(1, 100) i");
     try (InProcessWarehouse warehouse = new InProcessWarehouse(directory, 20, statements)) {
-      InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery("SELECT count(*) FROM facts JOIN (SELECT a.step + b.step AS day FROM steps a, steps b) days USING (day)");
+      InProcessWarehouse.RepeatedQuery query =
+          warehouse.prepareQuery(
+              "SELECT count(*) FROM facts JOIN (SELECT a.step + b.step AS day FROM steps a, steps b) days USING (day)");
       assertThat(query.formatPlan()).containsPattern("Join INNER ON day = \\w+\n");
       assertThat(query.computeTruth().rows()).containsExactly(List.of("9"));
     }
