@@ -124,7 +124,7 @@ No second model has reviewed these yet.
 | `RecoveryGuardTest`, `RaftDurabilityTest` | Statuses are passed by id, with the members | A signature changed. The assertions are the same. |
 ## Overload through the queue of waves
 
-[Waves](waves.md) deleted `AdmissionController`, `PlanThreads`, `OverloadDetector` and `PilotRun`. No workload or seed changed. The review by another model is pending.
+[Waves](waves.md) deleted `AdmissionController`, `PlanThreads`, `OverloadDetector` and `PilotRun`. No workload or seed changed. Another model reviewed the changes up to 27d98326, the deleted tests only by their case names, and found the replacements as strict, with two exceptions that the table states: one case has no counterpart, and only the sampled slow-node case still requires `late while running` in a returned answer.
 
 | Test | Change | Strictness |
 |---|---|---|
