@@ -24,10 +24,9 @@ producer, and a streaming exchange open its consumers first.
 ## Where the next kinds go
 | Addition | New files | Shared lines |
 |---|---|---|
-| Hash or range exchange | A record that implements `Exchange`; its `ExchangeRunner`, with an `ExchangeOutput` that names the buffers on the nodes | `permits` in `Exchange`, one `or` in `StagePlanner.findExchanges`, one `case` in `StageScheduler.runExchange`. `GatherRunner` selects the new outputs when it builds its fragment. |
 | Table writer | A record that implements `Stage`, as the root; its runner, which returns receipts | `permits` in `Stage`, and an entry point beside `StageScheduler.runRounds` that calls `runInputs` |
 
-`GatherRunner` still contains the range merge and the window shuffle, which a hash exchange replaces. The runners block, each on a thread of its own.
+[Hash and range exchanges](exchanges.md) did not become further kinds, because they are planned while they run. `GatherRunner` still contains the range merge. The runners block, each on a thread of its own.
 
 ## A sample of the groups
 An answer from a sample of the groups, or from unrefined histograms, has counted every bucket and is still not exact. The label used to subtract one bucket
