@@ -1,5 +1,7 @@
 # A transaction's own writes, moves and cascades
 
+The limits and refusals below were lifted later, by [private versions](table-writers.md).
+
 ## Problem
 
 Three writes silently did something else.
