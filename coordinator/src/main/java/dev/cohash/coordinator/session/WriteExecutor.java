@@ -76,7 +76,7 @@ record WriteExecutor(
     if (queryRunner.estimateRowCount(query)
             >= Long.getLong(MIN_ROW_COUNT_PROPERTY, MIN_NODE_WRITE_ROW_COUNT)
         && planStage(query).isPresent()) {
-      return writeOnNodes(table, source, changes);
+      return writeOnNodes(table, source, changes, query.read().state().getLoadVersion());
     }
     ResultRows rows;
     try {
@@ -85,7 +85,7 @@ record WriteExecutor(
       if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || planStage(query).isEmpty()) {
         throw e;
       }
-      return writeOnNodes(table, source, changes);
+      return writeOnNodes(table, source, changes, query.read().state().getLoadVersion());
     }
     return applyResult(table, source, changes, query, rows);
   }
@@ -119,9 +119,13 @@ record WriteExecutor(
     }
   }
 
-  private long writeOnNodes(Table table, QueryPlan source, List<RowChange> changes) {
+  private long writeOnNodes(
+      Table table, QueryPlan source, List<RowChange> changes, long readVersion) {
     LoadBatch batch = transaction.getBatch();
-    batch.prepareNodeWrite(table);
+    boolean readsPinnedVersion = readVersion < execution.read().state().getLoadVersion();
+    if (!readsPinnedVersion) {
+      batch.prepareNodeWrite(table);
+    }
     // The plan no longer carries the rows that have just been staged.
     QueryRunner.PlannedQuery query =
         queryRunner.planExactQuery(source, Set.of(table.id()), execution.read());
@@ -143,7 +147,8 @@ record WriteExecutor(
                   inputs.coordinatorRows(),
                   query.plan().keyIndexes(),
                   ValueLengthCheck.listLimitedColumns(source.root(), changes),
-                  transaction.getStatus() != TransactionStatus.IDLE || execution.inStatementList());
+                  transaction.getStatus() != TransactionStatus.IDLE || execution.inStatementList(),
+                  readsPinnedVersion);
           return batch.writeOnNodes(
               write,
               query.read().state().manifest(),

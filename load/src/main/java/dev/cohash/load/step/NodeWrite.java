@@ -14,6 +14,8 @@ import java.util.List;
  * @param keyIndexes outputs on which no two rows agree; empty if none are known
  * @param limitedColumns those to which {@link dev.cohash.load.batch.ValueLengthCheck} applies
  * @param defersReferences whether a later statement of the transaction may satisfy a foreign key
+ * @param readsPinnedVersion whether it reads an earlier version, whose keys say nothing of the
+ *     latest
  */
 public record NodeWrite(
     Table table,
@@ -22,7 +24,8 @@ public record NodeWrite(
     Batch coordinatorRows,
     List<Integer> keyIndexes,
     List<Integer> limitedColumns,
-    boolean defersReferences) {
+    boolean defersReferences,
+    boolean readsPinnedVersion) {
   /** Returns whether the plan proves that no two new rows have the same primary key. */
   boolean hasDistinctKeys() {
     List<RowChange> additions =

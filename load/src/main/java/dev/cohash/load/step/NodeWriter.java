@@ -58,7 +58,7 @@ record NodeWriter(
         context.metadata().getLosses().values().stream().allMatch(PartitionLoss::isComplete);
     return write.changes().stream()
         .map(RowChange::kind)
-        .filter(_ -> hasValidKeys && !table.isReplicated())
+        .filter(_ -> hasValidKeys && !write.readsPinnedVersion() && !table.isReplicated())
         .filter(
             _ ->
                 table.primaryKey().isEmpty()
