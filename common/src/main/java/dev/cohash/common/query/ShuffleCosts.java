@@ -7,9 +7,10 @@ import java.time.Duration;
  * Decides which rows move between the nodes, and not through the coordinator.
  *
  * @param minRowCount a relation with fewer rows is gathered or broadcast
- * @param allowsLargeBroadcasts whether a larger one is broadcast too, where that costs less
+ * @param trustsRowBytes whether a larger one is broadcast, or held in memory as a result, if its
+ *     estimated bytes allow that
  */
-public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeBroadcasts) {
+public record ShuffleCosts(int nodeCount, long minRowCount, boolean trustsRowBytes) {
   /** The system property with which a test makes small tables use exchanges. */
   public static final String MIN_ROW_COUNT_PROPERTY = "cohash.minShuffleRows";
 
@@ -48,7 +49,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
 
   /** Returns the costs of a join in which a broadcast is indexed {@code receiverCount} times. */
   public ShuffleCosts withReceiverCount(int receiverCount) {
-    return new ShuffleCosts(receiverCount, minRowCount, allowsLargeBroadcasts);
+    return new ShuffleCosts(receiverCount, minRowCount, trustsRowBytes);
   }
 
   public boolean isLarge(double rowCount) {
@@ -63,7 +64,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
 
   /** Returns whether a result is sorted on the nodes and spooled, instead of held in memory. */
   public boolean isLargeResult(double rowCount, double rowBytes) {
-    return minRowCount == 0 || (isLarge(rowCount) && rowCount * rowBytes >= MIN_LARGE_RESULT_BYTES);
+    return isLarge(rowCount) && (!trustsRowBytes || rowCount * rowBytes >= MIN_LARGE_RESULT_BYTES);
   }
 
   /** Returns whether a join exchanges both inputs, instead of broadcasting its build input. */
@@ -73,7 +74,7 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean allowsLargeB
             MAX_BROADCAST_VALUE_COUNT * Long.BYTES,
             MemoryPool.getProcessPool().getCapacityBytes() / BROADCAST_POOL_DIVISOR);
     return isLarge(buildRowCount)
-        && (!allowsLargeBroadcasts
+        && (!trustsRowBytes
             || buildRowCount * buildRowBytes > maxBroadcastBytes
             || buildRowCount * (nodeCount + COORDINATOR_COST)
                 > EXCHANGE_COST * (buildRowCount + probeRowCount));

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -125,6 +126,20 @@ final class SpooledResultTest {
               }
             })
         .hasMessageContaining("canceling statement");
+    waitForSpillFileCount(0);
+  }
+
+  /** The result has 190 MB, although the planner estimates 32 bytes for each text. */
+  @Test
+  void spoolsLongValuesAfterASizeError() throws IOException, SQLException {
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    String sql = "COPY (SELECT id, repeat(md5(id::text), 600) FROM items) TO STDOUT";
+    System.clearProperty(ShuffleCosts.MIN_ROW_COUNT_PROPERTY);
+    try {
+      assertThat(copies.copyOut(sql, OutputStream.nullOutputStream())).isEqualTo(ROW_COUNT);
+    } finally {
+      System.setProperty(ShuffleCosts.MIN_ROW_COUNT_PROPERTY, "0");
+    }
     waitForSpillFileCount(0);
   }
 
