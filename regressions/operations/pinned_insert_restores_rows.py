@@ -13,6 +13,10 @@ with start_cluster() as cluster:
     version = connection.execute("SELECT load_version FROM cohash.cluster").fetchone()[0]
     connection.execute("DELETE FROM items")
     connection.execute(f"SET cohash.load_version = {version}")
+    connection.execute("BEGIN; INSERT INTO items SELECT * FROM items")
+    if execute_statement(connection, "SELECT count(*) FROM items") == "23505":
+        report_result(False, "a query after the INSERT reported a duplicate key; expected rows or 0A000")
+    connection.execute("ROLLBACK")
     outcome = execute_statement(connection, "INSERT INTO items SELECT * FROM items")
     connection.execute("RESET cohash.load_version; SET cohash.answer_mode = exact; SET cohash.deadline = '30s'")
     row_count = connection.execute("SELECT count(*) FROM items").fetchone()[0]

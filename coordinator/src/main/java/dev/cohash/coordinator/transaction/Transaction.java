@@ -285,9 +285,24 @@ public final class Transaction {
 
   /** Returns {@code state} with the staged writes that a statement on {@code tableIds} must see. */
   public ClusterState applyStagedWrites(Supplier<Set<Integer>> tableIds, ClusterState state) {
-    return batch == null || batch.isEmpty()
-        ? state
-        : state.replaceManifest(batch.applySteps(tableIds.get(), state.manifest()));
+    if (batch == null || batch.isEmpty()) {
+      return state;
+    }
+    try {
+      return state.replaceManifest(batch.applySteps(tableIds.get(), state.manifest()));
+    } catch (SqlException e) {
+      if (settings.getPinnedLoadVersion().isEmpty()
+          || (e.getSqlState() != SqlState.UNIQUE_VIOLATION
+              && e.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION)) {
+        throw e;
+      }
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the writes of the transaction cannot be read at the pinned load version %d: %s"
+              .formatted(state.getLoadVersion(), e.getMessage()),
+          "Use RESET cohash.load_version, or commit the writes first.",
+          e);
+    }
   }
 
   /** Makes the commit wait until the tables' rows at {@code loadVersion} are on two nodes. */
