@@ -110,6 +110,11 @@ stream, so the range was complete, with the right rows. Their assertions are unc
 | `ExchangeSimulationTest.lostNodeCostsARerunOfTheRangesThatItRelays` | The fault came after 10 ms, which is now after the exchange has ended. | It comes with the first message of the node on the second hop. A first attempt, after two blocks of the first hop, was too early: a restart then loses nothing. |
 | Three cases of `IncompleteRangeTest` | A unit had 512 rows, which no longer fill the blocks of a stream. | It has 5,120, which fill about as many blocks as before. |
 
+A model that had not changed them read the diffs. Both are as strict: they still require a lost range, so a fault that misses its stream fails them.
+
+`BroadcastLimitTest` now requires the count where it required `54000`, which is stricter. It is **looser** in two ways. Nothing in it checks any longer that an oversized
+broadcast ends before a row is gathered, and its case of an outer join that is estimated from the smallest sample was deleted.
+
 ## Restores after most nodes were down
 
 No second model has reviewed these yet.
