@@ -212,7 +212,10 @@ final class RoutedStep implements BatchStep {
           contents.getRowCount()
               - contents.deletions().stream().mapToLong(DeletedKeys.Page::keyCount).sum();
       Table table = contents.deletions().getFirst().table();
-      long change = netDeltas.stream().mapToLong(delta -> delta.statistics().countRows()).sum();
+      long change =
+          netDeltas.stream()
+              .mapToLong(delta -> delta.statistics().getTable(table.id()).rowCount())
+              .sum();
       if (change < expectedChange) {
         throw KeyViolations.createConcurrentWriteError(table);
       }
