@@ -127,6 +127,17 @@ No second model has reviewed these yet.
 | `dropped_table_stalls_commit.py` | The `DROP TABLE` runs in a thread, and the nodes resume 3 s after it is visible | Paused nodes cannot store its version. It used to return after a poll of 2 s, followed by 1 s, so the order and the pause are the same. It must still be acknowledged. |
 | `CoordinatorCountTest` | A list of two for three members replaces the list of three for one | A longer list is now the first step of an addition. `CoordinatorMembershipTest` checks that its further entries count toward no quorum. |
 | `RecoveryGuardTest`, `RaftDurabilityTest` | Statuses are passed by id, with the members | A signature changed. The assertions are the same. |
+
+Another model reviewed the first five:
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `restored_log_omits_schema_change.py` | As strict | A first statement that is wrongly acknowledged still reaches the same restore and check. |
+| `given_up_nodes_confirm_restored_log.py` | **Looser** | The original history still gives a stale exact answer. The proof holds for a system that restarts by itself with three of five nodes and offers `ACCEPT METADATA`. Its list omitted a decommission on an unconfirmed log. The README's limits now state every case. |
+| `copied_log_omits_added_nodes.py` | As strict | A condition replaces the sleep, and the final check is the same. |
+| `dropped_table_stalls_commit.py` | As strict | The drop still takes effect during the pause, and must be acknowledged. |
+| `CoordinatorCountTest` | Narrower on purpose | A longer list is no longer an error. |
+
 ## Overload through the queue of waves
 
 [Waves](waves.md) deleted `AdmissionController`, `PlanThreads`, `OverloadDetector` and `PilotRun`. No workload or seed changed. Another model reviewed the changes up to 27d98326, the deleted tests only by their case names, and found the replacements as strict, with two exceptions that the table states: one case has no counterpart, and only the sampled slow-node case still requires `late while running` in a returned answer.

@@ -104,6 +104,8 @@ A system can therefore only refuse to recover in A, or prevent B. Rule 1 prevent
 | Nodes of R were restored with the coordinators | Any other node that responds contradicts them. The first version trusted the log at the reply that completed a read quorum, which could come before that node's. | Start every node before the restored coordinators. |
 | An earlier release replaced R while it was down, and the copy is from before that | An added node contradicts the log when it next asks for its assignment. The copy has no address for it, so no coordinator can wait for it. | Keep clients away until the added nodes have reported. |
 
+The first row also applies to `DECOMMISSION NODE` on an unconfirmed log, which drops a witness without a write quorum.
+
 Refusing `ACCEPT METADATA` until R is decommissioned was considered. It leaves the same disks, so it adds a statement per node and no safety.
 
 ## What remains
