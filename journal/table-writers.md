@@ -64,7 +64,7 @@ The live heap of a node was at most 62 MB while it inserted 20 million lines, an
 - A parent that a concurrent batch had moved gave `23503`, and a key that it had split could hide a duplicate. Both are now `40001` (`node_write_conflicts.test`).
 - The first version ignored a role's `cohash.max_deadline`, and checked a quota only at the commit. The coordinator's heap had been the real limit.
 - A statement that read a pinned version checked its keys there, and so could not restore deleted rows (`pinned_insert_restores_rows.py`).
-- The count of the rows that a deletion by value removes included the root rows that a key split copies, which gave a false `21000`. Seed 5 of `RandomWriteTest` found it; only three seeds have run.
+- The count of the rows that a deletion by value removes included the root rows that a key split copies, which gave a false `21000`. Seed 5 of `RandomWriteTest` found it; only seeds 1, 3 and 5 have run.
 - [A step forgot a split key](bugs/step-forgets-split-key.md).
 
 ## Remaining work, in order

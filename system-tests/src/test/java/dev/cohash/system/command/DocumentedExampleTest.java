@@ -77,7 +77,7 @@ class DocumentedExampleTest {
   /** Fails when a page gets an example, which then needs a test here. */
   @Test
   void coversEveryCodeBlock() throws IOException {
-    assertThat(listExamples("loading.md")).hasSize(5);
+    assertThat(listExamples("loading.md")).hasSize(6);
     assertThat(listExamples("clients.md")).hasSize(5 + 1); // The last one runs this test.
   }
 
@@ -87,6 +87,17 @@ class DocumentedExampleTest {
 
     assertThat(runSqlExample("cohash.batch_id")).contains("already committed");
     assertThat(queryValues("SELECT sum(amount) FROM line_items")).containsExactly("11.00");
+  }
+
+  @Test
+  void createsAColocatedTableFromAQuery() throws Exception {
+    executeSql(
+        "INSERT INTO orders VALUES (42, 7, '2027-01-04'); INSERT INTO line_items VALUES (42, 1, 1, 5), (42, 2, 1, 6)");
+
+    runSqlExample("large_lines");
+
+    assertThat(queryValues("SELECT amount FROM large_lines")).containsExactly("6.00");
+    executeSql("DROP TABLE large_lines");
   }
 
   @Test
