@@ -169,3 +169,12 @@ A second model reviewed the tests of the write path:
 | `node_write_survives_faults.py` | After a restart, it signals the node's new process id instead of the previous one. | As strict. The node, the timing and the checks are the same. |
 | `CorrectionTest`, `TransactionTest` | Two statements that had to fail with `0A000` must now store the expected rows. The refusal of an `UPDATE` without a primary key is removed. | These inject no faults, and the statements are now supported. |
 | `LoadBatchTest`, `StagingServiceTest` | Signatures changed. | The assertions are the same. |
+
+## The estimator's tests
+
+Another model reviewed these two changes by reading them. Neither test injects a fault, and no workload or seed changed.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `SmallestSampleTest` (c88d0216) | The total of a product with 13 rows must now be NULL, and still needs a lower bound. `nodesSendOnlyTheSampledGroups` requires `n_low` instead of `n`. | The row limit and the coverage checks are the same. The promise is weaker: a small group has bounds but no estimate. The four queries of `nodesSendOnlyTheSampledGroups` no longer check `n` at all. |
+| `MaxErrorTest.checkOutlierRows` (78ca2a84) | The greatest partition count of 20 runs may be 50 to 55. It had to be 55, with a mean above 53.5. | The upper limit, which detects a second run on more partitions, is the same. The inclusion of the five outliers is now checked only through that limit, which is weaker. |
