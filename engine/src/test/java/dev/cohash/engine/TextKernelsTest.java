@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the operations on encoded text with those on strings. */
@@ -50,6 +51,34 @@ class TextKernelsTest {
             .isEqualTo(ConstantEvaluator.evaluateConstant(createCall(TEXT, function, text)));
       }
     }
+  }
+
+  /** The expected results are those of PostgreSQL 15. */
+  @ParameterizedTest
+  @CsvSource({
+    "xa, xa, X, true",
+    "a, xa, X, false",
+    "xa, XA, x, true",
+    "a%, AX%, X, true",
+    "ab, AX%, X, false",
+    "x\\a\\, XX\\AX\\, X, true",
+    "a%, A/%, /, true"
+  })
+  void treatsIlikeEscapeAsCaseSensitive(
+      String text, String pattern, String escape, boolean expected) {
+    Projection projection =
+        ExpressionCompiler.compileProjection(
+            List.of(
+                createCall(
+                    BOOLEAN,
+                    ScalarFunction.ILIKE,
+                    COLUMN,
+                    new Literal(TEXT, pattern),
+                    new Literal(TEXT, escape))),
+            List.of(COLUMN));
+    projection.bindRows(Batch.fromRows(List.of(TEXT), List.of(List.of(text))).columns()::get, 1);
+
+    assertThat(projection.evaluateColumn(0).getValue(BOOLEAN, 0)).isEqualTo(expected);
   }
 
   @ParameterizedTest

@@ -95,7 +95,8 @@ class RangeVerificationTest {
 
   private static long[] selectRows(Random random) {
     int stride = ROW_STRIDES[random.nextInt(ROW_STRIDES.length)];
-    return LongStream.iterate(random.nextInt(ROW_COUNT), row -> row < ROW_COUNT, row -> row + stride)
+    return LongStream.iterate(
+            random.nextInt(ROW_COUNT), row -> row < ROW_COUNT, row -> row + stride)
         .limit(random.nextInt(1, 20))
         .toArray();
   }
@@ -124,7 +125,8 @@ class RangeVerificationTest {
         IntStream.range(0, ROW_COUNT)
             .mapToObj(row -> List.of(row + "x".repeat(row % 50 == 0 ? 300 : row % 40)))
             .toList();
-    TextVector texts = (TextVector) Batch.fromRows(List.of(DataType.TEXT), rows).columns().getFirst();
+    TextVector texts =
+        (TextVector) Batch.fromRows(List.of(DataType.TEXT), rows).columns().getFirst();
     boolean[] nulls = new boolean[ROW_COUNT];
     for (int row = 0; row < ROW_COUNT; row += 3) {
       nulls[row] = true;

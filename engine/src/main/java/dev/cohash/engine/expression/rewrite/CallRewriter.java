@@ -85,7 +85,7 @@ public final class CallRewriter {
           rewriteComparison(call);
       case ADD, SUBTRACT, MODULO -> alignScales(call);
       case EQUAL_ANY -> rewriteEqualAny(call);
-      case ILIKE -> rewriteCaseInsensitiveLike(call);
+      case ILIKE -> hasCaselessEscape(call) ? rewriteCaseInsensitiveLike(call) : call;
       case GREATEST, LEAST -> rewriteExtreme(call);
       case IS_NOT_DISTINCT -> areCheap(arguments) ? rewriteNotDistinct(call) : call;
       case CAST, EXTRACT, DATE_TRUNC, TO_CHAR -> CalendarRewriter.rewriteCall(call);
@@ -187,6 +187,15 @@ public final class CallRewriter {
         createCall(BOOLEAN, AND, Expressions.createIsNull(left), Expressions.createIsNull(right));
     Expression equal = rewriteCall(createCall(BOOLEAN, ScalarFunction.EQUAL, left, right));
     return rewriteCoalesce(createCall(BOOLEAN, ScalarFunction.COALESCE, equal, bothNull));
+  }
+
+  /**
+   * The escape character of ILIKE is case-sensitive, so LOWER must neither change nor produce it.
+   */
+  private static boolean hasCaselessEscape(Call call) {
+    return call.arguments().size() == 2
+        || (call.arguments().getLast() instanceof Literal(_, String escape)
+            && escape.codePoints().noneMatch(Character::isAlphabetic));
   }
 
   private static Expression rewriteCaseInsensitiveLike(Call call) {

@@ -61,6 +61,25 @@ public final class LikePattern {
     }
   }
 
+  /**
+   * Returns the equivalent of {@code pattern} that uses {@link #DEFAULT_ESCAPE} for {@code escape}.
+   */
+  static String convertToDefaultEscape(String pattern, String escape) {
+    int escapeCodePoint = getEscapeCodePoint(escape);
+    StringBuilder result = new StringBuilder();
+    boolean isEscaped = false;
+    for (int codePoint : pattern.codePoints().toArray()) {
+      if (!isEscaped && (codePoint == escapeCodePoint || codePoint == DEFAULT_ESCAPE.charAt(0))) {
+        result.append(DEFAULT_ESCAPE);
+      }
+      isEscaped = !isEscaped && codePoint == escapeCodePoint;
+      if (!isEscaped) {
+        result.appendCodePoint(codePoint);
+      }
+    }
+    return result.toString();
+  }
+
   /** Returns the only code point of {@code escape}, or -1 if it is empty. */
   static int getEscapeCodePoint(String escape) {
     if (escape.codePointCount(0, escape.length()) > 1) {

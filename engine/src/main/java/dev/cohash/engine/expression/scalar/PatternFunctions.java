@@ -69,9 +69,9 @@ final class PatternFunctions {
       arguments.getTextOrDefault(2, LikePattern.DEFAULT_ESCAPE)
     };
     if (arguments.getFunction() == ScalarFunction.ILIKE) {
-      for (int index = 0; index < texts.length; index++) {
-        texts[index] = TextFunctions.toLowerCase(texts[index]);
-      }
+      texts[0] = TextFunctions.toLowerCase(texts[0]);
+      texts[1] = TextFunctions.toLowerCase(LikePattern.convertToDefaultEscape(texts[1], texts[2]));
+      texts[2] = LikePattern.DEFAULT_ESCAPE;
     }
     byte[] bytes = texts[0].getBytes(UTF_8);
     return new LikePattern(texts[1], texts[2]).matchesBytes(bytes, 0, bytes.length);
