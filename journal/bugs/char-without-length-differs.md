@@ -9,5 +9,6 @@
 - **Second fix.** A grouping, an aggregate, a window function and a scalar subquery run a second call over the padded text, which supplies only the length. The value always comes from the first, so a tie or an unseen group cannot change it.
   A `min` of the text would turn an approximate answer's key into an estimate, so a key uses `ANY_VALUE`. That listed an unseen group once per padding, until `GroupCandidates` grouped by the keys alone.
   The added call has a cost: in one sampled average of group counts, the interval was two to three times as wide as with the key cast to `text` (two runs).
-- **Remaining difference.** Arrays, recursive queries and references to an outer query lose the spaces (`char_in_array_is_not_padded.py`).
+- **Third fix.** An array has an array of padded texts beside it, and `ARRAY_PAD` takes only the spaces from that. A recursion stores padded values, and compares them trimmed. A subquery reads the text beside an outer variable.
+  Two forms cannot derive the spaces, and fail with 0A000: a recursion that selects a computed `bpchar` of an outer query, and a `bpchar` that passes a LIMIT or window which a recursion may share.
 - **Tests.** `char_padding.test`, whose expected rows PostgreSQL wrote, and `char_without_length_differs.py`.

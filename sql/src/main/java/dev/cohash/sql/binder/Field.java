@@ -54,9 +54,7 @@ record Field(String name, Expression value, ColumnRole role) {
             column ->
                 new Field(
                     column.name(),
-                    column.type().equals(DataType.PADDED_CHAR)
-                        ? Expressions.createCast(column, DataType.createChar(DataType.UNSPECIFIED))
-                        : column))
+                    PaddingRestorer.removePadding(column)))
         .toList();
   }
 

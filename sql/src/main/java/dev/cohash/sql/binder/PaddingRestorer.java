@@ -1,5 +1,7 @@
 package dev.cohash.sql.binder;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.cohash.sql.type.Types;
 import static dev.cohash.common.plan.Call.createCall;
 import static java.util.Objects.requireNonNull;
 
@@ -31,12 +33,12 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * Restores the trailing spaces of a query's outputs of type char without a length. A plan computes
+ * Restores the trailing spaces of a query's outputs of type char without a length, and of arrays of it. A plan computes
  * such values without spaces, so that comparisons ignore them. This adds a text variable beside
  * each, from the expression that shows its padding up to the result.
  */
 final class PaddingRestorer {
-  private static final DataType TRIMMED_CHAR = DataType.createChar(DataType.UNSPECIFIED);
+  
 
   /** {@code text} is an expression over the outputs of {@code plan}. */
   private record PaddedValue(PlanNode plan, Expression text) {}
@@ -44,6 +46,9 @@ final class PaddingRestorer {
   private record PaddedValues(PlanNode plan, List<Expression> texts) {}
 
   private final StatementContext context;
+
+  /** The padded texts of the enclosing queries' variables. */
+  private final Map<Variable, Expression> outerTexts = new HashMap<>();
 
   PaddingRestorer(StatementContext context) {
     this.context = context;
@@ -58,11 +63,10 @@ final class PaddingRestorer {
     List<Field> fields = new ArrayList<>();
     for (Field field : query.fields()) {
       Optional<PaddedValue> padded =
-          field.value().type().equals(TRIMMED_CHAR)
+          Types.isTrimmedChar(field.value().type())
                   && isSelected.test(fields.size())
                   && field.role() == ColumnRole.VALUE
-                  // The copies of a shared subplan must stay equal, to break their ties alike.
-                  && !context.hasSharedDependences(plan)
+                  
               ? padExpression(plan, field.value())
               : Optional.empty();
       plan = padded.map(PaddedValue::plan).orElse(plan);
@@ -70,30 +74,38 @@ final class PaddingRestorer {
           padded
               .map(
                   value ->
-                      field.replaceValue(Expressions.createCast(value.text, DataType.PADDED_CHAR)))
+                      field.replaceValue(Expressions.createCast(value.text, getPaddedType(field.value().type()))))
               .orElse(field));
     }
     return new BoundQuery(plan, fields, query.order());
   }
 
-  /** Converts a value of a VALUES list, whose folding into a constant would remove its padding. */
-  Expression padListedValue(Expression value) {
-    return value.type().equals(TRIMMED_CHAR)
-        ? Expressions.createCast(
-            padExpression(FromBinder.SINGLE_ROW, value).map(PaddedValue::text).orElse(value),
-            DataType.PADDED_CHAR)
-        : value;
+  /** Returns the type that holds the values of {@code type} with their padding. */
+  static DataType getPaddedType(DataType type) {
+    return Types.isTrimmedChar(type) ? Types.replaceScalarType(type, DataType.PADDED_CHAR) : type;
   }
+
+  /** Returns {@code value} in the type in which expressions read it. */
+  static Expression removePadding(Expression value) {
+    DataType trimmedType = Types.replaceScalarType(value.type(), DataType.createChar(DataType.UNSPECIFIED));
+    return value.type().equals(getPaddedType(trimmedType)) ? Expressions.createCast(value, trimmedType) : value;
+  }
+
+  /** Converts a column of a VALUES list, whose folding into constants would remove the padding. */
+List<Expression> padListedValues(List<Expression> values) {
+  if (!Types.isTrimmedChar(values.getFirst().type())) { return values; }
+  // The padding of an outer variable is derived later, from the enclosing query.
+  if (values.stream().flatMap(value -> Expressions.getVariables(value).stream()).anyMatch(variable -> Types.isTrimmedChar(variable.type()))) {
+    return values;
+  }
+  return values.stream().map(value -> Expressions.createCast(padExpression(FromBinder.SINGLE_ROW, value).map(PaddedValue::text).orElse(value), getPaddedType(value.type()))).toList();
+}
 
   private Optional<PaddedValue> padExpression(PlanNode input, Expression expression) {
     Set<Expression> sources = new LinkedHashSet<>();
     Coercer coercer = context.getCoercer();
     Expression _ =
-        coercer.formatValue(
-            expression,
-            source -> {
-              sources.add(source);
-              return Expressions.createNull(DataType.TEXT);
+        coercer.formatChars(expression, source -> { sources.add(source); return Expressions.createNull(getTextType(source));
             });
     PlanNode plan = input;
     Map<Expression, Expression> texts = new HashMap<>();
@@ -102,7 +114,9 @@ final class PaddingRestorer {
           switch (source) {
             case Variable variable when input.getOutputs().contains(variable) ->
                 padVariable(plan, variable);
-            case Subquery.Scalar subquery -> padSubquery(plan, subquery);
+            case Variable variable when outerTexts.containsKey(variable) -> Optional.of(new PaddedValue(plan, requireNonNull(outerTexts.get(variable))));
+case Variable _ -> throw Coercer.createPaddingError();
+case Subquery.Scalar subquery -> padSubquery(plan, subquery);
             default -> Optional.empty();
           };
       if (padded.isEmpty()) {
@@ -113,10 +127,12 @@ final class PaddingRestorer {
     }
     return Optional.of(
         new PaddedValue(
-            plan, coercer.formatValue(expression, source -> requireNonNull(texts.get(source)))));
+            plan, coercer.formatChars(expression, source -> requireNonNull(texts.get(source)))));
   }
 
   private Optional<PaddedValue> padVariable(PlanNode plan, Variable variable) {
+// The copies of a shared subplan must stay equal, to break their ties alike.
+if (context.isSharedDependence(plan)) { throw Coercer.createPaddingError(); }
     return switch (plan) {
       case PlanNode.Project project -> padAssignment(project, variable);
       case PlanNode.UnionAll union -> padUnion(union, variable);
@@ -137,12 +153,26 @@ final class PaddingRestorer {
   private Optional<PaddedValue> padInput(PlanNode plan, Variable variable) {
     List<PlanNode> inputs = new ArrayList<>(plan.getInputs());
     int inputIndex = inputs.getFirst().getOutputs().contains(variable) ? 0 : inputs.size() - 1;
+if (inputIndex > 0) { inputs.set(0, padOuterVariables(inputs.getFirst(), inputs.get(inputIndex))); }
     return padExpression(inputs.get(inputIndex), variable)
         .map(
             padded -> {
               inputs.set(inputIndex, padded.plan);
               return new PaddedValue(plan.replaceInputs(inputs), padded.text);
             });
+  }
+
+  /** Returns {@code outer} with the texts of those outputs that {@code correlated} reads. */
+  private PlanNode padOuterVariables(PlanNode outer, PlanNode correlated) {
+    PlanNode plan = outer;
+    for (Variable variable : Plans.getFreeVariables(correlated)) {
+      if (Types.isTrimmedChar(variable.type()) && outer.getOutputs().contains(variable)) {
+        Optional<PaddedValue> padded = padVariable(plan, variable);
+        padded.ifPresent(value -> outerTexts.put(variable, value.text));
+        plan = padded.map(PaddedValue::plan).orElse(plan);
+      }
+    }
+    return plan;
   }
 
   private Optional<PaddedValue> padAssignment(PlanNode.Project project, Variable variable) {
@@ -177,10 +207,11 @@ final class PaddingRestorer {
   /** The copy has its own variables, because other expressions may still read {@code subquery}. */
   private Optional<PaddedValue> padSubquery(PlanNode input, Subquery.Scalar subquery) {
     PlanNode copy = context.copyPlan(subquery.plan(), new HashMap<>());
+PlanNode outer = padOuterVariables(input, copy);
     return padVariable(copy, copy.getOutputs().getFirst())
         .map(
             padded -> context.projectFields(padded.plan, List.of(new Field("padded", padded.text))))
-        .map(plan -> new PaddedValue(input, padToLength(subquery, new Subquery.Scalar(plan))));
+        .map(plan -> new PaddedValue(outer, padToLength(subquery, new Subquery.Scalar(plan))));
   }
 
   private Optional<PaddedValue> padExpansion(PlanNode.Expand expand, Variable variable) {
@@ -217,8 +248,7 @@ final class PaddingRestorer {
                   new AggregateCall(
                       text,
                       call.function(),
-                      encodeArguments(padded.texts),
-                      false,
+                      encodeArguments(variable, padded.texts), false,
                       call.filter(),
                       call.orderBy());
               return new PaddedValue(
@@ -240,7 +270,7 @@ final class PaddingRestorer {
               Variable text = createTextVariable(variable);
               WindowCall textCall =
                   new WindowCall(
-                      text, call.function(), encodeArguments(padded.texts), call.frame());
+                      text, call.function(), encodeArguments(variable, padded.texts), call.frame());
               return new PaddedValue(
                   new PlanNode.Window(
                       padded.plan,
@@ -258,7 +288,7 @@ final class PaddingRestorer {
     List<Expression> texts = new ArrayList<>();
     for (Expression argument : arguments) {
       Optional<PaddedValue> padded =
-          argument.type().kind() == TypeKind.CHAR
+          requireNonNullElse(argument.type().elementType(), argument.type()).kind() == TypeKind.CHAR
               ? padExpression(plan, argument)
               : Optional.of(new PaddedValue(plan, argument));
       if (padded.isEmpty()) {
@@ -270,8 +300,9 @@ final class PaddingRestorer {
     return Optional.of(new PaddedValues(plan, texts));
   }
 
-  /** Pads each text with U+0001 instead of spaces, so that it sorts as its trimmed value does. */
-  private static List<Expression> encodeArguments(List<Expression> arguments) {
+  /** Pads each text with U+0001 instead of spaces, so that it sorts as its trimmed value does, unless {@code output} is an array. */
+private static List<Expression> encodeArguments(Variable output, List<Expression> arguments) {
+if (output.type().kind() == TypeKind.ARRAY) { return arguments; }
     return arguments.stream()
         .map(
             text ->
@@ -288,7 +319,8 @@ final class PaddingRestorer {
 
   /** Never changes {@code value}, even if {@code text} is NULL or comes from another row. */
   private static Expression padToLength(Expression value, Expression text) {
-    Expression trimmed = Expressions.createCast(value, DataType.TEXT);
+    if (value.type().kind() == TypeKind.ARRAY) { return createCall(text.type(), ScalarFunction.ARRAY_PAD, value, Expressions.createCoalesce(text, new Literal(text.type(), List.of()))); }
+Expression trimmed = Expressions.createCast(value, DataType.TEXT);
     return createCall(
         DataType.TEXT,
         ScalarFunction.RPAD,
@@ -306,6 +338,7 @@ final class PaddingRestorer {
   }
 
   private Variable createTextVariable(Variable source) {
-    return context.deriveVariable(source.name(), DataType.TEXT, List.of(source));
-  }
+    return context.deriveVariable(source.name(), getTextType(source), List.of(source)); }
+
+private static DataType getTextType(Expression source) { return Types.replaceScalarType(source.type(), DataType.TEXT); }
 }

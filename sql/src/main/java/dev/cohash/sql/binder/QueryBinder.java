@@ -1,5 +1,6 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.sql.type.Types;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -70,9 +71,7 @@ final class QueryBinder {
     List<Variable> outputs = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
       List<Expression> column =
-          convertColumn.apply(selectElements(rows, index)).stream()
-              .map(new PaddingRestorer(context)::padListedValue)
-              .toList();
+          new PaddingRestorer(context).padListedValues(convertColumn.apply(selectElements(rows, index)));
       columns.add(column);
       outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
     }
@@ -88,7 +87,7 @@ final class QueryBinder {
     for (List<Expression> row : rows) {
       List<Literal> constants =
           row.stream().flatMap(value -> Constants.findConstant(value).stream()).toList();
-      if (constants.size() == outputs.size()) {
+      if (constants.size() == outputs.size() && outputs.stream().map(Variable::type).noneMatch(Types::isTrimmedChar)) {
         constantRows.add(constants.stream().<@Nullable Object>map(Literal::value).toList());
       } else {
         flushConstantRows(constantRows, outputs, inputs);

@@ -1,5 +1,9 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.Assignment;
+import com.google.common.collect.Streams;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -108,7 +112,7 @@ final class RecursiveTable implements CommonTable {
                       referenceCount.incrementAndGet();
                       List<Variable> outputs = copyVariables(context, columns);
                       return new BoundQuery(
-                          workingTable.readRows(outputs), Field.fromVariables(outputs));
+                          workingTable.readRows(outputs), Field.fromColumns(outputs));
                     }));
     Batch placeholder = Batch.fromRows(Lists.transform(columns, Variable::type), List.of());
     int evaluationCount = context.getEvaluationCount();
@@ -156,15 +160,14 @@ final class RecursiveTable implements CommonTable {
   @Override
   public BoundQuery bindReference() {
     List<Variable> outputs = copyVariables(context, columns);
-    return new BoundQuery(selectRowsOfKey(rows.get(), outputs), Field.fromVariables(outputs));
+    return new BoundQuery(selectRowsOfKey(rows.get(), outputs), Field.fromColumns(outputs));
   }
 
   /** Later rows may have more digits or characters than those of the seed. */
   private static DataType widenType(DataType type) {
     TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
     return kind == TypeKind.NUMERIC || kind == TypeKind.VARCHAR
-        ? Types.removeModifiers(type)
-        : type;
+        ? Types.removeModifiers(type) : PaddingRestorer.getPaddedType(type);
   }
 
   private static PlanNode convertOperand(
@@ -186,13 +189,10 @@ final class RecursiveTable implements CommonTable {
                     Types.describeType(value.type())),
             "Cast the output of the non-recursive term to the correct type.");
       }
-      fields.add(
-          new Field(
-              column.name(),
-              Expressions.createCast(
-                  context.getCoercer().convertValue(value, column.type()), column.type())));
-    }
-    return context.projectFields(operand.plan(), fields);
+      DataType type = PaddingRestorer.removePadding(column).type();
+fields.add(new Field(column.name(), Expressions.createCast(context.getCoercer().convertValue(value, type), type))); }
+BoundQuery padded = new PaddingRestorer(context).restorePadding(new BoundQuery(operand.plan(), fields), _ -> true);
+return context.projectFields(padded.plan(), Streams.zip(padded.fields().stream(), columns.stream(), (field, column) -> field.replaceValue(Expressions.createCast(field.value(), column.type()))).toList());
   }
 
   private Batch computeRows() {
@@ -206,11 +206,7 @@ final class RecursiveTable implements CommonTable {
       List<Variable> outputs = prependKeys(operand.getOutputs());
       PlanNode plan = FromBinder.createCrossJoin(keyValues, operand);
       Batch newRows =
-          evaluatePlan(
-              keepsDuplicates
-                  ? plan
-                  : excludeRows(plan, outputs, Batch.concatenateBatches(types, batches)),
-              outputs);
+          keepsDuplicates ? evaluatePlan(plan, outputs) : evaluateNewRows(plan, outputs, Batch.concatenateBatches(types, batches));
       if (newRows.rowCount() == 0) {
         return Batch.concatenateBatches(types, batches);
       }
@@ -288,14 +284,28 @@ final class RecursiveTable implements CommonTable {
     return result;
   }
 
-  private PlanNode excludeRows(PlanNode input, List<Variable> outputs, Batch excludedRows) {
+  /** Returns the distinct rows of {@code input} that are not in {@code excludedRows}, ignoring padding. */
+private Batch evaluateNewRows(PlanNode input, List<Variable> outputs, Batch excludedRows) {
     List<Variable> excluded = copyVariables(context, outputs);
-    return new PlanNode.Join(
-        JoinType.ANTI,
-        new PlanNode.Aggregate(input, outputs, List.of()),
-        new PlanNode.Values(excluded, excludedRows),
-        List.of(),
-        SetOperationBuilder.createRowMatch(outputs, excluded));
+List<Variable> results = new ArrayList<>();
+List<Assignment> assignments = new ArrayList<>();
+List<Variable> groupKeys = new ArrayList<>();
+List<AggregateCall> paddedValues = new ArrayList<>();
+for (Variable output : outputs) {
+  Expression value = PaddingRestorer.removePadding(output);
+  Variable key = value.equals(output) ? output : context.createVariable(output.name(), value.type());
+  assignments.add(new Assignment(key, value));
+  groupKeys.add(key);
+  if (!key.equals(output)) {
+    Variable padded = context.createVariable(output.name(), output.type());
+    assignments.add(new Assignment(output, output));
+    paddedValues.add(AggregateCall.createCall(padded, AggregateFunction.ANY_VALUE, output));
+    results.add(padded);
+  } else {
+    results.add(output);
+  }
+}
+    return evaluatePlan(new PlanNode.Join(JoinType.ANTI, new PlanNode.Aggregate(new PlanNode.Project(input, assignments), groupKeys, paddedValues), new PlanNode.Values(excluded, excludedRows), List.of(), SetOperationBuilder.createRowMatch(groupKeys, Lists.transform(excluded, PaddingRestorer::removePadding))), results);
   }
 
   /**

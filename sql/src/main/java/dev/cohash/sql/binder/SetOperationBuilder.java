@@ -134,7 +134,7 @@ final class SetOperationBuilder {
   }
 
   /** Returns {@code (left) IS NOT DISTINCT FROM (right)}. */
-  static Expression createRowMatch(List<Variable> left, List<Variable> right) {
+  static Expression createRowMatch(List<Variable> left, List<? extends Expression> right) {
     return Expressions.createAnd(
         IntStream.range(0, left.size())
             .mapToObj(

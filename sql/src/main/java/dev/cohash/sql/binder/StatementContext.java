@@ -302,8 +302,8 @@ final class StatementContext {
         .withDisclosure(access.getDisclosure());
   }
 
-  boolean hasSharedDependences(PlanNode plan) {
-    return !sharedDependences.findDependences(plan).isEmpty();
+  /** Returns whether {@code node} depends on row order, and may have a copy that has already run. */
+boolean isSharedDependence(PlanNode node) { return sharedDependences.findDependences(node).stream().anyMatch(dependence -> dependence.appliesTo(node));
   }
 
   /** Returns a plan that outputs one new variable for each of {@code fields}. */

@@ -1,5 +1,6 @@
 package dev.cohash.sql.type;
 
+import java.util.Set;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the expressions of one statement between types, by PostgreSQL's rules. */
 public final class Coercer {
+  /** The functions that return chars of their arguments without comparing them. */
+  private static final Set<ScalarFunction> PADDING_PRESERVERS = Set.of(ScalarFunction.CASE, ScalarFunction.COALESCE, ScalarFunction.ARRAY_CONSTRUCT, ScalarFunction.ARRAY_SUBSCRIPT, ScalarFunction.ARRAY_SLICE, ScalarFunction.ARRAY_CONCAT);
+
   private final ZoneId timeZone;
   private final DateOrder dateOrder;
 
@@ -261,27 +265,41 @@ public final class Coercer {
             DataType.TEXT, ScalarFunction.RPAD, text, Constants.createInteger(type.precision()));
   }
 
+  /** Returns a char as text, or an array of chars as an array of text, with the padding. */
+  public Expression formatChars(Expression expression, UnaryOperator<Expression> fallback) {
+    DataType elementType = expression.type().elementType();
+    if (elementType == null) {
+      return formatValue(expression, fallback);
+    }
+    return Types.isTrimmedChar(elementType)
+        ? formatBySources(expression, fallback)
+        : Expressions.createCast(
+            Expressions.createCast(expression, DataType.createArray(DataType.PADDED_CHAR)),
+            DataType.createArray(DataType.TEXT));
+  }
+
   /** A {@code char} value has no padding, so without a length only its source determines that. */
   private Expression formatBySources(Expression expression, UnaryOperator<Expression> fallback) {
+    DataType textType = Types.replaceScalarType(expression.type(), DataType.TEXT);
+    UnaryOperator<Expression> formatArgument =
+        item -> getScalarKind(item.type()) == TypeKind.CHAR ? formatChars(item, fallback) : item;
     return switch (expression) {
-      case Literal _ -> convertValue(expression, DataType.TEXT);
+      case Literal _ -> convertValue(expression, textType);
       case Call(_, ScalarFunction function, List<Expression> arguments)
           when function == ScalarFunction.CAST ->
-          arguments.getFirst().type().kind().isString()
-              ? formatValue(arguments.getFirst(), fallback)
-              : convertValue(expression, DataType.TEXT);
+          convertValue(
+              getScalarKind(arguments.getFirst().type()).isString()
+                  ? formatArgument.apply(arguments.getFirst())
+                  : expression,
+              textType);
       case Call(_, ScalarFunction function, List<Expression> arguments)
-          when function == ScalarFunction.CASE || function == ScalarFunction.COALESCE ->
-          new Call(
-              DataType.TEXT,
-              function,
-              arguments.stream()
-                  .map(
-                      item ->
-                          item.type().kind() == TypeKind.CHAR ? formatValue(item, fallback) : item)
-                  .toList());
-      case Call call
-          when call.function() == ScalarFunction.GREATEST
+          when PADDING_PRESERVERS.contains(function) ->
+          new Call(textType, function, arguments.stream().map(formatArgument).toList());
+      case Call(_, ScalarFunction function, List<Expression> arguments)
+          when function == ScalarFunction.ARRAY_REMOVE ->
+          createCall(
+              textType, ScalarFunction.ARRAY_PAD, expression, formatArgument.apply(arguments.getFirst()));
+      case Call call when call.function() == ScalarFunction.GREATEST
               || call.function() == ScalarFunction.LEAST ->
           formatSelection(call, fallback);
       default -> fallback.apply(expression);
@@ -293,10 +311,9 @@ public final class Coercer {
     List<Expression> branches = new ArrayList<>();
     for (Expression argument : selection.arguments()) {
       branches.add(Expressions.createComparison(ScalarFunction.EQUAL, argument, selection));
-      branches.add(formatValue(argument, fallback));
-    }
-    branches.add(Expressions.createNull(DataType.TEXT));
-    return new Call(DataType.TEXT, ScalarFunction.CASE, List.copyOf(branches));
+      branches.add(formatChars(argument, fallback)); }
+DataType textType = Types.replaceScalarType(selection.type(), DataType.TEXT);
+branches.add(Expressions.createNull(textType)); return new Call(textType, ScalarFunction.CASE, List.copyOf(branches));
   }
 
   public static SqlException createPaddingError() {
@@ -318,6 +335,9 @@ public final class Coercer {
     if (type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
       return Constants.createChar(text);
     }
+if (Types.isTrimmedChar(type)) {
+  return createCall(type, ScalarFunction.CAST, convertUnknown(expression, DataType.createArray(DataType.TEXT)));
+}
     if (type.equals(PseudoTypes.VECTOR)) {
       throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
     }

@@ -95,6 +95,16 @@ public final class Types {
     };
   }
 
+  /** Returns whether {@code type}, or its element type, is a char with neither length nor padding. */
+  public static boolean isTrimmedChar(DataType type) {
+    return type.equals(replaceScalarType(type, DataType.createChar(DataType.UNSPECIFIED)));
+  }
+
+  /** Returns {@code scalarType}, or an array of it if {@code type} is an array. */
+  public static DataType replaceScalarType(DataType type, DataType scalarType) {
+    return type.kind() == TypeKind.ARRAY ? DataType.createArray(scalarType) : scalarType;
+  }
+
   public static DataType createNumeric(int scale) {
     return DataType.createNumeric(DataType.UNSPECIFIED, scale);
   }

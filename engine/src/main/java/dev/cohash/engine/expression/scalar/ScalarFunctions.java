@@ -159,7 +159,7 @@ public final class ScalarFunctions {
       case TO_CHAR, TO_DATE, TO_TIMESTAMP, DATE_TRUNC, DATE_BIN, EXTRACT, AGE, AT_TIME_ZONE ->
           DateTimeFunctions.applyFunction(arguments);
       case MAKE_DATE, MAKE_TIMESTAMP, MAKE_INTERVAL -> DateTimeFunctions.constructValue(arguments);
-      case ARRAY_SUBSCRIPT, ARRAY_SLICE, ARRAY_LENGTH, CARDINALITY, ARRAY_SUM ->
+      case ARRAY_SUBSCRIPT, ARRAY_SLICE, ARRAY_PAD, ARRAY_LENGTH, CARDINALITY, ARRAY_SUM ->
           ArrayFunctions.applyFunction(arguments);
       default -> TextFunctions.applyFunction(arguments);
     };
