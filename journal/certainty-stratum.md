@@ -40,6 +40,13 @@ A query therefore gets none if over 2% of the partitions are down when its sampl
 
 For `min` or `max`, the same share goes to the partitions with the most extreme values. At half, that took `largest_line` from ±11% to a proven value, and `price_range` by category only from ±97% to ±61%.
 
+## Review
+
+A model that read the code found two faults. The figures above predate their fixes.
+
+- A stratum could hold only the largest outlier partitions, which then estimated the smaller, missing ones. It now holds all outliers or none, and a query whose outliers exceed its size gets no stratum.
+- A repeated pass could omit the stratum because partitions had failed meanwhile, and scale it as random units of the same sample. The decision is now made once; no test reproduces this.
+
 ## Missed targets
 
 The targets with half of 20 million lines are a median ratio of 2, a 90th percentile of 10, and 70% of the answers within ±5%. On 28 hard questions (seed 541, 10 draws) the stratum gives 8.0, 93 and 50%, against 17, 281 and 36% without it.

@@ -73,6 +73,7 @@ final class PrivilegeTest {
   @AfterEach
   void closeSession() throws SQLException {
     maria.close();
+    execute(admin, "DROP TABLE IF EXISTS maria.drafts");
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.cohash.dispatch.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.query.RoundBudget;
@@ -59,6 +61,7 @@ final class QueryRounds {
   private final int partitionCount;
 
   private final long queryId;
+  private final Supplier<OptionalInt> plannedSampleSize = Suppliers.memoize(this::computeSampleSize);
   private final List<Round> rounds = new ArrayList<>();
   private final List<CompletableFuture<?>> rangeMerges = new ArrayList<>();
   private final Set<Address> lostHolders = new HashSet<>();
@@ -103,9 +106,13 @@ final class QueryRounds {
 
   /**
    * Returns empty unless the wave samples whole partitions, of which nearly all are up.
-   * Thread-safe.
+   * The result never changes, because every pass must know the stratum of their one sample. Thread-safe.
    */
   OptionalInt findSampleSize() {
+    return plannedSampleSize.get();
+  }
+
+  private OptionalInt computeSampleSize() {
     int sampleSize = (int) (waveSample.partitionFraction() * partitionCount);
     if (!waveSample.readsWholePartitions() || sampleSize == partitionCount) {
       return OptionalInt.empty();

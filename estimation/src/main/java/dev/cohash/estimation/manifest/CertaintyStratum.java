@@ -22,12 +22,14 @@ import java.util.stream.Stream;
  * @param sampleSize the partition count of the sample, including the stratum
  */
 public record CertaintyStratum(RowSource source, int sampleSize) {
-  /** The random part keeps three quarters of the sample, so its margins grow by at most a sixth. */
+  /** Unless further outliers are added, the random part keeps three quarters of the sample, so its margins grow by at most a sixth. */
   private static final double MAX_SAMPLE_SHARE = 0.25;
 
   /** Returns the stratum for {@code calls}, none of which needs every value. */
   public BitSet selectPartitions(List<AggregateCall> calls) {
-    if (sampleSize >= getPartitionCount()) {
+    // The counted outliers estimate the missing ones, so selecting only the largest would bias totals.
+    BitSet outliers = findOutliers(calls);
+    if (sampleSize >= getPartitionCount() || outliers.cardinality() > getMaxCount()) {
       return new BitSet();
     }
     BitSet selected = selectLargestFamilies(measureFamilies(calls));
@@ -41,7 +43,18 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
             .toList();
     int spareCount = getMaxCount() - selected.cardinality();
     extremes.forEach(call -> selected.or(selectExtremes(call, spareCount / extremes.size())));
+    if (selected.intersects(outliers)) {
+      selected.or(outliers);
+    }
     return selected;
+  }
+
+  /** Returns the outlier partitions of the totals among {@code calls}. */
+  private BitSet findOutliers(List<AggregateCall> calls) {
+    if (calls.stream().allMatch(ExtremeCalls::isExtreme)) {
+      return new BitSet();
+    }
+    return source.findOutliers(calls.stream().filter(call -> call.function() == AggregateFunction.SUM).map(call -> call.arguments().getFirst()).toList());
   }
 
   private int getPartitionCount() {

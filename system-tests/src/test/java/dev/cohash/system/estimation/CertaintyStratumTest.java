@@ -39,6 +39,31 @@ final class CertaintyStratumTest {
     }
   }
 
+  /** A stratum of 10 partitions has room for only the largest of these 40 outliers. */
+  @Test
+  void doesNotScaleTheLargestOutliers(@TempDir Path directory) throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(directory, 2, 400);
+        Connection connection = cluster.openConnection()) {
+      Sql.execute(
+          connection,
+          """
+          CREATE TABLE sales (id integer PRIMARY KEY, quantity integer, price integer);
+          INSERT INTO sales SELECT i, 1, 10 FROM generate_series(1, 40000) AS g (i);
+          INSERT INTO sales SELECT 40000 + i, 100, 0 FROM generate_series(1, 4000) AS g (i);
+          INSERT INTO sales SELECT -i, 1, CASE WHEN i <= 10 THEN 100000 + i ELSE 1000 END
+            FROM generate_series(1, 40) AS g (i)""");
+      Sql.execute(connection, "SET cohash.sample_percent = 10");
+      int drawCount = 60;
+      double total = 0;
+      for (int draw = 0; draw < drawCount; draw++) {
+        LabeledAnswer answer = LabeledAnswer.runQuery(connection, "SELECT sum(quantity * price) AS total FROM sales");
+        total += Long.parseLong(requireNonNull(answer.table().getValue(0, "total")));
+      }
+
+      assertThat(total / drawCount).isLessThan(1.5 * 1_430_055);
+    }
+  }
+
   /** A sample that lacked one large sale would have an interval that is over 10,000 wide. */
   private static void assertSamplesAreNarrow(Connection connection, long expected)
       throws SQLException {
