@@ -170,6 +170,11 @@ A second model reviewed the tests of the write path:
 | `CorrectionTest`, `TransactionTest` | Two statements that had to fail with `0A000` must now store the expected rows. The refusal of an `UPDATE` without a primary key is removed. | These inject no faults, and the statements are now supported. |
 | `LoadBatchTest`, `StagingServiceTest` | Signatures changed. | The assertions are the same. |
 
+## A restart in the exchange on 2,000 nodes
+
+`ExchangeSimulationTest.faultsInALargeClusterCostOnlyTheRelayedRanges` began to rerun 100 ranges instead of 150, with right rows. The restart at 1 ms no longer cost a rerun, probably because a new hash sends that relay its first block later.
+The restart now happens on the second hop, as in `lostNodeCostsARerunOfTheRangesThatItRelays`. The other faults, the seed and the assertions are unchanged.
+
 ## The estimator's tests
 
 Another model reviewed these two changes by reading them. Neither test injects a fault, and no workload or seed changed.

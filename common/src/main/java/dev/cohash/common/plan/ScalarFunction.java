@@ -223,7 +223,10 @@ public enum ScalarFunction {
   ARRAY_CONCAT,
   /** (array, element) -> the array without the elements that are not distinct from it. */
   ARRAY_REMOVE,
-  /** (char[] values, text[] texts) -> text[]: for each value, the next text that is equal but for trailing spaces, or else the value. */
+  /**
+   * (char[] values, text[] texts) -> text[]: for each value, the next text that is equal but for
+   * trailing spaces, or else the value.
+   */
   ARRAY_PAD,
   /** (array, text delimiter[, text nullText]) -> text; omits NULL elements without nullText. */
   ARRAY_TO_STRING,

@@ -2,7 +2,6 @@ package dev.cohash.dispatch.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.FragmentSignature;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,8 @@ final class QueryRounds {
   private final int partitionCount;
 
   private final long queryId;
-  private final Supplier<OptionalInt> plannedSampleSize = Suppliers.memoize(this::computeSampleSize);
+  private final Supplier<OptionalInt> plannedSampleSize =
+      Suppliers.memoize(this::computeSampleSize);
   private final List<Round> rounds = new ArrayList<>();
   private final List<CompletableFuture<?>> rangeMerges = new ArrayList<>();
   private final Set<Address> lostHolders = new HashSet<>();
@@ -105,8 +106,8 @@ final class QueryRounds {
   }
 
   /**
-   * Returns empty unless the wave samples whole partitions, of which nearly all are up.
-   * The result never changes, because every pass must know the stratum of their one sample. Thread-safe.
+   * Returns empty unless the wave samples whole partitions, of which nearly all are up. The result
+   * never changes, because every pass must know the stratum of their one sample. Thread-safe.
    */
   OptionalInt findSampleSize() {
     return plannedSampleSize.get();

@@ -150,8 +150,9 @@ class ExchangeSimulationTest {
         () -> {
           cluster.killNode(1);
           cluster.pauseNode(45, Duration.ofSeconds(1));
-          cluster.restartNode(90);
         });
+    // A relay that restarts before it has received a block loses nothing.
+    runOnSecondHop(90, () -> cluster.restartNode(90));
     exchange.runExchange();
     assertRangeCounts(exchange, 2000, 3 * 50);
   }

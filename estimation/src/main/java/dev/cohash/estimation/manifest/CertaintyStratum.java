@@ -22,12 +22,16 @@ import java.util.stream.Stream;
  * @param sampleSize the partition count of the sample, including the stratum
  */
 public record CertaintyStratum(RowSource source, int sampleSize) {
-  /** Unless further outliers are added, the random part keeps three quarters of the sample, so its margins grow by at most a sixth. */
+  /**
+   * Unless further outliers are added, the random part keeps three quarters of the sample, so its
+   * margins grow by at most a sixth.
+   */
   private static final double MAX_SAMPLE_SHARE = 0.25;
 
   /** Returns the stratum for {@code calls}, none of which needs every value. */
   public BitSet selectPartitions(List<AggregateCall> calls) {
-    // The counted outliers estimate the missing ones, so selecting only the largest would bias totals.
+    // The counted outliers estimate the missing ones, so selecting only the largest would bias
+    // totals.
     BitSet outliers = findOutliers(calls);
     if (sampleSize >= getPartitionCount() || outliers.cardinality() > getMaxCount()) {
       return new BitSet();
@@ -54,7 +58,11 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
     if (calls.stream().allMatch(ExtremeCalls::isExtreme)) {
       return new BitSet();
     }
-    return source.findOutliers(calls.stream().filter(call -> call.function() == AggregateFunction.SUM).map(call -> call.arguments().getFirst()).toList());
+    return source.findOutliers(
+        calls.stream()
+            .filter(call -> call.function() == AggregateFunction.SUM)
+            .map(call -> call.arguments().getFirst())
+            .toList());
   }
 
   private int getPartitionCount() {

@@ -8,9 +8,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Expression;
-import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.common.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,11 +48,7 @@ record Field(String name, Expression value, ColumnRole role) {
   /** Returns the fields by which expressions read the {@code columns} of a table. */
   static List<Field> fromColumns(List<Variable> columns) {
     return columns.stream()
-        .map(
-            column ->
-                new Field(
-                    column.name(),
-                    PaddingRestorer.removePadding(column)))
+        .map(column -> new Field(column.name(), PaddingRestorer.removePadding(column)))
         .toList();
   }
 

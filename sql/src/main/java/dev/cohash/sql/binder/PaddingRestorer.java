@@ -1,9 +1,8 @@
 package dev.cohash.sql.binder;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.cohash.sql.type.Types;
 import static dev.cohash.common.plan.Call.createCall;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
@@ -23,6 +22,7 @@ import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -33,12 +33,11 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * Restores the trailing spaces of a query's outputs of type char without a length, and of arrays of it. A plan computes
- * such values without spaces, so that comparisons ignore them. This adds a text variable beside
- * each, from the expression that shows its padding up to the result.
+ * Restores the trailing spaces of a query's outputs of type char without a length, and of arrays of
+ * it. A plan computes such values without spaces, so that comparisons ignore them. This adds a text
+ * variable beside each, from the expression that shows its padding up to the result.
  */
 final class PaddingRestorer {
-  
 
   /** {@code text} is an expression over the outputs of {@code plan}. */
   private record PaddedValue(PlanNode plan, Expression text) {}
@@ -66,7 +65,6 @@ final class PaddingRestorer {
           Types.isTrimmedChar(field.value().type())
                   && isSelected.test(fields.size())
                   && field.role() == ColumnRole.VALUE
-                  
               ? padExpression(plan, field.value())
               : Optional.empty();
       plan = padded.map(PaddedValue::plan).orElse(plan);
@@ -74,7 +72,8 @@ final class PaddingRestorer {
           padded
               .map(
                   value ->
-                      field.replaceValue(Expressions.createCast(value.text, getPaddedType(field.value().type()))))
+                      field.replaceValue(
+                          Expressions.createCast(value.text, getPaddedType(field.value().type()))))
               .orElse(field));
     }
     return new BoundQuery(plan, fields, query.order());
@@ -87,25 +86,44 @@ final class PaddingRestorer {
 
   /** Returns {@code value} in the type in which expressions read it. */
   static Expression removePadding(Expression value) {
-    DataType trimmedType = Types.replaceScalarType(value.type(), DataType.createChar(DataType.UNSPECIFIED));
-    return value.type().equals(getPaddedType(trimmedType)) ? Expressions.createCast(value, trimmedType) : value;
+    DataType trimmedType =
+        Types.replaceScalarType(value.type(), DataType.createChar(DataType.UNSPECIFIED));
+    return value.type().equals(getPaddedType(trimmedType))
+        ? Expressions.createCast(value, trimmedType)
+        : value;
   }
 
   /** Converts a column of a VALUES list, whose folding into constants would remove the padding. */
-List<Expression> padListedValues(List<Expression> values) {
-  if (!Types.isTrimmedChar(values.getFirst().type())) { return values; }
-  // The padding of an outer variable is derived later, from the enclosing query.
-  if (values.stream().flatMap(value -> Expressions.getVariables(value).stream()).anyMatch(variable -> Types.isTrimmedChar(variable.type()))) {
-    return values;
+  List<Expression> padListedValues(List<Expression> values) {
+    if (!Types.isTrimmedChar(values.getFirst().type())) {
+      return values;
+    }
+    // The padding of an outer variable is derived later, from the enclosing query.
+    if (values.stream()
+        .flatMap(value -> Expressions.getVariables(value).stream())
+        .anyMatch(variable -> Types.isTrimmedChar(variable.type()))) {
+      return values;
+    }
+    return values.stream()
+        .map(
+            value ->
+                Expressions.createCast(
+                    padExpression(FromBinder.SINGLE_ROW, value)
+                        .map(PaddedValue::text)
+                        .orElse(value),
+                    getPaddedType(value.type())))
+        .toList();
   }
-  return values.stream().map(value -> Expressions.createCast(padExpression(FromBinder.SINGLE_ROW, value).map(PaddedValue::text).orElse(value), getPaddedType(value.type()))).toList();
-}
 
   private Optional<PaddedValue> padExpression(PlanNode input, Expression expression) {
     Set<Expression> sources = new LinkedHashSet<>();
     Coercer coercer = context.getCoercer();
     Expression _ =
-        coercer.formatChars(expression, source -> { sources.add(source); return Expressions.createNull(getTextType(source));
+        coercer.formatChars(
+            expression,
+            source -> {
+              sources.add(source);
+              return Expressions.createNull(getTextType(source));
             });
     PlanNode plan = input;
     Map<Expression, Expression> texts = new HashMap<>();
@@ -114,9 +132,10 @@ List<Expression> padListedValues(List<Expression> values) {
           switch (source) {
             case Variable variable when input.getOutputs().contains(variable) ->
                 padVariable(plan, variable);
-            case Variable variable when outerTexts.containsKey(variable) -> Optional.of(new PaddedValue(plan, requireNonNull(outerTexts.get(variable))));
-case Variable _ -> throw Coercer.createPaddingError();
-case Subquery.Scalar subquery -> padSubquery(plan, subquery);
+            case Variable variable when outerTexts.containsKey(variable) ->
+                Optional.of(new PaddedValue(plan, requireNonNull(outerTexts.get(variable))));
+            case Variable _ -> throw Coercer.createPaddingError();
+            case Subquery.Scalar subquery -> padSubquery(plan, subquery);
             default -> Optional.empty();
           };
       if (padded.isEmpty()) {
@@ -131,8 +150,10 @@ case Subquery.Scalar subquery -> padSubquery(plan, subquery);
   }
 
   private Optional<PaddedValue> padVariable(PlanNode plan, Variable variable) {
-// The copies of a shared subplan must stay equal, to break their ties alike.
-if (context.isSharedDependence(plan)) { throw Coercer.createPaddingError(); }
+    // The copies of a shared subplan must stay equal, to break their ties alike.
+    if (context.isSharedDependence(plan)) {
+      throw Coercer.createPaddingError();
+    }
     return switch (plan) {
       case PlanNode.Project project -> padAssignment(project, variable);
       case PlanNode.UnionAll union -> padUnion(union, variable);
@@ -153,7 +174,9 @@ if (context.isSharedDependence(plan)) { throw Coercer.createPaddingError(); }
   private Optional<PaddedValue> padInput(PlanNode plan, Variable variable) {
     List<PlanNode> inputs = new ArrayList<>(plan.getInputs());
     int inputIndex = inputs.getFirst().getOutputs().contains(variable) ? 0 : inputs.size() - 1;
-if (inputIndex > 0) { inputs.set(0, padOuterVariables(inputs.getFirst(), inputs.get(inputIndex))); }
+    if (inputIndex > 0) {
+      inputs.set(0, padOuterVariables(inputs.getFirst(), inputs.get(inputIndex)));
+    }
     return padExpression(inputs.get(inputIndex), variable)
         .map(
             padded -> {
@@ -207,7 +230,7 @@ if (inputIndex > 0) { inputs.set(0, padOuterVariables(inputs.getFirst(), inputs.
   /** The copy has its own variables, because other expressions may still read {@code subquery}. */
   private Optional<PaddedValue> padSubquery(PlanNode input, Subquery.Scalar subquery) {
     PlanNode copy = context.copyPlan(subquery.plan(), new HashMap<>());
-PlanNode outer = padOuterVariables(input, copy);
+    PlanNode outer = padOuterVariables(input, copy);
     return padVariable(copy, copy.getOutputs().getFirst())
         .map(
             padded -> context.projectFields(padded.plan, List.of(new Field("padded", padded.text))))
@@ -248,7 +271,8 @@ PlanNode outer = padOuterVariables(input, copy);
                   new AggregateCall(
                       text,
                       call.function(),
-                      encodeArguments(variable, padded.texts), false,
+                      encodeArguments(variable, padded.texts),
+                      false,
                       call.filter(),
                       call.orderBy());
               return new PaddedValue(
@@ -300,9 +324,14 @@ PlanNode outer = padOuterVariables(input, copy);
     return Optional.of(new PaddedValues(plan, texts));
   }
 
-  /** Pads each text with U+0001 instead of spaces, so that it sorts as its trimmed value does, unless {@code output} is an array. */
-private static List<Expression> encodeArguments(Variable output, List<Expression> arguments) {
-if (output.type().kind() == TypeKind.ARRAY) { return arguments; }
+  /**
+   * Pads each text with U+0001 instead of spaces, so that it sorts as its trimmed value does,
+   * unless {@code output} is an array.
+   */
+  private static List<Expression> encodeArguments(Variable output, List<Expression> arguments) {
+    if (output.type().kind() == TypeKind.ARRAY) {
+      return arguments;
+    }
     return arguments.stream()
         .map(
             text ->
@@ -319,8 +348,14 @@ if (output.type().kind() == TypeKind.ARRAY) { return arguments; }
 
   /** Never changes {@code value}, even if {@code text} is NULL or comes from another row. */
   private static Expression padToLength(Expression value, Expression text) {
-    if (value.type().kind() == TypeKind.ARRAY) { return createCall(text.type(), ScalarFunction.ARRAY_PAD, value, Expressions.createCoalesce(text, new Literal(text.type(), List.of()))); }
-Expression trimmed = Expressions.createCast(value, DataType.TEXT);
+    if (value.type().kind() == TypeKind.ARRAY) {
+      return createCall(
+          text.type(),
+          ScalarFunction.ARRAY_PAD,
+          value,
+          Expressions.createCoalesce(text, new Literal(text.type(), List.of())));
+    }
+    Expression trimmed = Expressions.createCast(value, DataType.TEXT);
     return createCall(
         DataType.TEXT,
         ScalarFunction.RPAD,
@@ -338,7 +373,10 @@ Expression trimmed = Expressions.createCast(value, DataType.TEXT);
   }
 
   private Variable createTextVariable(Variable source) {
-    return context.deriveVariable(source.name(), getTextType(source), List.of(source)); }
+    return context.deriveVariable(source.name(), getTextType(source), List.of(source));
+  }
 
-private static DataType getTextType(Expression source) { return Types.replaceScalarType(source.type(), DataType.TEXT); }
+  private static DataType getTextType(Expression source) {
+    return Types.replaceScalarType(source.type(), DataType.TEXT);
+  }
 }

@@ -1,6 +1,5 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.sql.type.Types;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -17,6 +16,7 @@ import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.SortItem;
 import dev.cohash.sql.type.Constants;
+import dev.cohash.sql.type.Types;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +71,8 @@ final class QueryBinder {
     List<Variable> outputs = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
       List<Expression> column =
-          new PaddingRestorer(context).padListedValues(convertColumn.apply(selectElements(rows, index)));
+          new PaddingRestorer(context)
+              .padListedValues(convertColumn.apply(selectElements(rows, index)));
       columns.add(column);
       outputs.add(context.deriveVariable("column" + (index + 1), column.getFirst().type(), column));
     }
@@ -87,7 +88,8 @@ final class QueryBinder {
     for (List<Expression> row : rows) {
       List<Literal> constants =
           row.stream().flatMap(value -> Constants.findConstant(value).stream()).toList();
-      if (constants.size() == outputs.size() && outputs.stream().map(Variable::type).noneMatch(Types::isTrimmedChar)) {
+      if (constants.size() == outputs.size()
+          && outputs.stream().map(Variable::type).noneMatch(Types::isTrimmedChar)) {
         constantRows.add(constants.stream().<@Nullable Object>map(Literal::value).toList());
       } else {
         flushConstantRows(constantRows, outputs, inputs);

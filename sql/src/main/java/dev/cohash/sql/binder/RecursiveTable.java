@@ -1,9 +1,5 @@
 package dev.cohash.sql.binder;
 
-import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.Assignment;
-import com.google.common.collect.Streams;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
@@ -11,9 +7,13 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
@@ -167,7 +167,8 @@ final class RecursiveTable implements CommonTable {
   private static DataType widenType(DataType type) {
     TypeKind kind = Objects.requireNonNullElse(type.elementType(), type).kind();
     return kind == TypeKind.NUMERIC || kind == TypeKind.VARCHAR
-        ? Types.removeModifiers(type) : PaddingRestorer.getPaddedType(type);
+        ? Types.removeModifiers(type)
+        : PaddingRestorer.getPaddedType(type);
   }
 
   private static PlanNode convertOperand(
@@ -190,9 +191,22 @@ final class RecursiveTable implements CommonTable {
             "Cast the output of the non-recursive term to the correct type.");
       }
       DataType type = PaddingRestorer.removePadding(column).type();
-fields.add(new Field(column.name(), Expressions.createCast(context.getCoercer().convertValue(value, type), type))); }
-BoundQuery padded = new PaddingRestorer(context).restorePadding(new BoundQuery(operand.plan(), fields), _ -> true);
-return context.projectFields(padded.plan(), Streams.zip(padded.fields().stream(), columns.stream(), (field, column) -> field.replaceValue(Expressions.createCast(field.value(), column.type()))).toList());
+      fields.add(
+          new Field(
+              column.name(),
+              Expressions.createCast(context.getCoercer().convertValue(value, type), type)));
+    }
+    BoundQuery padded =
+        new PaddingRestorer(context)
+            .restorePadding(new BoundQuery(operand.plan(), fields), _ -> true);
+    return context.projectFields(
+        padded.plan(),
+        Streams.zip(
+                padded.fields().stream(),
+                columns.stream(),
+                (field, column) ->
+                    field.replaceValue(Expressions.createCast(field.value(), column.type())))
+            .toList());
   }
 
   private Batch computeRows() {
@@ -206,7 +220,9 @@ return context.projectFields(padded.plan(), Streams.zip(padded.fields().stream()
       List<Variable> outputs = prependKeys(operand.getOutputs());
       PlanNode plan = FromBinder.createCrossJoin(keyValues, operand);
       Batch newRows =
-          keepsDuplicates ? evaluatePlan(plan, outputs) : evaluateNewRows(plan, outputs, Batch.concatenateBatches(types, batches));
+          keepsDuplicates
+              ? evaluatePlan(plan, outputs)
+              : evaluateNewRows(plan, outputs, Batch.concatenateBatches(types, batches));
       if (newRows.rowCount() == 0) {
         return Batch.concatenateBatches(types, batches);
       }
@@ -284,28 +300,41 @@ return context.projectFields(padded.plan(), Streams.zip(padded.fields().stream()
     return result;
   }
 
-  /** Returns the distinct rows of {@code input} that are not in {@code excludedRows}, ignoring padding. */
-private Batch evaluateNewRows(PlanNode input, List<Variable> outputs, Batch excludedRows) {
+  /**
+   * Returns the distinct rows of {@code input} that are not in {@code excludedRows}, ignoring
+   * padding.
+   */
+  private Batch evaluateNewRows(PlanNode input, List<Variable> outputs, Batch excludedRows) {
     List<Variable> excluded = copyVariables(context, outputs);
-List<Variable> results = new ArrayList<>();
-List<Assignment> assignments = new ArrayList<>();
-List<Variable> groupKeys = new ArrayList<>();
-List<AggregateCall> paddedValues = new ArrayList<>();
-for (Variable output : outputs) {
-  Expression value = PaddingRestorer.removePadding(output);
-  Variable key = value.equals(output) ? output : context.createVariable(output.name(), value.type());
-  assignments.add(new Assignment(key, value));
-  groupKeys.add(key);
-  if (!key.equals(output)) {
-    Variable padded = context.createVariable(output.name(), output.type());
-    assignments.add(new Assignment(output, output));
-    paddedValues.add(AggregateCall.createCall(padded, AggregateFunction.ANY_VALUE, output));
-    results.add(padded);
-  } else {
-    results.add(output);
-  }
-}
-    return evaluatePlan(new PlanNode.Join(JoinType.ANTI, new PlanNode.Aggregate(new PlanNode.Project(input, assignments), groupKeys, paddedValues), new PlanNode.Values(excluded, excludedRows), List.of(), SetOperationBuilder.createRowMatch(groupKeys, Lists.transform(excluded, PaddingRestorer::removePadding))), results);
+    List<Variable> results = new ArrayList<>();
+    List<Assignment> assignments = new ArrayList<>();
+    List<Variable> groupKeys = new ArrayList<>();
+    List<AggregateCall> paddedValues = new ArrayList<>();
+    for (Variable output : outputs) {
+      Expression value = PaddingRestorer.removePadding(output);
+      Variable key =
+          value.equals(output) ? output : context.createVariable(output.name(), value.type());
+      assignments.add(new Assignment(key, value));
+      groupKeys.add(key);
+      if (!key.equals(output)) {
+        Variable padded = context.createVariable(output.name(), output.type());
+        assignments.add(new Assignment(output, output));
+        paddedValues.add(AggregateCall.createCall(padded, AggregateFunction.ANY_VALUE, output));
+        results.add(padded);
+      } else {
+        results.add(output);
+      }
+    }
+    return evaluatePlan(
+        new PlanNode.Join(
+            JoinType.ANTI,
+            new PlanNode.Aggregate(
+                new PlanNode.Project(input, assignments), groupKeys, paddedValues),
+            new PlanNode.Values(excluded, excludedRows),
+            List.of(),
+            SetOperationBuilder.createRowMatch(
+                groupKeys, Lists.transform(excluded, PaddingRestorer::removePadding))),
+        results);
   }
 
   /**

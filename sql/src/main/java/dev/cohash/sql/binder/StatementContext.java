@@ -302,8 +302,12 @@ final class StatementContext {
         .withDisclosure(access.getDisclosure());
   }
 
-  /** Returns whether {@code node} depends on row order, and may have a copy that has already run. */
-boolean isSharedDependence(PlanNode node) { return sharedDependences.findDependences(node).stream().anyMatch(dependence -> dependence.appliesTo(node));
+  /**
+   * Returns whether {@code node} depends on row order, and may have a copy that has already run.
+   */
+  boolean isSharedDependence(PlanNode node) {
+    return sharedDependences.findDependences(node).stream()
+        .anyMatch(dependence -> dependence.appliesTo(node));
   }
 
   /** Returns a plan that outputs one new variable for each of {@code fields}. */

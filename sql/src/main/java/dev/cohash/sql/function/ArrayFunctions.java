@@ -128,7 +128,13 @@ public final class ArrayFunctions {
     List<Expression> converted = new ArrayList<>(arguments);
     DataType elementType = Types.getElementType(arguments.getFirst().type());
     if (elementType.kind() == TypeKind.CHAR && elementType.precision() == DataType.UNSPECIFIED) {
-      converted.set(0, coercer.formatChars(arguments.getFirst(), _ -> { throw Coercer.createPaddingError(); }));
+      converted.set(
+          0,
+          coercer.formatChars(
+              arguments.getFirst(),
+              _ -> {
+                throw Coercer.createPaddingError();
+              }));
     }
     if (elementType.kind() == TypeKind.TIMESTAMPTZ) {
       // Only a cast knows the session's time zone.

@@ -1,6 +1,5 @@
 package dev.cohash.sql.type;
 
-import java.util.Set;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,14 @@ import org.jspecify.annotations.Nullable;
 /** Converts the expressions of one statement between types, by PostgreSQL's rules. */
 public final class Coercer {
   /** The functions that return chars of their arguments without comparing them. */
-  private static final Set<ScalarFunction> PADDING_PRESERVERS = Set.of(ScalarFunction.CASE, ScalarFunction.COALESCE, ScalarFunction.ARRAY_CONSTRUCT, ScalarFunction.ARRAY_SUBSCRIPT, ScalarFunction.ARRAY_SLICE, ScalarFunction.ARRAY_CONCAT);
+  private static final Set<ScalarFunction> PADDING_PRESERVERS =
+      Set.of(
+          ScalarFunction.CASE,
+          ScalarFunction.COALESCE,
+          ScalarFunction.ARRAY_CONSTRUCT,
+          ScalarFunction.ARRAY_SUBSCRIPT,
+          ScalarFunction.ARRAY_SLICE,
+          ScalarFunction.ARRAY_CONCAT);
 
   private final ZoneId timeZone;
   private final DateOrder dateOrder;
@@ -298,8 +305,12 @@ public final class Coercer {
       case Call(_, ScalarFunction function, List<Expression> arguments)
           when function == ScalarFunction.ARRAY_REMOVE ->
           createCall(
-              textType, ScalarFunction.ARRAY_PAD, expression, formatArgument.apply(arguments.getFirst()));
-      case Call call when call.function() == ScalarFunction.GREATEST
+              textType,
+              ScalarFunction.ARRAY_PAD,
+              expression,
+              formatArgument.apply(arguments.getFirst()));
+      case Call call
+          when call.function() == ScalarFunction.GREATEST
               || call.function() == ScalarFunction.LEAST ->
           formatSelection(call, fallback);
       default -> fallback.apply(expression);
@@ -311,9 +322,11 @@ public final class Coercer {
     List<Expression> branches = new ArrayList<>();
     for (Expression argument : selection.arguments()) {
       branches.add(Expressions.createComparison(ScalarFunction.EQUAL, argument, selection));
-      branches.add(formatChars(argument, fallback)); }
-DataType textType = Types.replaceScalarType(selection.type(), DataType.TEXT);
-branches.add(Expressions.createNull(textType)); return new Call(textType, ScalarFunction.CASE, List.copyOf(branches));
+      branches.add(formatChars(argument, fallback));
+    }
+    DataType textType = Types.replaceScalarType(selection.type(), DataType.TEXT);
+    branches.add(Expressions.createNull(textType));
+    return new Call(textType, ScalarFunction.CASE, List.copyOf(branches));
   }
 
   public static SqlException createPaddingError() {
@@ -335,9 +348,12 @@ branches.add(Expressions.createNull(textType)); return new Call(textType, Scalar
     if (type.equals(DataType.createChar(DataType.UNSPECIFIED))) {
       return Constants.createChar(text);
     }
-if (Types.isTrimmedChar(type)) {
-  return createCall(type, ScalarFunction.CAST, convertUnknown(expression, DataType.createArray(DataType.TEXT)));
-}
+    if (Types.isTrimmedChar(type)) {
+      return createCall(
+          type,
+          ScalarFunction.CAST,
+          convertUnknown(expression, DataType.createArray(DataType.TEXT)));
+    }
     if (type.equals(PseudoTypes.VECTOR)) {
       throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
     }

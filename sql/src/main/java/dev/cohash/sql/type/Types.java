@@ -95,7 +95,9 @@ public final class Types {
     };
   }
 
-  /** Returns whether {@code type}, or its element type, is a char with neither length nor padding. */
+  /**
+   * Returns whether {@code type}, or its element type, is a char with neither length nor padding.
+   */
   public static boolean isTrimmedChar(DataType type) {
     return type.equals(replaceScalarType(type, DataType.createChar(DataType.UNSPECIFIED)));
   }

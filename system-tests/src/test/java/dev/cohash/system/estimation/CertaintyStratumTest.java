@@ -56,7 +56,8 @@ final class CertaintyStratumTest {
       int drawCount = 60;
       double total = 0;
       for (int draw = 0; draw < drawCount; draw++) {
-        LabeledAnswer answer = LabeledAnswer.runQuery(connection, "SELECT sum(quantity * price) AS total FROM sales");
+        LabeledAnswer answer =
+            LabeledAnswer.runQuery(connection, "SELECT sum(quantity * price) AS total FROM sales");
         total += Long.parseLong(requireNonNull(answer.table().getValue(0, "total")));
       }
 

@@ -1,19 +1,19 @@
 package dev.cohash.engine.expression.scalar;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.base.CharMatcher;
 import static dev.cohash.engine.expression.scalar.ValueOrder.compareValues;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.type.DataType;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class ArrayFunctions {
               ? null
               : (long) arguments.getArray(0).size();
       case ARRAY_PAD -> padElements(arguments.getArray(0), arguments.getArray(1));
-case CARDINALITY -> (long) arguments.getArray(0).size();
+      case CARDINALITY -> (long) arguments.getArray(0).size();
       case ARRAY_SUM -> sumElements(arguments.getArray(0), arguments.getResultType());
       default -> throw arguments.createSignatureError();
     };
@@ -99,21 +99,23 @@ case CARDINALITY -> (long) arguments.getArray(0).size();
   }
 
   private static List<?> padElements(List<?> values, List<?> texts) {
-Map<String, Deque<String>> paddedTexts = new HashMap<>();
-for (Object element : texts) {
-  if (element instanceof String text) {
-    paddedTexts.computeIfAbsent(CharMatcher.is(' ').trimTrailingFrom(text), _ -> new ArrayDeque<>()).add(text);
+    Map<String, Deque<String>> paddedTexts = new HashMap<>();
+    for (Object element : texts) {
+      if (element instanceof String text) {
+        paddedTexts
+            .computeIfAbsent(CharMatcher.is(' ').trimTrailingFrom(text), _ -> new ArrayDeque<>())
+            .add(text);
+      }
+    }
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (Object value : values) {
+      Deque<String> candidates = paddedTexts.get(value);
+      elements.add(candidates == null || candidates.isEmpty() ? value : candidates.remove());
+    }
+    return elements;
   }
-}
-List<@Nullable Object> elements = new ArrayList<>();
-for (Object value : values) {
-  Deque<String> candidates = paddedTexts.get(value);
-  elements.add(candidates == null || candidates.isEmpty() ? value : candidates.remove());
-}
-return elements;
-}
 
-private static @Nullable Object sumElements(List<?> array, DataType type) {
+  private static @Nullable Object sumElements(List<?> array, DataType type) {
     Object sum = null;
     for (Object element : array) {
       if (element instanceof Double value) {

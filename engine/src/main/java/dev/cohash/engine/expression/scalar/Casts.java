@@ -49,7 +49,8 @@ final class Casts {
     TypeKind kind = target.kind();
     if (kind.isString()) {
       String text =
-          (value instanceof String && !target.equals(DataType.PADDED_CHAR)) || value instanceof Boolean
+          (value instanceof String && !target.equals(DataType.PADDED_CHAR))
+                  || value instanceof Boolean
               ? value.toString()
               : TextFormat.formatValue(source, value, zone);
       return target.precision() == DataType.UNSPECIFIED
