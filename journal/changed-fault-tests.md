@@ -183,3 +183,17 @@ Another model reviewed these two changes by reading them. Neither test injects a
 |---|---|---|
 | `SmallestSampleTest` (c88d0216) | The total of a product with 13 rows must now be NULL, and still needs a lower bound. `nodesSendOnlyTheSampledGroups` requires `n_low` instead of `n`. | The row limit and the coverage checks are the same. The promise is weaker: a small group has bounds but no estimate. The four queries of `nodesSendOnlyTheSampledGroups` no longer check `n` at all. |
 | `MaxErrorTest.checkOutlierRows` (78ca2a84) | The greatest partition count of 20 runs may be 50 to 55. It had to be 55, with a mean above 53.5. | The upper limit, which detects a second run on more partitions, is the same. The inclusion of the five outliers is now checked only through that limit, which is weaker. |
+
+## Windows that the nodes do not finish
+
+Two tests of `StageSchedulerTest` mocked held rows for the fragment of a window. Only `WindowShuffle` gave that fragment range keys, so since c68fafe0 no node holds its rows.
+`WindowExchangeFailureTest` injects the same three faults into the hash exchange. The review is pending.
+
+| Fault | Previous assertion | New assertion |
+|---|---|---|
+| Timeout | An estimate from a hash sample of the window partitions, with an upper bound | The gather plan runs and bounds the count. The point estimate is no longer checked. The timeout is an injected `53000` error instead of a future that never completes, which is weaker. |
+| Memory limit | The same estimate | Both executions throw a size error, and the first wave estimates the count. `ScheduledQueryTest.sampleReplacesAnAvoidableErrorAtOnce` checks the substitution separately, which is weaker. |
+| Limit on one value | The error propagates. | The error propagates and is not a size error. |
+
+The product lost one fallback: the hash sample of complete window partitions, in which ranks and `lag` were exact. A window whose exchange fails is now estimated from a sample of rows or buckets,
+so an aggregate of ranks, `lag` or `lead` can have wider or open intervals. The difference was not measured.

@@ -4,53 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
-import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.common.manifest.TableStatistics;
-import dev.cohash.common.memory.MemoryPool;
-import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
-import dev.cohash.common.plan.WindowCall;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
-import dev.cohash.common.query.GroupSample;
-import dev.cohash.common.query.HeldRows;
-import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.ExecutionContext;
-import dev.cohash.estimation.bounds.relation.BoundedPlan;
-import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import dev.cohash.estimation.round.QueryScope;
-import dev.cohash.estimation.round.StageEstimator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class StageSchedulerTest {
   private static final Table TABLE =
@@ -130,115 +111,6 @@ final class StageSchedulerTest {
     assertThatThrownBy(createScheduler(plan, runner, System.nanoTime())::runRounds)
         .isSameAs(failure);
     pending.completeExceptionally(failure);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void windowThatTheNodesDoNotFinishIsEstimatedFromItsSample(boolean exceedsLimit) {
-    Variable total = variables.createVariable("total", DataType.BIGINT);
-    StageEstimator stage =
-        runUnfinishedWindow(
-            total,
-            exceedsLimit
-                ? new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the range is too large",
-                    MemoryPool.LIMIT_HINT)
-                : null);
-
-    BoundedPlan counts = stage.computeEstimates();
-    assertThat(stage.isExact()).isFalse();
-    assertThat(
-            stage
-                .createContext(0)
-                .countRows(
-                    counts.node(),
-                    DoubleExpressions.isEqual(
-                        Expressions.createBigint(1024), counts.getValue(total).estimate())))
-        .isOne();
-    assertThat(
-            stage
-                .createContext(0)
-                .countRows(
-                    counts.node(),
-                    DoubleExpressions.isAtMost(
-                        Expressions.createDouble(1000), counts.getValue(total).high())))
-        .isEqualTo(1);
-  }
-
-  @Test
-  void sampleOfAWindowDoesNotHideTheLimitErrorOfOneValue() {
-    SqlException error = new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the text is too long");
-    assertThatThrownBy(
-            () -> runUnfinishedWindow(variables.createVariable("total", DataType.BIGINT), error))
-        .hasMessage("the text is too long");
-  }
-
-  /** The nodes fail with {@code error}, or never respond if it is null. */
-  private StageEstimator runUnfinishedWindow(Variable total, @Nullable SqlException error) {
-    PlanNode rows = new PlanNode.Gather(createScan());
-    Variable position = variables.createVariable("position", DataType.BIGINT);
-    PlanNode plan =
-        new PlanNode.Aggregate(
-            new PlanNode.Window(
-                rows,
-                rows.getOutputs(),
-                List.of(),
-                List.of(WindowCall.createRankingCall(position, WindowCall.Function.ROW_NUMBER))),
-            List.of(),
-            List.of(AggregateCall.createCall(total, AggregateFunction.COUNT, position)));
-    TableStatistics statistics =
-        new TableStatistics(1000, 1, List.of(new ColumnStatistics(0, 1, 1000, 500_500, 1000)));
-    Manifest manifest =
-        new Manifest(
-            1,
-            List.of(new PartitionEntry(1, new PartitionStatistics(Map.of(TABLE.id(), statistics)))),
-            PartitionEntry.EMPTY);
-    FragmentResult result =
-        new FragmentResult(
-            List.of(),
-            List.of(new SamplingUnit(0, Buckets.COUNT)),
-            Map.of(),
-            1,
-            0,
-            new UnfinishedRows(error));
-
-    return new StageScheduler(
-            new QueryScope(
-                plan, variables, new Catalog(1, List.of(TABLE), List.of()), manifest, true),
-            (_, _) -> CompletableFuture.completedFuture(result),
-            ExecutionContext.createSerial(() -> false, 1 << 24),
-            System.nanoTime() + (error != null ? BUDGET_NANOS : 0))
-        .runRounds();
-  }
-
-  private record UnfinishedRows(@Nullable SqlException error) implements HeldRows {
-    @Override
-    public int getRangeCount() {
-      return 1;
-    }
-
-    @Override
-    public long getByteCount() {
-      return 8000;
-    }
-
-    @Override
-    public CompletableFuture<List<Batch>> mergeRanges(Fragment ownerFragment, int rangeCount) {
-      return error != null ? CompletableFuture.failedFuture(error) : new CompletableFuture<>();
-    }
-
-    @Override
-    public GroupSample mergeSample() {
-      return new GroupSample(
-          512,
-          Batch.fromRows(List.of(DataType.BIGINT), List.of(List.of(7L), List.of(9L))).toBytes());
-    }
-
-    @Override
-    public Optional<CompletableFuture<FragmentResult>> findReplacement() {
-      return Optional.empty();
-    }
   }
 
   private StageScheduler createScheduler(PlanNode plan, FragmentRunner runner, long startNanos) {
