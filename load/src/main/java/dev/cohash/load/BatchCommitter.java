@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,13 +84,17 @@ final class BatchCommitter {
     priority = new CommitPriority(context);
   }
 
-  /** Starts over while replicas refuse, since they may have a later version or take new deltas. */
-  LoadResult commitBatch() {
-
+  /**
+   * Starts over while replicas refuse, since they may have a later version or take new deltas.
+   *
+   * @param appendLastStep runs in each attempt, with a committed state that lacks the batch id,
+   *     since {@code overlay} may conflict with a state that has it
+   */
+  LoadResult commitBatch(Consumer<ClusterState> appendLastStep) {
     Stopwatch sinceRefusal = Stopwatch.createUnstarted();
     while (true) {
       try {
-        return stageAndCommit();
+        return stageAndCommit(appendLastStep);
       } catch (ReplicaRefusalException refusal) {
         if (!sinceRefusal.isRunning()) {
           sinceRefusal.start();
@@ -100,7 +105,7 @@ final class BatchCommitter {
     }
   }
 
-  private LoadResult stageAndCommit() {
+  private LoadResult stageAndCommit(Consumer<ClusterState> appendLastStep) {
     try {
 
       for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
@@ -120,6 +125,7 @@ final class BatchCommitter {
           continue;
         }
         ClusterState state = overlay.applyChanges(committedState);
+        appendLastStep.accept(committedState);
         BatchCommit commit = createCommit(steps.checkSteps(committedState), state);
         attemptStopwatch.stop();
         priority.awaitEarlierClaims(commit.tableWrites(), state.catalog());

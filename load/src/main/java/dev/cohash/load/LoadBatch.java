@@ -369,12 +369,16 @@ public final class LoadBatch implements AutoCloseable {
     if (!request.isResend()) {
       new ReadRowCheck(context).confirmSkippedKeys(getContents());
     }
+    BatchCommitter committer = new BatchCommitter(context, steps, overlay, completeRequest, digest);
+    return runKeyCheck(() -> committer.commitBatch(this::appendLastStep));
+  }
+
+  /** Appends the spooled rows to {@code steps}, which is then not empty. Idempotent. */
+  private void appendLastStep(ClusterState committed) {
     if (steps.isEmpty() || !rows.listTableIds().isEmpty()) {
-      steps.appendRows(getContents(), overlay);
+      steps.appendRows(getContents(), overlay, committed);
       finishRows();
     }
-    return runKeyCheck(
-        new BatchCommitter(context, steps, overlay, completeRequest, digest)::commitBatch);
   }
 
   /** Commits the rows alone, for the bootstrap role. {@code batchId} may be null. */

@@ -84,15 +84,15 @@ public final class StepChain implements AutoCloseable {
   }
 
   /** Appends {@code contents} as a step, which {@link #checkSteps} validates. */
-  public void appendRows(BatchContents contents, CatalogOverlay overlay) {
-    entries.add(new Entry(createStep(contents, overlay), overlay));
+  public void appendRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
+    entries.add(new Entry(createStep(contents, overlay, committed), overlay));
   }
 
   /**
    * Like {@link #appendRows}, but validates and stages the step at once. A failure appends nothing.
    */
   public void stageRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    appendRows(contents, overlay);
+    appendRows(contents, overlay, committed);
     try (var _ = context.metadata().leaseVersion(committed)) {
       var _ = resumePass(committed).checkStep(entries.size() - 1);
     } catch (RuntimeException e) {
@@ -104,7 +104,7 @@ public final class StepChain implements AutoCloseable {
 
   /** Fails as {@link #stageRows} would on a key violation, and stages nothing more. */
   public void checkKeys(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    RoutedStep step = createStep(contents, overlay);
+    RoutedStep step = createStep(contents, overlay, committed);
     step.checkKeys(
         overlay.applyChanges(applyPrerequisites(step.getWriteSet(), overlay, committed)));
   }
@@ -167,9 +167,9 @@ public final class StepChain implements AutoCloseable {
     entries.forEach(entry -> entry.step().close());
   }
 
-  private RoutedStep createStep(BatchContents contents, CatalogOverlay overlay) {
-    return new RoutedStep(
-        context, contents, overlay.applyChanges(context.metadata().getLastKnownState().catalog()));
+  private RoutedStep createStep(
+      BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
+    return new RoutedStep(context, contents, overlay.applyChanges(committed.catalog()));
   }
 
   /** A step that was staged again may have placed rows, or split keys, differently. */
