@@ -170,10 +170,11 @@ A second model reviewed the tests of the write path:
 | `CorrectionTest`, `TransactionTest` | Two statements that had to fail with `0A000` must now store the expected rows. The refusal of an `UPDATE` without a primary key is removed. | These inject no faults, and the statements are now supported. |
 | `LoadBatchTest`, `StagingServiceTest` | Signatures changed. | The assertions are the same. |
 
-## A restart in the exchange on 2,000 nodes
+## A pause in the exchange on 2,000 nodes
 
-`ExchangeSimulationTest.faultsInALargeClusterCostOnlyTheRelayedRanges` began to rerun 100 ranges instead of 150, with right rows. The restart at 1 ms no longer cost a rerun, probably because a new hash sends that relay its first block later.
-The restart now happens on the second hop, as in `lostNodeCostsARerunOfTheRangesThatItRelays`. The other faults, the seed and the assertions are unchanged.
+`ExchangeSimulationTest.faultsInALargeClusterCostOnlyTheRelayedRanges` required a rerun of 150 ranges. With the hash of 3532814d it reruns 100, with right rows: those of the paused relay complete after it resumes. Reverting the hash restores 150.
+The test was wrong to require a loss there. It now requires the rerun of exactly the ranges of the killed and the restarted relay, and allows only those of the paused one besides. The faults, their timing and the seed are unchanged.
+`lostNodeCostsARerunOfTheRangesThatItRelays` still requires a rerun after a pause inside a stream. Two wrong guesses, a later restart (605edb56) and a longer pause, changed nothing.
 
 ## The estimator's tests
 

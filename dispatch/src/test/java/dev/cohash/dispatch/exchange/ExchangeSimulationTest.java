@@ -150,11 +150,19 @@ class ExchangeSimulationTest {
         () -> {
           cluster.killNode(1);
           cluster.pauseNode(45, Duration.ofSeconds(1));
+          cluster.restartNode(90);
         });
-    // A relay that restarts before it has received a block loses nothing.
-    runOnSecondHop(90, () -> cluster.restartNode(90));
     exchange.runExchange();
-    assertRangeCounts(exchange, 2000, 3 * 50);
+    List<Integer> rerunRanges = exchange.generations.getLast().rangeIndexes();
+    List<Integer> lostRelayIndexes =
+        exchange.generations.getFirst().computeRoutes().stream()
+            .filter(route -> rerunRanges.contains(route.rangeIndex()))
+            .map(Generation.Route::consumerIndex)
+            .distinct()
+            .toList();
+    // The paused relay loses nothing if it resumes with all its blocks before the commit.
+    assertThat(lostRelayIndexes).contains(1, 90 % 40).isSubsetOf(1, 45 % 40, 90 % 40);
+    assertRangeCounts(exchange, 2000, lostRelayIndexes.size() * 50);
   }
 
   /** The properties select other sizes for a measurement. */
