@@ -44,7 +44,7 @@ For `min` or `max`, the same share goes to the partitions with the most extreme 
 
 A model that read the code found two faults. The figures above predate their fixes.
 
-- A stratum could hold only the largest outlier partitions, which then estimated the smaller, missing ones. It now holds all outliers or none, and a query whose outliers exceed its size gets no stratum.
+- A stratum could hold only the largest outlier partitions, which then estimated the smaller, missing ones. A stratum without any outlier, such as that of a `max` beside a sum, estimated them too. Every stratum now holds all outliers, and a query whose outliers exceed its size gets no stratum.
 - A repeated pass could omit the stratum because partitions had failed meanwhile, and scale it as random units of the same sample. The decision is now made once; no test reproduces this.
 
 ## Missed targets

@@ -30,8 +30,8 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
 
   /** Returns the stratum for {@code calls}, none of which needs every value. */
   public BitSet selectPartitions(List<AggregateCall> calls) {
-    // The counted outliers estimate the missing ones, so selecting only the largest would bias
-    // totals.
+    // The counted partitions of the stratum and the counted outliers together estimate the missing
+    // outliers. Any stratum that omits an outlier would therefore bias totals.
     BitSet outliers = findOutliers(calls);
     if (sampleSize >= getPartitionCount() || outliers.cardinality() > getMaxCount()) {
       return new BitSet();
@@ -47,7 +47,7 @@ public record CertaintyStratum(RowSource source, int sampleSize) {
             .toList();
     int spareCount = getMaxCount() - selected.cardinality();
     extremes.forEach(call -> selected.or(selectExtremes(call, spareCount / extremes.size())));
-    if (selected.intersects(outliers)) {
+    if (!selected.isEmpty()) {
       selected.or(outliers);
     }
     return selected;

@@ -13,6 +13,8 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** On a running cluster, a sample includes the largest customers of its load version. */
 final class CertaintyStratumTest {
@@ -62,6 +64,38 @@ final class CertaintyStratumTest {
       }
 
       assertThat(total / drawCount).isLessThan(1.5 * 1_430_055);
+    }
+  }
+
+  /**
+   * The 10 refunds of store 0 form the stratum, by their size or by their extreme {@code day}. None
+   * of them is among the 8 outliers of {@code amount}.
+   */
+  @ParameterizedTest
+  @CsvSource({"count(*), 20, -2500", "max(day), 60, -10000"})
+  void doesNotEstimateOutliersFromTheStratum(
+      String otherCall, int otherRefundCount, int otherRefund, @TempDir Path directory)
+      throws IOException, SQLException {
+    try (TestCluster cluster = TestCluster.start(directory, 2, 400);
+        Connection connection = cluster.openConnection()) {
+      Sql.execute(
+          connection,
+          """
+          CREATE TABLE sales (
+            id integer PRIMARY KEY, store integer, day integer, amount integer, refund integer);
+          INSERT INTO sales SELECT i, 0, 0, 10, 0 FROM generate_series(1, 20000) AS g (i);
+          INSERT INTO sales SELECT 30000 + i, 0, 0, 210, 0 FROM generate_series(1, 8) AS g (i);
+          INSERT INTO sales SELECT 40000 + i, 0, i, 10, -10000 FROM generate_series(1, 10) AS g (i);
+          INSERT INTO sales SELECT 50000 + i, 1, 0, 10, %d FROM generate_series(1, %d) AS g (i)"""
+              .formatted(otherRefund, otherRefundCount));
+      Sql.execute(connection, "SET cohash.sample_percent = 10");
+      String sql =
+          "SELECT sum(refund) AS total, sum(amount), " + otherCall + " FROM sales WHERE store = 0";
+      for (int draw = 0; draw < 5; draw++) {
+        LabeledAnswer answer = LabeledAnswer.runQuery(connection, sql);
+
+        assertThat(answer.table().getValue(0, "total")).isEqualTo("-100000");
+      }
     }
   }
 
