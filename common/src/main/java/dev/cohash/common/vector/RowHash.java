@@ -21,13 +21,52 @@ public final class RowHash {
     for (int columnIndex = 0; columnIndex < rows.columns().size(); columnIndex++) {
       DataType type = rows.types().get(columnIndex);
       Vector vector = rows.columns().get(columnIndex);
-      for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
-        long value =
-            vector.isNull(rowIndex) ? NULL_HASH : reduceValue(type, vector, rowIndex, seed);
-        hashes[rowIndex] = mixBits((hashes[rowIndex] ^ seed) + GOLDEN_GAMMA * (value + 1));
+      if (vector instanceof LongVector longs && longs.nulls() == null) {
+        appendValues(longs.values(), seed, hashes);
+      } else {
+        appendValues(reduceValues(type, vector, hashes.length, seed), seed, hashes);
       }
     }
     return hashes;
+  }
+
+  private static void appendValues(long[] values, long seed, long[] hashes) {
+    for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+      hashes[rowIndex] = mixBits((hashes[rowIndex] ^ seed) + GOLDEN_GAMMA * (values[rowIndex] + 1));
+    }
+  }
+
+  /** Hashes each used entry once, if a dictionary has fewer entries than {@code rowCount}. */
+  private static long[] reduceValues(DataType type, Vector vector, int rowCount, long seed) {
+    long[] values = new long[rowCount];
+    boolean[] nulls = vector.nulls();
+    if (vector instanceof LongVector longs && nulls != null) {
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        long valueMask = (nulls[rowIndex] ? 1 : 0) - 1L;
+        values[rowIndex] = NULL_HASH ^ ((longs.values()[rowIndex] ^ NULL_HASH) & valueMask);
+      }
+      return values;
+    }
+    if (vector instanceof TextVector text && text.dictionary().getEntryCount() < rowCount) {
+      long[] entryHashes = new long[text.dictionary().getEntryCount()];
+      for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        if (nulls != null && nulls[rowIndex]) {
+          values[rowIndex] = NULL_HASH;
+          continue;
+        }
+        int code = text.codes()[rowIndex];
+        if (entryHashes[code] == 0) {
+          entryHashes[code] = reduceValue(type, text, rowIndex, seed);
+        }
+        values[rowIndex] = entryHashes[code];
+      }
+      return values;
+    }
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      values[rowIndex] =
+          vector.isNull(rowIndex) ? NULL_HASH : reduceValue(type, vector, rowIndex, seed);
+    }
+    return values;
   }
 
   private static long reduceValue(DataType type, Vector vector, int rowIndex, long seed) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.TextDictionary;
+import dev.cohash.common.vector.TextVector;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -51,6 +53,21 @@ class PartitionHashTest {
 
     // The mean is 3,999 and the standard deviation is 89.
     assertThat(chiSquare).isBetween(3640.0, 4360.0);
+  }
+
+  @Test
+  void hashesRepeatedDictionaryEntriesLikeSingleRows() {
+    List<DataType> types = List.of(DataType.TEXT);
+    TextDictionary dictionary = new TextDictionary(new byte[] {'a', 'b', 'c'}, new int[] {0, 0, 1, 3}, 3);
+    boolean[] nulls = {false, false, true, false, false, false};
+    Batch keys = new Batch(types, List.of(new TextVector(new int[] {2, 0, 0, 1, 2, 0}, nulls, dictionary)), 6);
+
+    long[] expected =
+        keys.toRows().stream()
+            .mapToLong(key -> PartitionHash.hashKeys(Batch.fromRows(types, List.of(key)))[0])
+            .toArray();
+
+    assertThat(PartitionHash.hashKeys(keys)).isEqualTo(expected);
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.RowHash;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.RowChunks;
 import dev.cohash.storage.table.TableSnapshot;
@@ -71,24 +72,41 @@ public final class KeyHashReader {
   /** Returns hashes that do not change when a column, which is NULL in these rows, is added. */
   public long[] readHashesOfNonNullValues(int[] ordinals, int count) {
     long[] hashes = new long[count];
+    boolean isRange = count > 0 && ordinals[0] >= 0;
+    for (int index = 1; isRange && index < count; index++) {
+      isRange = ordinals[index] == ordinals[0] + index;
+    }
     for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
-      addValueHashes(columnIndex, ordinals, hashes);
+      addColumnHashes(columnIndex, ordinals, isRange, hashes);
     }
     return hashes;
   }
 
-  private void addValueHashes(int columnIndex, int[] ordinals, long[] hashes) {
+  private void addColumnHashes(int columnIndex, int[] ordinals, boolean isRange, long[] hashes) {
+    ColumnReader reader = readers.get(columnIndex);
+    int count = hashes.length;
+    if (isRange
+        && RowChunks.limitRowCount(count, reader.getMaxValueByteCount(table, ordinals[0], ordinals[count - 1])) == count) {
+      addValueHashes(columnIndex, reader.readRange(table, ordinals[0], count), 0, count, hashes);
+      return;
+    }
     RowChunks.gatherChunks(
         table,
-        List.of(readers.get(columnIndex)),
+        List.of(reader),
         ordinals,
-        hashes.length,
-        (columns, start, rowCount) -> {
-          Batch values = new Batch(List.of(types.get(columnIndex)), columns, rowCount);
-          long[] valueHashes = RowHash.hashRows(values, columnIndex);
-          for (int index = 0; index < rowCount; index++) {
-            hashes[start + index] += columns.getFirst().isNull(index) ? 0 : valueHashes[index];
-          }
-        });
+        count,
+        (columns, start, rowCount) -> addValueHashes(columnIndex, columns.getFirst(), start, rowCount, hashes));
+  }
+
+  private void addValueHashes(int columnIndex, Vector values, int start, int rowCount, long[] hashes) {
+    long[] valueHashes =
+        RowHash.hashRows(new Batch(List.of(types.get(columnIndex)), List.of(values), rowCount), columnIndex);
+    boolean[] nulls = values.nulls();
+    for (int index = 0; nulls != null && index < rowCount; index++) {
+      valueHashes[index] &= (nulls[index] ? 1 : 0) - 1L;
+    }
+    for (int index = 0; index < rowCount; index++) {
+      hashes[start + index] += valueHashes[index];
+    }
   }
 }

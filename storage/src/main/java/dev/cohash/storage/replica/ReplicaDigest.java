@@ -10,7 +10,6 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.storage.key.KeyHashReader;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.TableSnapshot;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,7 +41,9 @@ public final class ReplicaDigest {
       long[] rowSums = reader.readHashesOfNonNullValues(ordinals, count);
       Batch rows =
           new Batch(List.of(DataType.BIGINT), List.of(new LongVector(rowSums, null)), count);
-      tableHash += Arrays.stream(PartitionHash.hashKeys(rows)).sum();
+      for (long rowHash : PartitionHash.hashKeys(rows)) {
+        tableHash += rowHash;
+      }
     }
     return tableHash;
   }
