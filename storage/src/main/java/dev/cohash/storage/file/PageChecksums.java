@@ -77,7 +77,9 @@ public final class PageChecksums {
     }
   }
 
+  /** Records the current time, so that all reads that are running share the verification. */
   private void verifyPage(int pageIndex, Read read) {
+    long nowNanos = System.nanoTime();
     if (computeChecksum(pageIndex, read.buffer) != checksums[pageIndex]) {
       throw reportCorruption(
           new CorruptDataException(
@@ -85,7 +87,7 @@ public final class PageChecksums {
               "the page at offset %d has changed since it was verified"
                   .formatted(startOffset + ((long) pageIndex << PAGE_SHIFT))));
     }
-    verificationNanos[pageIndex] = read.startNanos;
+    verificationNanos[pageIndex] = nowNanos;
   }
 
   private int computeChecksum(int pageIndex, byte[] buffer) {
