@@ -64,11 +64,38 @@ Of 40 million charges, a list of eight days takes 17 ms on the nodes, `extract(m
 - **A lookup table of histogram bins:** `price_percentile` 1,394 to 1,483.
 - I took a tripled CPU time in passes 5 to 8 after a start for a deoptimized kernel. The replication thread took 25 s of it per node, and a profile shows `ReplicaDigest`, which hashes all text with SipHash. Short benchmarks should avoid that window.
 
+## A second attempt, on a deeper partition
+One partition had 64 million lines, loaded in 100 batches, with two heavy customers. Both builds ran on copies of that data, on 5 shared vCPUs, alternating query by query, and all their answers were equal.
+Three passes took the nodes 28.5, 27.8 and 26.4 CPU seconds on 095798ba, and 27.0, 25.8 and 25.4 with the changes below and the three without a clear gain. **That is 5% less, not half.**
+The coordinator took 0.8 against 1.2 s, after a shorter warm-up. The first pass after a start costs the nodes 95 to 130 s (095798ba: 72), and the compilers about 50 s more.
+
+The largest terms of the profile are the wait for memory with page checksums (10%), splitting and merging large results (14%), scalar gathers (9%), unpacking (7%) and additions to slots (5%).
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| `ReplicaDigest` hashes each dictionary entry once, hashes longs without a dispatch per row, and decodes ranges | Its CPU seconds in a fresh process, with equal hashes | 18.8, 16.5, 17.9 | 5.5, 5.2, 5.4 |
+| A hash index grows at once to the size of the previous bucket, and inserts one-word keys without a branch on their presence | `repurchase_price_ratio` over 095798ba | 0.90 | 0.72, 0.71, 0.82 |
+| A page records when it was verified, not when its reader started, so concurrent queries share the work | At most the 4% of checksums | | Not measured |
+
+The digest does not pause for queries. It runs on the executor of the other replication work, which a pause would delay. Its cost was not SipHash, as first assumed: hashing each entry once left it at about 14 s, mostly interface calls per value.
+
+These were not kept. Ratios are to 095798ba.
+
+| Attempt | Query | Before | After |
+|---|---|---|---|
+| Histogram bins in one scalar pass instead of five passes | `price_percentile` | 1.11 | 1.19 |
+| A bitmap set tests a bit before it stores it | `two_distinct_counts` | 0.87 | 0.88, 0.90, 0.89 |
+| Floating-point sums skip chunks of NULLs, as most jackknife blocks are | `best_day_by_category` | 1.08 | 1.21 |
+| Key slots are padded against cache conflicts | `store_category_revenue` | 1.02, 1.26 | 1.14, 1.08 |
+| Four loads before four stores; 8 to 32 stripes | An addition to a slot, in ns | 1.10 | 1.07; 0.96 to 1.02 |
+
+So `store_category_revenue` still costs about a tenth more than on 095798ba, and `category_share` 1 to 9% more. Profiles of the first on both builds show the same loops in nearly the same proportions.
+
 ## Remaining work, in order
 1. Large groupings. One partition is cut into over 32 sampling units, whose groups are each buffered, split, packed and merged: about 15% of the mix, from profiles. Fewer units would change the intervals, and help only clusters with few partitions.
 2. Planning costs the coordinator 15 to 40 ms, so the shortest queries stay slower than DuckDB. TPC-H q15 runs its grouping twice.
    A join on `fact.day = a.start + b.offset` is planned as a cross join of the fact table with `a`, and takes 250 times the CPU of DuckDB.
-3. `ReplicaDigest` could use a faster hash.
+3. The warm-up after a start. `ReplicaDigest` needs its own thread before it can pause for queries. Exact answers still compute the jackknife's blocks. Foreign keys have no index.
 4. Offsets for nullable columns: a nullable parent key still goes through 64-bit passes.
 5. Sums per parent before the lookup of its attributes (estimated from the roofline: 2% of the mix), and `row_number() = 1` as an extreme.
 6. Numeric division and `price_percentile` are unchanged. Text and floating-point columns skip no blocks.

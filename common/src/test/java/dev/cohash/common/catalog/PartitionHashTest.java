@@ -58,9 +58,12 @@ class PartitionHashTest {
   @Test
   void hashesRepeatedDictionaryEntriesLikeSingleRows() {
     List<DataType> types = List.of(DataType.TEXT);
-    TextDictionary dictionary = new TextDictionary(new byte[] {'a', 'b', 'c'}, new int[] {0, 0, 1, 3}, 3);
+    TextDictionary dictionary =
+        new TextDictionary(new byte[] {'a', 'b', 'c'}, new int[] {0, 0, 1, 3}, 3);
     boolean[] nulls = {false, false, true, false, false, false};
-    Batch keys = new Batch(types, List.of(new TextVector(new int[] {2, 0, 0, 1, 2, 0}, nulls, dictionary)), 6);
+    Batch keys =
+        new Batch(
+            types, List.of(new TextVector(new int[] {2, 0, 0, 1, 2, 0}, nulls, dictionary)), 6);
 
     long[] expected =
         keys.toRows().stream()

@@ -20,6 +20,9 @@ final class HashIndex {
 
   private int bucketCount;
 
+  /** The key count of the previous input, such as the previous bucket of a partition. */
+  private int expectedKeyCount;
+
   /** Whether a tag holds the whole key, so that a match needs no access to the stored keys. */
   private boolean hasExactTags;
 
@@ -37,7 +40,10 @@ final class HashIndex {
 
   /** Indexes the stored keys, with room for {@code addedCount} more. The index must be empty. */
   void buildIndex(int addedCount, int keyBitCount) {
-    int newBucketCount = getBucketCount(keys.count + addedCount);
+    int newBucketCount =
+        Math.max(
+            getBucketCount(keys.count + addedCount),
+            addedCount == 0 ? 0 : getExpectedBucketCount());
     buckets = limits.growArray(buckets, newBucketCount);
     bucketCount = newBucketCount;
     hasExactTags = keyBitCount + getIdBitCount() <= Long.SIZE;
@@ -58,6 +64,16 @@ final class HashIndex {
     }
   }
 
+  /** Lets the next growth reach the size for the currently stored keys in one step. */
+  void recordKeyCount() {
+    expectedKeyCount = keys.count;
+  }
+
+  /** Never exceeds the allocated buckets, so a wrong expectation costs no memory. */
+  private int getExpectedBucketCount() {
+    return Math.min(getBucketCount(expectedKeyCount), Integer.highestOneBit(buckets.length));
+  }
+
   /** Empties the index, and shrinks it to what the stored keys needed. */
   void clearIndex() {
     Arrays.fill(buckets, 0, bucketCount, 0);
@@ -70,6 +86,10 @@ final class HashIndex {
   void insertKeys(long[][] words, int rowCount, int[] ids, KeyBuffers buffers) {
     long[] tags = buffers.tags();
     locateKeys(words, 0, rowCount, tags, ids);
+    if (hasExactTags && keys.wordCount == 1) {
+      insertExactTags(words[0], tags, rowCount, ids);
+      return;
+    }
     long[] table = buckets;
     int mask = bucketCount - 1;
     for (int row = 0; row < rowCount; row++) {
@@ -80,6 +100,35 @@ final class HashIndex {
       }
       ids[row] = ((int) table[bucket] & mask) - 1;
     }
+  }
+
+  /** Replaces the home bucket of each row in {@code ids} by its id. */
+  private void insertExactTags(long[] words, long[] tags, int rowCount, int[] ids) {
+    long[] table = buckets;
+    long[] storedKeys = keys.words[0];
+    int mask = bucketCount - 1;
+    int count = keys.count;
+    for (int row = 0; row < rowCount; row++) {
+      long tag = tags[row];
+      int bucket = ids[row];
+      long entry = table[bucket];
+      // One branch tests for a collision. None tells a new key from a stored one.
+      while ((getNonZeroMask(entry) & (entry ^ tag) & ~mask) != 0) {
+        bucket = (bucket + 1) & mask;
+        entry = table[bucket];
+      }
+      long newKeyMask = ~getNonZeroMask(entry);
+      storedKeys[count] = words[row];
+      count -= (int) newKeyMask;
+      entry |= (tag | count) & newKeyMask;
+      table[bucket] = entry;
+      ids[row] = ((int) entry & mask) - 1;
+    }
+    keys.count = count;
+  }
+
+  private static long getNonZeroMask(long value) {
+    return (value | -value) >> (Long.SIZE - 1);
   }
 
   /** Writes each row's id, or -1 if its key is absent. */

@@ -66,6 +66,7 @@ final class PackedKeyIndex {
   /** Removes all keys, in time proportional to their count. */
   void clearKeys() {
     clearIndex();
+    hashIndex.recordKeyCount();
     keys.count = 0;
   }
 

@@ -86,6 +86,31 @@ class GroupTableTest {
     }
   }
 
+  /** A hash index is sized for the previous input, which may be much larger or smaller. */
+  @Test
+  void matchesMapOverInputsOfDifferentSizes() {
+    Random random = new Random(1);
+    List<DataType> types = List.of(DataType.BIGINT);
+    for (long stride : new long[] {1, 1_000_003}) {
+      GroupTable table = GroupTable.createTable(types, limits);
+      GroupTable set = GroupTable.createSet(types, limits);
+      for (int keyCount : new int[] {5000, 10, 5000, 20_000, 300, 1, 5000}) {
+        Map<List<@Nullable Object>, Integer> expected = new LinkedHashMap<>();
+        for (int chunkIndex = 0; chunkIndex < 30; chunkIndex++) {
+          long[] values = random.longs(1000, 0, keyCount).map(key -> key * stride).toArray();
+          Batch chunk = new Batch(types, List.of(new LongVector(values, null)), values.length);
+          set.insertKeys(chunk.columns()::get, values.length);
+          int[] groups = table.insertKeys(chunk.columns()::get, values.length).getRowGroups();
+          chunk.toRows().forEach(key -> expected.putIfAbsent(key, expected.size()));
+          assertGroups(groups, 1, chunk, expected);
+        }
+        assertThat(set.getKeys().toRows()).isEqualTo(List.copyOf(expected.keySet()));
+        table.clearGroups();
+        set.clearGroups();
+      }
+    }
+  }
+
   @Test
   void packsMonthTimestampsIntoFewBits() {
     long[] months = LongStream.range(0, 1200).map(row -> row % 12 * 2_592_000_000_000L).toArray();

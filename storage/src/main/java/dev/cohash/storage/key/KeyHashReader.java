@@ -86,7 +86,9 @@ public final class KeyHashReader {
     ColumnReader reader = readers.get(columnIndex);
     int count = hashes.length;
     if (isRange
-        && RowChunks.limitRowCount(count, reader.getMaxValueByteCount(table, ordinals[0], ordinals[count - 1])) == count) {
+        && RowChunks.limitRowCount(
+                count, reader.getMaxValueByteCount(table, ordinals[0], ordinals[count - 1]))
+            == count) {
       addValueHashes(columnIndex, reader.readRange(table, ordinals[0], count), 0, count, hashes);
       return;
     }
@@ -95,12 +97,15 @@ public final class KeyHashReader {
         List.of(reader),
         ordinals,
         count,
-        (columns, start, rowCount) -> addValueHashes(columnIndex, columns.getFirst(), start, rowCount, hashes));
+        (columns, start, rowCount) ->
+            addValueHashes(columnIndex, columns.getFirst(), start, rowCount, hashes));
   }
 
-  private void addValueHashes(int columnIndex, Vector values, int start, int rowCount, long[] hashes) {
+  private void addValueHashes(
+      int columnIndex, Vector values, int start, int rowCount, long[] hashes) {
     long[] valueHashes =
-        RowHash.hashRows(new Batch(List.of(types.get(columnIndex)), List.of(values), rowCount), columnIndex);
+        RowHash.hashRows(
+            new Batch(List.of(types.get(columnIndex)), List.of(values), rowCount), columnIndex);
     boolean[] nulls = values.nulls();
     for (int index = 0; nulls != null && index < rowCount; index++) {
       valueHashes[index] &= (nulls[index] ? 1 : 0) - 1L;
