@@ -40,6 +40,7 @@ Half-width per true error, from `sweep-coverage questions --lines 5000000 --part
 
 On 20 million lines in 4,000 partitions (seed 541, 10 draws at 99.5%), the lift has 2.4, the two correlations 2.3 and 2.5, and `weekly_elasticity` 8.6, with a quarter of its values hidden.
 Its 20 products are not chosen by popularity, and many probably have only a few lines per week. I did not isolate the term.
+With 100 draws of the same data its ratio is 3.55 and its coverage 99.7%, so 10 draws probably understated the true error. Its half-width is still 25%, and 22% of its values are hidden.
 
 32 random contrasts (seed 501, 400 partitions) covered at least 96.7% at 5%, 50%, 90% and 99.5%.
 

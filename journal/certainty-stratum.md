@@ -61,11 +61,13 @@ The targets with half of 20 million lines are a median ratio of 2, a 90th percen
 | `large_store_revenue` | 20 | 55 | Probably the common shift, which stays where groups are compared. |
 | `first_order_revenue`, `frequent_customer_revenue` | 249, 21 | 29, 37 | The split keys are added at their worst ends, and each may have an unseen first order of the largest size. |
 
+These ratios rest on 10 draws, which [may overstate them](block-jackknife.md) at 99.5%. A sweep of all questions with 60 draws (seed 733) did not finish in 15 minutes on four shared cores.
+
 ## What is left, in order
 
 1. A stratum of families with further copies, for outages and for a gain beyond three times. The same by bucket, for large partitions.
 2. Block totals for over 25,000 groups, at least where the answer is known to be approximate.
-3. One stratum for all groupings of a query.
+3. One stratum for all groupings of a query. A self-join of one grouping is the simplest case, since its `AggregateCopies` can each select the same stratum.
 4. The split keys' branch: a binomial limit of the keys that lack their first row, and a sum in quadrature.
 5. Each column's largest sum of squares per family, for products within one table. It adds a fifth number to every column's statistics in the log.
 6. Rows above a subquery's mean, which still have no estimate unless narrow. The difference between the rows that the threshold's two margins add and remove would bound the bias of a tie, but not on a lattice of values.
