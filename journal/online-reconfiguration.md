@@ -33,8 +33,10 @@ The rebalancer already added missing replicas. It now removes a surplus one with
 4. Messages that tolerate added fields, formats that wait for a finalized upgrade, and key rotation.
 5. `cohash cluster` commands for coordinators. Its `--replication-factor` is still compared with the factor at creation.
 
-## Open: an empty disk with an outdated list
+## An empty disk with an outdated list
 
-After a cluster grew from one coordinator to three, the first was started with an empty directory and its original list of one. `RecoveryGuard` then sets no floor, and the process followed a leader
-that its list lacks. By the code, it could also vote for a member that lacks acknowledged entries. One attempt on real processes got no such election and no stale exact answer.
-`TransportRpc` should refuse calls from an id that is not in `--coordinators`.
+After a cluster grew from one coordinator to three, the first was started with an empty directory and its original list of one. `RecoveryGuard` then sets no floor,
+and the process followed any leader that reached it before it created a cluster of its own. By the code, that could be a deposed leader.
+
+**A wrong guess** was that it would vote at once for a member that lacks a batch. Twenty starts gave no such election, and Ratis refuses a candidate outside its configuration.
+It could vote only after following. No loss was observed. `TransportRpc` now refuses calls from an unlisted id, and reads and recovery ignore a coordinator whose list lacks the reader.

@@ -1,5 +1,6 @@
 package dev.cohash.metadata;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +59,33 @@ class CoordinatorMembershipTest {
             .isFalse();
       }
       cluster.assertReplicas(0, "first");
+    }
+  }
+
+  @Test
+  void emptyCoordinatorWithOutdatedListFollowsNoUnlistedLeader() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 4)) {
+      cluster.extendCoordinatorList(2);
+      cluster.getCoordinator(0).setCoordinatorMembership(1, true);
+      cluster.getCoordinator(0).setCoordinatorMembership(2, true);
+      cluster.awaitReady();
+      cluster.stopCoordinator(0);
+      cluster.loadBatch(1, "first");
+
+      // The leader's call races with the creation of a separate cluster by coordinator 0.
+      for (int attemptIndex = 0; attemptIndex < 8; attemptIndex++) {
+        cluster.wipeCoordinator(0);
+        cluster.startCoordinator(0, 1);
+        InProcessCluster.waitUntil(() -> cluster.getCoordinator(0).getRevision() > 0);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+        assertThat(cluster.getCoordinator(0).getLastKnownState().getLoadVersion()).isZero();
+        cluster.stopCoordinator(0);
+      }
+
+      cluster.wipeCoordinator(0);
+      cluster.startCoordinator(0);
+      cluster.awaitReady();
+      cluster.assertReplicas(2, "first");
     }
   }
 

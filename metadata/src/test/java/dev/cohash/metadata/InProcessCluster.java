@@ -101,13 +101,18 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   void startCoordinator(int index) {
+    startCoordinator(index, addresses.size());
+  }
+
+  /** Starts a coordinator that lists only the first {@code listedCount} addresses. */
+  void startCoordinator(int index, int listedCount) {
     Transport transport =
         coordinatorTransports.computeIfAbsent(
             index, _ -> new NettyTransport(addresses.get(index), security));
     MetadataConfig config =
         new MetadataConfig(
             index,
-            addresses,
+            addresses.subList(0, listedCount),
             getDirectory(index),
             partitionCount,
             nodeCount,

@@ -52,11 +52,17 @@ final class QuorumReader {
       boolean isVerified,
       Command.@Nullable RecordRollback rollback,
       CoordinatorSet members,
-      int listedCount) {}
+      int listedCount) {
+    /** If false, the sender's {@link RecoveryGuard} has not asked that coordinator's group. */
+    boolean listsCoordinator(int coordinatorIndex) {
+      return coordinatorIndex < listedCount;
+    }
+  }
 
   private final Transport transport;
   private final MetadataStore store;
   private final List<Address> addresses;
+  private final int ownIndex;
   private final Supplier<CoordinatorSet> appliedMembers;
   private final Set<Read> pendingReads = new LinkedHashSet<>();
 
@@ -67,13 +73,14 @@ final class QuorumReader {
 
   QuorumReader(
       Transport transport,
-      List<Address> addresses,
+      MetadataConfig config,
       MetadataStore store,
       Supplier<CoordinatorSet> appliedMembers) {
     this.appliedMembers = appliedMembers;
     this.store = store;
     this.transport = transport;
-    this.addresses = addresses;
+    addresses = config.coordinatorAddresses();
+    ownIndex = config.coordinatorIndex();
   }
 
   void setAppliedIndex(long index) {
@@ -150,7 +157,7 @@ final class QuorumReader {
                   recordRollback(index, position);
                 }
                 if (failure == null
-                    && position.status().participating()
+                    && position.status().participating() && position.listsCoordinator(ownIndex)
                     && (position.isVerified() || !requiresVerification)) {
                   positionsByCoordinator.put(index, position);
                   completeIfCurrent();

@@ -55,7 +55,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.transport = transport;
     this.store = store;
     eventLoop = transport.getEventLoop();
-    reader = new QuorumReader(transport, config.coordinatorAddresses(), store, this::getMembers);
+    reader = new QuorumReader(transport, config, store, this::getMembers);
     RaftDirectory directory = new RaftDirectory(RatisLog.getGroupDirectory(config));
     RatisStateMachine stateMachine =
         new RatisStateMachine(
@@ -220,6 +220,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     others
         .values()
         .removeIf(other -> !HistoryGuard.isSameCluster(own.clusterId(), other.clusterId()));
+    others.values().removeIf(other -> !other.listsCoordinator(config.coordinatorIndex()));
     long clusterCount =
         others.values().stream()
             .map(QuorumReader.Position::clusterId)

@@ -144,6 +144,7 @@ record TransportRpc(
     return switch (call.operation()) {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.protobuf());
+        checkSender(request.getServerRequest());
         checkCandidate(request);
         historyGuard.checkCandidate(getDivision(), request, call.sender());
         // Ratis ignores the vote of an empty log, unless the reply omits the log's position. The
@@ -152,12 +153,14 @@ record TransportRpc(
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.protobuf());
+        checkSender(request.getServerRequest());
         guard.checkLeader(request.getLeaderTerm());
         historyGuard.checkEntries(getDivision(), request, call.sender());
         yield server.appendEntries(request);
       }
       case INSTALL_SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(call.protobuf());
+        checkSender(request.getServerRequest());
         guard.checkLeader(request.getLeaderTerm());
         historyGuard.checkLeader(getDivision(), request.getLeaderTerm(), call.sender());
         yield server.installSnapshot(request);
@@ -167,6 +170,16 @@ record TransportRpc(
 
   private RaftServer.Division getDivision() throws IOException {
     return server.getDivision(RatisLog.GROUP_ID);
+  }
+
+  /** The {@link RecoveryGuard}'s floor does not cover a group with members that are not listed. */
+  private void checkSender(RaftRpcRequestProto header) throws IOException {
+    int senderIndex = getCoordinatorIndex(RaftPeerId.valueOf(header.getRequestorId()));
+    if (senderIndex >= addresses.size()) {
+      throw new IOException(
+          "the --coordinators of coordinator %s has no address for coordinator %d"
+              .formatted(server.getId(), senderIndex));
+    }
   }
 
   private void checkCandidate(RequestVoteRequestProto request) throws IOException {
