@@ -96,6 +96,7 @@ final class QueryProtocol {
   private void receiveMessages() throws IOException {
     sendReady();
     for (char type = reader.readType(); type != 'X'; type = reader.readType()) {
+      watcher.setIdle(false);
       int length = reader.readBodyLength();
       watcher.checkTermination();
       // CopyData here is the remainder of a COPY that failed.
@@ -564,5 +565,6 @@ final class QueryProtocol {
     session.recordIdle();
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();
+    watcher.setIdle(isIdle());
   }
 }
