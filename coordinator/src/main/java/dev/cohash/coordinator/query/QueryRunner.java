@@ -37,6 +37,7 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.storage.spill.SpillSpace;
 import dev.cohash.storage.spill.SpillStore;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,10 @@ public final class QueryRunner {
   /** Returns the role whose privileges apply to the session. */
   private final Function<Catalog, Role> roleResolver;
 
+  private final PlanningClock planningClock =
+      new PlanningClock(
+          System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+
   private String statementSql = "";
   private long statementReceiptNanos;
   private boolean isInRequest;
@@ -144,15 +149,14 @@ public final class QueryRunner {
     ClusterState state = pinned.read().state();
     Supplier<QueryPlan> planner =
         () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
-    return executeWithSettings(
-        runBindingStep(
-                () -> true,
-                pinned.startNanos(),
-                () -> readsPartitions(query, read.state().catalog()))
-            ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
-            : planner.get(),
-        pinned.read(),
-        pinned.startNanos());
+    QueryBudget budget = createBudget(pinned.startNanos());
+    if (runBindingStep(
+        () -> true, pinned.startNanos(), () -> readsPartitions(query, read.state().catalog()))) {
+      QueryPlan plan = dispatcher.getScheduler().admitQuery(user, budget, planner);
+      return executeWithSettings(plan, pinned.read(), pinned.startNanos());
+    }
+    QueryPlan plan = planner.get();
+    return executeWithSettings(plan, pinned.read(), planningClock.getExactStartNanos(budget));
   }
 
   private static boolean readsPartitions(QueryPlan query, Catalog catalog) {
@@ -270,6 +274,7 @@ public final class QueryRunner {
   public void beginStatement(String sql, long receiptNanos) {
     statementSql = QueryLog.truncateText(sql);
     statementReceiptNanos = receiptNanos;
+    planningClock.beginStatement();
     beginRequest();
   }
 
@@ -429,7 +434,7 @@ public final class QueryRunner {
 
   private void checkPlanning(long deadlineNanos) {
     checkCancellation();
-    if (System.nanoTime() - deadlineNanos > 0) {
+    if (planningClock.isExpired(createBudget(statementReceiptNanos), deadlineNanos)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the query could not be planned within the deadline of "
