@@ -14,9 +14,12 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.common.query.ShuffleCosts;
+import dev.cohash.planner.shuffle.ShuffleChooser;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -265,6 +268,21 @@ final class PlannerTest {
             "day >= '2024-12-01'",
             "Scan offers (product_id, day, price)",
             "category = 'x'");
+  }
+
+  @Test
+  void exchangesDistinctValuesOnlyIfTheExchangeDividesThem() {
+    String sql = "SELECT count(DISTINCT product_id)%s FROM line_items";
+    assertThat(needsShuffle(sql.formatted(""))).isTrue();
+    assertThat(needsShuffle(sql.formatted(", count(DISTINCT order_id)"))).isFalse();
+  }
+
+  private static boolean needsShuffle(String sql) {
+    Manifest manifest = createLargeManifest();
+    var plan = Planner.planQuery(RETAIL.bindQuery(sql), RETAIL.getCatalog(), manifest, () -> {});
+    return new ShuffleChooser(
+            plan, RETAIL.getCatalog(), manifest, new ShuffleCosts(4, 10, true), true, false)
+        .needsShuffle(_ -> OptionalDouble.empty());
   }
 
   /** Every column ranges from 1 to 1,000. */

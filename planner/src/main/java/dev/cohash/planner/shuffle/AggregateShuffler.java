@@ -42,7 +42,7 @@ record AggregateShuffler(Exchanges exchanges, SizeEstimator sizes) {
   }
 
   /** Returns the only argument of DISTINCT calls, if nothing else prevents a merge. */
-  private static Optional<Expression> findDistinctArgument(PlanNode.Aggregate aggregate) {
+  static Optional<Expression> findDistinctArgument(PlanNode.Aggregate aggregate) {
     List<AggregateCall> plainCalls =
         aggregate.calls().stream()
             .map(

@@ -114,7 +114,8 @@ public final class ShuffleChooser {
     boolean isLarge =
         switch (node) {
           case PlanNode.Aggregate aggregate when isMergedByTree(aggregate) ->
-              requiresExact && costs.isLarge(sizes.estimateStateCount(aggregate) / GROUPING_FACTOR);
+              requiresExact
+                  && costs.isLarge(estimateDivisibleStateCount(aggregate, sizes) / GROUPING_FACTOR);
           case PlanNode.Aggregate _, PlanNode.Window _, PlanNode.Join _ ->
               node.getInputs().stream().anyMatch(input -> gathersManyRows(input, sizes));
           case PlanNode.Limit limit ->
@@ -122,6 +123,18 @@ public final class ShuffleChooser {
           default -> false;
         };
     return isLarge || node.getInputs().stream().anyMatch(input -> needsShuffle(input, sizes));
+  }
+
+  /**
+   * Counts the values of DISTINCT calls only if an exchange divides them. Otherwise it would send
+   * all input rows of a group to one node, whereas the query tree sends each partition's values
+   * once.
+   */
+  private static double estimateDivisibleStateCount(
+      PlanNode.Aggregate aggregate, SizeEstimator sizes) {
+    return AggregateShuffler.findDistinctArgument(aggregate).isPresent()
+        ? sizes.estimateStateCount(aggregate)
+        : sizes.estimateRowCount(aggregate);
   }
 
   static boolean isMergedByTree(PlanNode.Aggregate aggregate) {
