@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ public final class LocalCluster {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SIGNAL_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
   public enum Signal {
@@ -209,22 +211,33 @@ public final class LocalCluster {
     }
   }
 
-  /** Sends {@code signal} to those of {@code processIds} that are running or paused. */
+  /**
+   * Sends {@code signal} to those of {@code processIds} that are running or paused. For STOP and
+   * KILL, returns when every thread has stopped or exited: a process continues to answer requests
+   * until the kernel schedules the one thread that receives SIGSTOP.
+   */
   public void signalProcesses(Signal signal, Collection<String> processIds) throws IOException {
+    List<Long> pids =
+        selectProcesses(processIds).stream()
+            .flatMap(process -> process.findProcess().stream())
+            .map(ProcessHandle::pid)
+            .toList();
     // The JDK sends only TERM and KILL, so this uses the shell's builtin.
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal.name()));
-    selectProcesses(processIds)
-        .forEach(
-            process ->
-                process
-                    .findProcess()
-                    .ifPresent(handle -> command.add(String.valueOf(handle.pid()))));
+    pids.forEach(pid -> command.add(pid.toString()));
     new ProcessBuilder(command)
         .redirectError(ProcessBuilder.Redirect.DISCARD)
         .start()
         .onExit()
         .join();
+    if ((signal == Signal.STOP || signal == Signal.KILL)
+        && !waitUntil(
+            () -> pids.stream().noneMatch(ThreadStates::hasActiveThread), SIGNAL_TIMEOUT)) {
+      throw new IOException(
+          "some of %s still run %d s after SIG%s"
+              .formatted(processIds, SIGNAL_TIMEOUT.toSeconds(), signal));
+    }
   }
 
   /** Kills processes without warning, and returns when they are gone. */
@@ -406,9 +419,16 @@ public final class LocalCluster {
 
   private boolean awaitExit(Collection<String> processIds) throws IOException {
     List<ProcessEntry> processes = selectProcesses(processIds);
+    return waitUntil(
+        () -> processes.stream().allMatch(process -> process.findProcess().isEmpty()),
+        STOP_TIMEOUT);
+  }
+
+  /** Returns whether {@code condition} became true within {@code timeout}. */
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
     for (long startNanos = System.nanoTime();
-        System.nanoTime() - startNanos < STOP_TIMEOUT.toNanos(); ) {
-      if (processes.stream().allMatch(process -> process.findProcess().isEmpty())) {
+        System.nanoTime() - startNanos < timeout.toNanos(); ) {
+      if (condition.getAsBoolean()) {
         return true;
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL.dividedBy(5));
