@@ -8,3 +8,38 @@ One machine holds 16 nodes with 250 partitions each, or 200 nodes that share 32 
    answered on time there, and what saturates first: the nodes, the aggregators or the coordinators?
 2. An exchange's messages grow with the node count. Is the join to 5 million competitor prices exact within the deadline on 2,000 nodes?
 3. Do waves raise the useful share on the full-depth slice, where each node needs 8 vCPUs and 32 GiB of its own?
+
+## Method
+
+All runs are of 06706072, once each, and were not alternated with an older build. The machines' speeds differ by up to a factor of 2, and their network is tunneled.
+[performance.md](../docs/performance.md) has the commands and the tables. The runs on 2,000 nodes followed each other on one cluster: peak, surge, burst, zone loss, join.
+That cluster was ready 36 s after its processes started, and loaded 10 million lines in 31 s. Its first 95 queries were all answered, with a median of 1.05 s.
+
+## 2,000 nodes
+
+- **Peak.** Both misses are `category_elasticity`. A sampled machine was about 10% busy. All 137 approximate answers had late partitions.
+- **Surge.** That machine was 97% busy at five times the peak rate, so a query cost about twice as much. Answers included 91% of the data on average, and still only 40% were useful.
+  At least 714 of the 810 approximate ones had partitions that were "late while running". The hypothesis is that the bounds for those partitions make the intervals wide. Each of the five coordinators has its
+  own window of 12 scans, so together they start more than the nodes finish, instead of planning smaller samples. The one batch took 18 s.
+- **Burst.** Of 706 refusals, 507 could not complete a result, and 158 had under 1% of the partitions with the others late. Two sampled coordinators were at least 60% idle in 5 s averages.
+  A congested first wave requests exactly the minimum of 40 partitions, so one late node refuses the query ("38 of 4000"), and waves that wait hold the 32 slots of `WaveScheduler`.
+  Why the nodes were late is unknown. The burst followed 45 s without queries, and this network delays the first packet to an idle peer; new TLS connections are the other suspect.
+- **Zone loss.** The four approximate answers all reported no quorum. The zone was cut off for about 50 s of the 5 minutes in the requirements, as the only fault.
+- **Join of 10 million lines to 5.4 million prices.** In exact mode it took 8.9 s, then 4.7 s. In a third run of 5.9 s the three stages took 0.6, 1.1 and 0.9 s. The other 3.3 s were not attributed; the suspect is the
+  exchange's control messages, which bypass the aggregators. With default settings, all seven runs returned bounds without an estimate, from 60 partitions. Its exact result was not checked against a reference.
+
+## Full-depth slice
+
+**Fewer answers are exact than with 0.2.0:** 23% without faults (69%), and 42% and 35% in the peak scenario (53% and 67% with the same seeds). None failed, where 0.2.0 had 9 and 2 failures, and 9 in the surge.
+0.2.0 had 97.2% useful answers; there is no such figure for this build, because the reference failed, as follows. The run without faults began right after those failed exchanges, which may have evicted the page cache.
+
+In exact mode, `count(DISTINCT customer_id), count(DISTINCT product_id) ... GROUP BY channel` failed its 30 s deadline in every attempt. `ShuffleChooser` counted the customers as merge state and chose an exchange,
+which cannot divide two distinct arguments, and so sent a billion rows by `channel`. From 99e0b082 such a grouping stays in the query tree; that has not run on the slice.
+Three other exact distinct counts took 5 to 8 s, four at a time. They probably take an exchange too, although a distinct count of the distribution key needs none.
+
+## Remaining work, in order
+
+1. Leave distinct arguments that determine the partition out of `SizeEstimator.estimateStateCount`. Alternate the slice with 095798ba on the same machines, with `--record`.
+2. Let the window of `WaveScheduler` shrink when last waves end with running partitions.
+3. Give a congested first wave spare partitions, and record where its time goes. Repeat the burst directly after other queries.
+4. Send an exchange's control messages through the aggregators, and start it without waiting for the first wave.
