@@ -1,5 +1,6 @@
 package dev.cohash.pgwire;
 
+import java.util.function.Function;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import java.util.List;
@@ -31,7 +32,10 @@ public interface ClientStatement {
     return decoder.get();
   }
 
-  /** Returns the cursor of a FETCH, whose columns only the connection knows. */
+  /** Returns this statement for a connection whose prepared statements {@code lookup} finds by name. */
+default ClientStatement linkStatements(Function<String, Optional<ClientStatement>> lookup) { return this; }
+
+/** Returns the cursor of a FETCH, whose columns only the connection knows. */
   default Optional<String> findFetchedCursorName() {
     return Optional.empty();
   }

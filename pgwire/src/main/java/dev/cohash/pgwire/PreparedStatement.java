@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import java.util.Optional;
+import java.util.function.Function;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.BinaryFormat;
@@ -27,7 +29,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
 
   /** Reads the rest of a Parse message, after the statement name. */
   static PreparedStatement parseStatement(
-      FrontendMessage message, ClientSession session, long receiptNanos) {
+      FrontendMessage message, ClientSession session, Function<String, Optional<ClientStatement>> lookup, long receiptNanos) {
     String sql = message.readString();
     List<Integer> oids = new ArrayList<>();
     List<@Nullable DataType> types = new ArrayList<>();
@@ -52,7 +54,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     statements.forEach(ClientStatement::checkTransactionStatus);
-    return new PreparedStatement(statements.isEmpty() ? null : statements.getFirst(), oids);
+    return new PreparedStatement(statements.isEmpty() ? null : statements.getFirst().linkStatements(lookup), oids);
   }
 
   List<Integer> getParameterOids(long receiptNanos) {

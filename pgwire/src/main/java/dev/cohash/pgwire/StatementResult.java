@@ -43,7 +43,10 @@ public sealed interface StatementResult {
   record TransactionControl(String tag, int savepointCount, boolean closesPortals)
       implements StatementResult {}
 
-  /** A null {@code statementName} means every named prepared statement. */
+  /** PREPARE, whose {@code statement} the connection keeps. Its text has {@code sqlLength} characters. */
+record Prepare(String name, ClientStatement statement, int sqlLength) implements StatementResult {}
+
+/** A null {@code statementName} means every named prepared statement. */
   record Deallocate(String tag, @Nullable String statementName) implements StatementResult {}
 
   /** A cursor that {@code isHoldable} outlives the commit of its transaction. */

@@ -1,5 +1,9 @@
 package dev.cohash.sql;
 
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.type.PseudoTypes;
+import dev.cohash.common.plan.QueryPlan;
+import dev.cohash.sql.type.Types;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.binder.CommandBinder;
@@ -64,4 +68,10 @@ public final class Binder {
         ? new StatementDescription(types, bound)
         : describeStatement(statement, context, new ArrayList<>(types));
   }
+
+/** Returns the parameter types that {@code prepare} declares, without their modifiers. */
+public static List<@Nullable DataType> resolveDeclaredTypes(Command.Prepare prepare) { return prepare.parameterTypes().stream().map(Types::resolveType).<@Nullable DataType>map(type -> PseudoTypes.isObjectReference(type) ? DataType.TEXT : Types.removeModifiers(type)).toList(); }
+
+/** Returns the values of the arguments of {@code execute}, in {@code types}. */
+public static List<@Nullable Object> evaluateArguments(Command.Execute execute, List<DataType> types, BindContext context) { return CommandBinder.evaluateArguments(execute, types, context); }
 }

@@ -1,5 +1,6 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.sql.function.PeriodOverlap;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
@@ -82,7 +83,7 @@ final class CallBinder {
       return bindNullIf(arguments);
     } else if (name.equals("mod") && arguments.size() == 2) {
       return binder.bindExpression(new Operation("%", arguments));
-    } else if (name.equals("grouping")) {
+    } else if (name.equals("overlaps") && arguments.size() == 4) { return PeriodOverlap.createCondition(binder.bindExpressions(arguments), context.getFunctionContext()); } else if (name.equals("grouping")) {
       return bindGrouping(arguments);
     }
     return ScalarFunctions.createCall(

@@ -12,7 +12,7 @@ enum Clause {
   GROUP_BY("GROUP BY"),
   LIMIT("LIMIT"),
   VALUES("VALUES"),
-  UPDATE("UPDATE"),
+  UPDATE("UPDATE"), EXECUTE("EXECUTE parameters"),
   DEFAULT("DEFAULT expressions");
 
   private final String description;

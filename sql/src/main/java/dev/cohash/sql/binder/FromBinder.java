@@ -1,5 +1,6 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.sql.syntax.Errors;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.type.Constants.createInteger;
 import static java.util.Objects.requireNonNullElse;
@@ -99,7 +100,7 @@ final class FromBinder {
   private Source bindReference(TableReference reference, Namespace preceding) {
     Source source =
         switch (reference) {
-          case TableReference.Named named -> bindNamed(named.name());
+          case TableReference.Named named -> bindNamed(named.name()); case TableReference.Sampled sampled -> bindSampled(sampled);
           case TableReference.Derived derived -> {
             Scope scope =
                 derived.lateral() ? outer.enterQuery(preceding, Clause.FROM, null) : outer;
@@ -125,13 +126,18 @@ final class FromBinder {
             aliased.columnNames(),
             "table \"" + aliased.alias() + "\"");
     List<Expression> primaryKey =
-        aliased.source() instanceof TableReference.Named
+        (aliased.source() instanceof TableReference.Named || aliased.source() instanceof TableReference.Sampled)
             ? source.namespace().relations().getFirst().primaryKey()
             : List.of();
     return new Source(source.plan(), Namespace.fromRelation(aliased.alias(), fields, primaryKey));
   }
 
-  private Source bindNamed(QualifiedName name) {
+  private Source bindSampled(TableReference.Sampled sampled) {
+Source source = bindNamed(sampled.name());
+if (!(source.plan() instanceof PlanNode.Scan || source.plan() instanceof PlanNode.Values)) { throw Errors.createUnsupportedError("TABLESAMPLE of a view or WITH query", "Sample one of its tables."); }
+return new Source(new PlanNode.Filter(source.plan(), new SampleBinder(context, outer).bindCondition(sampled, source.namespace().relations().getFirst())), source.namespace()); }
+
+private Source bindNamed(QualifiedName name) {
     context.countRelation();
     CommonTable commonTable =
         name.schemaName() == null ? outer.commonTables().get(name.name()) : null;

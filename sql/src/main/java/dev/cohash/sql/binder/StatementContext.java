@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -54,7 +55,7 @@ final class StatementContext {
   private final SharedDependences sharedDependences = new SharedDependences();
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
   private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
-  private int evaluationCount;
+  private final long randomSeed = ThreadLocalRandom.current().nextLong(); private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
   private int nestingDepth;
@@ -93,7 +94,9 @@ final class StatementContext {
     return new Operators(functionContext);
   }
 
-  Parameters getParameters() {
+  long getRandomSeed() { return randomSeed; }
+
+Parameters getParameters() {
     return parameters;
   }
 

@@ -1,5 +1,7 @@
 package dev.cohash.sql.parser;
 
+import dev.cohash.sql.syntax.Errors;
+import org.jspecify.annotations.Nullable;
 import static dev.cohash.sql.parser.Tokens.readName;
 import static dev.cohash.sql.parser.Tokens.readNames;
 import static dev.cohash.sql.syntax.Errors.createError;
@@ -32,7 +34,12 @@ final class QueryBuilder {
   private final ExpressionBuilder expressions = new ExpressionBuilder(this);
   private final PrimaryBuilder primaries = new PrimaryBuilder(this, expressions);
 
-  ExpressionBuilder getExpressionBuilder() {
+  private SqlGrammar.@Nullable SelectContext intoSelect;
+
+/** Accepts the INTO clause of {@code select}, which the caller interprets. */
+void allowIntoClause(SqlGrammar.SelectContext select) { intoSelect = select; }
+
+ExpressionBuilder getExpressionBuilder() {
     return expressions;
   }
 
@@ -50,8 +57,7 @@ final class QueryBuilder {
         null);
   }
 
-  ParsedQuery buildQuery(SqlGrammar.QueryContext query) {
-    List<ParsedQuery.CommonTable> commonTables =
+  List<ParsedQuery.CommonTable> buildCommonTables(SqlGrammar.QueryContext query) { return
         query.commonTable().stream()
             .map(
                 table ->
@@ -61,7 +67,11 @@ final class QueryBuilder {
                         buildQuery(table.query()),
                         query.RECURSIVE() != null))
             .toList();
-    Body body = buildBody(query.queryBody());
+    }
+
+ParsedQuery buildQuery(SqlGrammar.QueryContext query) {
+if (query.modification() != null) { throw Errors.createUnsupportedError(Ascii.toUpperCase(query.modification().start.getText()) + " inside another statement"); }
+List<ParsedQuery.CommonTable> commonTables = buildCommonTables(query); Body body = buildBody(query.queryBody());
     SqlGrammar.LimitContext limit = query.limit();
     ParsedExpression rowCount =
         limit == null ? null : expressions.buildOptional(limit.expression());
@@ -140,7 +150,7 @@ final class QueryBuilder {
         operands.reversed().stream().map(item -> ParsedQuery.fromBody(buildBody(item))).toList());
   }
 
-  private Select buildSelect(SqlGrammar.SelectContext select) {
+  private Select buildSelect(SqlGrammar.SelectContext select) { if (select.INTO() != null && !select.equals(intoSelect)) { throw createError(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here"); }
     Map<String, WindowDefinition> windows = new HashMap<>();
     for (SqlGrammar.NamedWindowContext window : select.namedWindow()) {
       String name = readName(window.name());
@@ -250,7 +260,11 @@ final class QueryBuilder {
     } else {
       source = new TableReference.Named(Tokens.readQualifiedName(table.qualifiedName()));
     }
-    return table.alias == null
+    SqlGrammar.TableSampleContext sample = table.tableSample();
+if (sample != null) {
+if (!(source instanceof TableReference.Named(QualifiedName name))) { throw createError(SqlState.SYNTAX_ERROR, "syntax error at or near \"TABLESAMPLE\""); }
+source = new TableReference.Sampled(name, readName(sample.name()), expressions.buildExpression(sample.percent), expressions.buildOptional(sample.seed), sample.start.getTokenIndex()); }
+return table.alias == null
         ? source
         : new TableReference.Aliased(source, readName(table.alias), readNames(table.nameList()));
   }

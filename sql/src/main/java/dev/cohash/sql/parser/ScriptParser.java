@@ -1,5 +1,6 @@
 package dev.cohash.sql.parser;
 
+import dev.cohash.sql.syntax.Command;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static java.util.Objects.requireNonNull;
 
@@ -157,7 +158,10 @@ public final class ScriptParser {
             .mapToInt(Tokens::readParameterNumber)
             .max()
             .orElse(0);
-    return new ParsedStatement(
+    if (statement instanceof SqlGrammar.PrepareContext prepare) {
+ParsedStatement body = new ParsedStatement(Tokens.getSourceText(prepare.query()), parameterCount, new CommandBuilder().buildQueryCommand(prepare.query()), hasUnqualifiedName(prepare));
+return new ParsedStatement(Tokens.getSourceText(prepare), 0, new Command.Prepare(Tokens.readName(prepare.name()), prepare.typeName().stream().map(Tokens::readTypeName).toList(), body), false); }
+return new ParsedStatement(
         Tokens.getSourceText(statement),
         parameterCount,
         new CommandBuilder().buildCommand(statement),

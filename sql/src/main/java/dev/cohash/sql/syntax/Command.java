@@ -17,6 +17,10 @@ public sealed interface Command {
 
   record Query(ParsedQuery query) implements Command {}
 
+record Prepare(String name, List<TypeName> parameterTypes, ParsedStatement statement) implements Command {}
+
+record Execute(String name, List<ParsedExpression> arguments) implements Command {}
+
   /** {@code signals} has the indexes of the select items that are process ids. */
   record SignalSessions(ParsedQuery query, Map<Integer, SessionSignal> signals)
       implements Command {}
@@ -31,7 +35,7 @@ public sealed interface Command {
   /** Maps each table to the columns that the statement names. */
   record Analyze(List<Map.Entry<QualifiedName, List<String>>> tables) implements Command {}
 
-  record Insert(
+  record Insert(List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       List<String> columnNames,
@@ -45,7 +49,7 @@ public sealed interface Command {
       Map<String, ParsedExpression> assignments,
       @Nullable ParsedExpression where) {}
 
-  record Update(
+  record Update(List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       Map<String, ParsedExpression> assignments,
@@ -53,7 +57,7 @@ public sealed interface Command {
       @Nullable ParsedExpression where)
       implements Command {}
 
-  record Merge(
+  record Merge(List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       TableReference source,
@@ -81,7 +85,7 @@ public sealed interface Command {
 
   record Truncate(List<QualifiedName> tables, boolean cascade) implements Command {}
 
-  record Delete(
+  record Delete(List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       List<TableReference> using,

@@ -43,7 +43,8 @@ class PythonClientTest {
         "ibis: ibis, psycopg",
         "odbc: pyodbc",
         "pandas: pandas, psycopg2, sqlalchemy",
-        "pgcli: pgcli, pexpect",
+        "pgbouncer: psycopg",
+"pgcli: pgcli, pexpect",
         "psycopg: psycopg",
         "superset: superset, psycopg2"
       })

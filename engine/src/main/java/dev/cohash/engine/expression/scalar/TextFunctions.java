@@ -51,7 +51,7 @@ final class TextFunctions {
       case UPPER -> mapCodePoints(text, Character::toUpperCase);
       case INITCAP -> capitalizeWords(text);
       case REVERSE -> new StringBuilder(text).reverse().toString();
-      case MD5 -> computeMd5(text);
+      case MD5 -> computeMd5(text); case HASHTEXT -> (long) JenkinsHash.hashText(text);
       case QUOTE_IDENT ->
           text.matches("[a-z_][a-z0-9_]*") && !QUOTED_KEYWORDS.contains(text)
               ? text
