@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.BitSet;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.dispatch.attempt.Requester;
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
 public final class QueryDispatcher {
   private final Requester requester;
   private final HealthMonitor health;
+private final BitSet usedShuffleSlots = new BitSet();
   private final WaveScheduler scheduler;
   private final Executor decoder;
 
@@ -81,9 +83,7 @@ public final class QueryDispatcher {
             activityListener);
     if (wave instanceof Wave.Last last && last.share() == 1) {
       query.enableShuffles(
-          new QueryShuffles(
-              requester,
-              health,
+          new QueryShuffles(requester, health, usedShuffleSlots,
               state,
               demand,
               (current, share) ->

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.coordinator;
 
+import java.util.HashSet;
 import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.COLUMNS;
 import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +100,42 @@ final class ShuffleSimulationTest {
     assertThat(rerunCount).isGreaterThan(SEED_COUNT / 4);
   }
 
-  private void startCluster(long seed, int nodeCount) {
+  /** Node 0 forwards the commands to its cell, and node 50 only receives them. */
+@ParameterizedTest
+@CsvSource({"kill, 0", "pause, 0", "restart, 0", "cut, 0", "kill, 50", "pause, 50", "restart, 50", "cut, 50"})
+void lostNodeOfSeveralCellsCostsARerun(String fault, int nodeId) {
+startCluster(2, 90);
+injectFault(fault, nodeId, Duration.ofMillis(100), Duration.ofSeconds(20));
+long startNanos = cluster.simulation.getTimeNanos();
+
+assertThat(runQuery()).isGreaterThan(1);
+assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos)).isLessThan(Duration.ofSeconds(fault.equals("cut") ? 25 : 4));
+}
+
+@Test
+void smallExchangeOnManyNodesUsesFewConnections() {
+int nodeCount = 2000;
+startCluster(3, nodeCount);
+Set<List<Address>> links = new HashSet<>();
+cluster.simulation.setNetworkPartition((source, target) -> { links.add(List.of(source, target)); return false; });
+long deadlineNanos = cluster.simulation.getTimeNanos() + TIMEOUT.toNanos();
+
+try (DispatchedQuery query = cluster.openExactQuery("analyst", deadlineNanos); Shuffle shuffle = query.findShuffleRunner().orElseThrow().openShuffle()) {
+ExchangeSink sink = openSink(shuffle, 200);
+FragmentResult receipts = awaitStep(shuffle.runProducer(SimulatedCluster.PARTITIONED_FRAGMENT.writeToSink(sink), deadlineNanos));
+awaitStep(shuffle.commitExchange(sink.exchangeId(), receipts.partialResults()));
+List<Batch> rows = awaitStep(shuffle.consumeRanges(IntStream.range(0, 200).boxed().toList(), _ -> RANGE_FRAGMENT, List.of(sink.exchangeId())));
+assertThat(rows.stream().mapToInt(Batch::rowCount).sum()).isEqualTo(cluster.partitionCount * Buckets.COUNT);
+}
+
+String nodeHost = cluster.nodes[0].getLocalAddress().host();
+long coordinatorPeerCount = links.stream().filter(link -> !link.getFirst().host().equals(nodeHost)).count();
+System.out.println("COUNTS " + coordinatorPeerCount + " " + links.size() / 2 + " " + cluster.simulation.getMessageCount());
+assertThat(coordinatorPeerCount).isLessThanOrEqualTo(300);
+assertThat(links.size() / 2).isLessThan(10 * nodeCount);
+}
+
+private void startCluster(long seed, int nodeCount) {
     cluster = new SimulatedCluster(seed, nodeCount, 2 * nodeCount);
     cluster.configureBackends(
         backend -> {
