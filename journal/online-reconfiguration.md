@@ -29,8 +29,8 @@ The rebalancer already added missing replicas. It now removes a surplus one with
 
 1. Random faults during a change of the coordinators, in `RandomRaftFaultTest`, and a history check on real processes.
 2. Copies that yield to queries. They are limited only to 100 MiB/s per node.
-3. Draining of data nodes, whose work now fails over as in a crash; a rolling restart by zone; and a test of an upgrade between two builds.
-4. Formats that wait for a finalized upgrade, and key rotation.
+3. Draining on SIGTERM, and `cluster restart --rolling`.
+4. Messages that tolerate added fields, formats that wait for a finalized upgrade, and key rotation.
 5. `cohash cluster` commands for coordinators. Its `--replication-factor` is still compared with the factor at creation.
 
 ## An empty disk with an outdated list

@@ -101,25 +101,6 @@ final class ClusterCommand {
     directory.openCluster().stopCluster();
   }
 
-  @Command(name = "restart", description = "Restarts every process on this build.")
-  void restartCluster(
-      @Mixin DirectoryOption directory,
-      @Option(names = "--rolling", required = true, description = "One process at a time.")
-          boolean isRolling,
-      @Option(
-              names = "--timeout",
-              paramLabel = "SECONDS",
-              defaultValue = "120",
-              description = "The wait for full replication before each process stops.")
-          int timeoutSeconds)
-      throws IOException {
-    checkArgument(isRolling, "--rolling is false; use cluster stop and cluster start instead");
-    directory
-        .openCluster()
-        .restartProcessesInTurn(
-            Duration.ofSeconds(timeoutSeconds), id -> getOutput().println(id + " restarted"));
-  }
-
   @Command(name = "status", description = "Shows the processes and the health of the replicas.")
   void showStatus(@Mixin DirectoryOption directory) throws IOException {
     LocalCluster cluster = directory.openCluster();

@@ -91,19 +91,15 @@ final class CoordinatorCommand implements Callable<Integer> {
     // A node has its own scheduler.
     Checkpoints.setThrottle(new CoreThrottle(Runtime.getRuntime().availableProcessors()));
     return server.runServer(
-        () -> {
-          Coordinator coordinator =
-              Coordinator.start(
-                  new CoordinatorConfig(
-                      metadata,
-                      server.getLocation(),
-                      new InetSocketAddress(host, sqlPort),
-                      new InetSocketAddress(host, httpPort),
-                      adminPassword,
-                      security,
-                      clientTls));
-          Runtime.getRuntime().addShutdownHook(new Thread(coordinator::drainClients, "drain"));
-          return coordinator;
-        });
+        () ->
+            Coordinator.start(
+                new CoordinatorConfig(
+                    metadata,
+                    server.getLocation(),
+                    new InetSocketAddress(host, sqlPort),
+                    new InetSocketAddress(host, httpPort),
+                    adminPassword,
+                    security,
+                    clientTls)));
   }
 }

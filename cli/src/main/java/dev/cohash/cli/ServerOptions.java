@@ -113,8 +113,8 @@ final class ServerOptions {
   }
 
   /**
-   * Runs a server until the process is terminated, as the only user of the data directory. No store
-   * is closed: every stop takes the path of a crash, so that path is the tested one.
+   * Runs a server until the process is terminated, as the only user of the data directory. There is
+   * no shutdown sequence: every stop takes the path of a crash, so that path is the tested one.
    */
   int runServer(Callable<AutoCloseable> starter) throws Exception {
     Path lockFile =

@@ -41,7 +41,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -81,8 +80,6 @@ public final class ConsoleServer implements AutoCloseable {
   private final @Nullable SSLContext tlsContext;
   private final String hostName;
   private final Map<String, Route> routes = new HashMap<>();
-  private final AtomicInteger activeRequestCount = new AtomicInteger();
-  private volatile boolean isDraining;
   private int port;
 
   private ConsoleServer(@Nullable SSLContext tlsContext, String hostName) {
@@ -129,12 +126,6 @@ public final class ConsoleServer implements AutoCloseable {
 
   public int getPort() {
     return port;
-  }
-
-  /** Refuses further requests with 57P03, and returns whether all earlier ones have ended. */
-  public boolean drainRequests() {
-    isDraining = true;
-    return activeRequestCount.get() == 0;
   }
 
   @Override
@@ -206,11 +197,7 @@ public final class ConsoleServer implements AutoCloseable {
   private FullHttpResponse answerRequest(Request request) {
     HttpHeaders headers = new DefaultHttpHeaders();
     Response response;
-    activeRequestCount.incrementAndGet();
     try {
-      if (isDraining) {
-        throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
-      }
       if (request.refusal() != null) {
         throw request.refusal();
       }
@@ -218,8 +205,6 @@ public final class ConsoleServer implements AutoCloseable {
       response = findHandler(request.head(), headers).handleRequest(request);
     } catch (IOException | RuntimeException e) {
       response = Response.createError(e);
-    } finally {
-      activeRequestCount.decrementAndGet();
     }
     headers.set("Content-Type", response.contentType());
     headers.setInt("Content-Length", response.body().length);

@@ -1,7 +1,6 @@
 package dev.cohash.coordinator;
 
 import com.google.common.io.Closer;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.console.ConsoleServer;
@@ -31,7 +30,6 @@ import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.cluster.Location;
 import dev.cohash.storage.spill.SpillStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +39,6 @@ import java.util.concurrent.CompletableFuture;
 /** A running coordinator: a member of the Raft group that also serves queries and loads. */
 public final class Coordinator implements AutoCloseable {
   private static final int MAX_SESSION_COUNT = 2000;
-
-  /** Shorter than the 10 s after which Docker and {@code cluster stop} send SIGKILL. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(8);
-
-  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Closer closer;
   private final PgServer server;
@@ -92,22 +85,6 @@ public final class Coordinator implements AutoCloseable {
 
   public int getHttpPort() {
     return console.getPort();
-  }
-
-  /** Refuses new clients, and waits up to {@link #DRAIN_TIMEOUT} for requests and transactions. */
-  public void drainClients() {
-    long startNanos = System.nanoTime();
-    boolean isDrained = false;
-    while (!isDrained && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
-      boolean isConsoleDrained = console.drainRequests();
-      try {
-        isDrained = server.drainConnections() && isConsoleDrained;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      // The last interval lets the console's event loop write its responses.
-      Uninterruptibles.sleepUninterruptibly(DRAIN_POLL_INTERVAL);
-    }
   }
 
   @Override

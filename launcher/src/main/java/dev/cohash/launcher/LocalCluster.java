@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -252,26 +251,6 @@ public final class LocalCluster {
   /** Stops every process, paused ones too. */
   public void stopCluster() throws IOException {
     stopProcesses(getProcesses().stream().map(ProcessEntry::id).toList());
-  }
-
-  /**
-   * Restarts each running process in turn, on the caller's build. Stops a process only while all
-   * coordinators run and all partitions are fully replicated, and waits {@code timeout} for that.
-   */
-  public void restartProcessesInTurn(Duration timeout, Consumer<String> restartListener)
-      throws IOException {
-    for (ProcessEntry process : getProcesses()) {
-      for (ProcessEntry coordinator : selectProcesses(getProcessIds(Role.COORDINATOR))) {
-        if (coordinator.findProcess().isEmpty()) {
-          throw new IOException(coordinator.id() + " is not running; run cluster start first");
-        }
-      }
-      if (process.findProcess().isPresent()) {
-        awaitReplication(timeout);
-        restartProcess(process);
-        restartListener.accept(process.id());
-      }
-    }
   }
 
   public ClusterStatus readStatus() throws IOException {

@@ -2,7 +2,6 @@ package dev.cohash.pgwire;
 
 import com.google.common.base.Suppliers;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import java.io.BufferedInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -43,8 +42,6 @@ final class ClientConnection implements StatementWatcher {
 
   private final Duration writeTimeout;
   private final AtomicBoolean isProbing = new AtomicBoolean();
-  private final AtomicBoolean isIdle = new AtomicBoolean();
-  private volatile boolean isDraining;
   private @Nullable BufferedInputStream input;
   private volatile @Nullable Long writeStartNanos;
   private volatile @Nullable RunningStatement runningStatement;
@@ -99,27 +96,6 @@ final class ClientConnection implements StatementWatcher {
     SqlException reason = terminationReason;
     if (reason != null) {
       throw new FatalProtocolException(reason);
-    }
-  }
-
-  @Override
-  public void setIdle(boolean isIdle) {
-    this.isIdle.set(isIdle);
-    terminateIfDrained();
-  }
-
-  /** Terminates the connection with 57P01 once its request and its transaction have ended. */
-  void drainConnection() {
-    isDraining = true;
-    terminateIfDrained();
-  }
-
-  private void terminateIfDrained() {
-    if (isDraining && isIdle.compareAndSet(true, false)) {
-      terminateConnection(
-          new SqlException(
-              SqlState.ADMIN_SHUTDOWN,
-              "terminating connection because the coordinator is shutting down"));
     }
   }
 

@@ -102,16 +102,6 @@ public final class PgServer implements AutoCloseable {
     return serverSocket.getLocalPort();
   }
 
-  /**
-   * Stops listening, and ends each connection after its current request or transaction. Returns
-   * whether all have ended; call it again until then.
-   */
-  public boolean drainConnections() throws IOException {
-    serverSocket.close();
-    connections.forEach(ClientConnection::drainConnection);
-    return connections.isEmpty();
-  }
-
   @Override
   public void close() throws IOException {
     serverSocket.close();

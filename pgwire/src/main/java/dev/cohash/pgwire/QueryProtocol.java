@@ -96,7 +96,6 @@ final class QueryProtocol {
   private void receiveMessages() throws IOException {
     sendReady();
     for (char type = reader.readType(); type != 'X'; type = reader.readType()) {
-      watcher.setIdle(false);
       int length = reader.readBodyLength();
       watcher.checkTermination();
       // CopyData here is the remainder of a COPY that failed.
@@ -565,6 +564,5 @@ final class QueryProtocol {
     session.recordIdle();
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();
-    watcher.setIdle(isIdle());
   }
 }

@@ -10,9 +10,6 @@ interface StatementWatcher {
    */
   <T> T watchStatement(Supplier<T> statement, Runnable canceller);
 
-  /** Records whether the connection awaits a request outside of a transaction. */
-  default void setIdle(boolean isIdle) {}
-
   /** Fails if the server has terminated the connection. */
   void checkTermination() throws FatalProtocolException;
 }
