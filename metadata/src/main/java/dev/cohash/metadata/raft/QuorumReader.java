@@ -157,7 +157,8 @@ final class QuorumReader {
                   recordRollback(index, position);
                 }
                 if (failure == null
-                    && position.status().participating() && position.listsCoordinator(ownIndex)
+                    && position.status().participating()
+                    && position.listsCoordinator(ownIndex)
                     && (position.isVerified() || !requiresVerification)) {
                   positionsByCoordinator.put(index, position);
                   completeIfCurrent();
