@@ -96,9 +96,8 @@ After a restart, which was not run on 6394cc81, 09f07e32 refused 111 of 154 at 2
 Parsing and planning take time that grows with the statement, and a deadline can be a millisecond. So for any system, some query is not planned by its deadline, and an answer needs at least its column types.
 P3 therefore [requires](../docs/guarantees.md#gaps) a deadline above the planning time. This does not show that 180 tables cannot be planned in 50 ms.
 
-A catalog query on a cold, starved coordinator was once refused because its planning outlasted 3 s. `PlanningClock` now also requires CPU time before it stops planning, and a query that reads no partition
-gets back the time for which it waited. No deadline at all for such queries was rejected, since it would not stop an endless recursion. Only a unit test with injected clocks checks the starved case.
-Execution is still limited by wall time, so a starved process can still refuse any query with `the result could not be completed`, above all one that reads partitions.
+A catalog query on a cold, starved coordinator was once refused in CI, because its planning outlasted 3 s. c10b12a9 then let planning continue until it had used 2 s of CPU time.
+That broke P3: with 40% of a core, `constant_folding_hangs` got its error after 5.0 s. It was reverted, and CI [no longer starves its tests](continuous-integration.md#failures-under-load).
 
 ## What is left, in order
 1. Cold processes. In the first 10 s after all of them start on shared cores, most queries are refused even at 6 a second. The coordinator's event loop then runs up to a second late, and starved nodes look silent, which frees their slots in the window. The window should start small and grow with finished waves.

@@ -37,7 +37,6 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.storage.spill.SpillSpace;
 import dev.cohash.storage.spill.SpillStore;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,10 +93,6 @@ public final class QueryRunner {
   /** Returns the role whose privileges apply to the session. */
   private final Function<Catalog, Role> roleResolver;
 
-  private final PlanningClock planningClock =
-      new PlanningClock(
-          System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
-
   private String statementSql = "";
   private long statementReceiptNanos;
   private boolean isInRequest;
@@ -149,14 +144,15 @@ public final class QueryRunner {
     ClusterState state = pinned.read().state();
     Supplier<QueryPlan> planner =
         () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
-    QueryBudget budget = createBudget(pinned.startNanos());
-    if (runBindingStep(
-        () -> true, pinned.startNanos(), () -> readsPartitions(query, read.state().catalog()))) {
-      QueryPlan plan = dispatcher.getScheduler().admitQuery(user, budget, planner);
-      return executeWithSettings(plan, pinned.read(), pinned.startNanos());
-    }
-    QueryPlan plan = planner.get();
-    return executeWithSettings(plan, pinned.read(), planningClock.getExactStartNanos(budget));
+    return executeWithSettings(
+        runBindingStep(
+                () -> true,
+                pinned.startNanos(),
+                () -> readsPartitions(query, read.state().catalog()))
+            ? dispatcher.getScheduler().admitQuery(user, createBudget(pinned.startNanos()), planner)
+            : planner.get(),
+        pinned.read(),
+        pinned.startNanos());
   }
 
   private static boolean readsPartitions(QueryPlan query, Catalog catalog) {
@@ -274,7 +270,6 @@ public final class QueryRunner {
   public void beginStatement(String sql, long receiptNanos) {
     statementSql = QueryLog.truncateText(sql);
     statementReceiptNanos = receiptNanos;
-    planningClock.beginStatement();
     beginRequest();
   }
 
@@ -434,7 +429,7 @@ public final class QueryRunner {
 
   private void checkPlanning(long deadlineNanos) {
     checkCancellation();
-    if (planningClock.isExpired(createBudget(statementReceiptNanos), deadlineNanos)) {
+    if (System.nanoTime() - deadlineNanos > 0) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the query could not be planned within the deadline of "
