@@ -39,10 +39,14 @@ start_phase() {
   fi
 }
 
+wait_for_phases() {
+  wait "${phase_pids[@]}" || true
+}
+
 # Waits for every phase, and prints the errors, test counts and time of each. Fails if one failed.
 finish_phases() {
   local name line exit_code seconds verdict summary="" status=0
-  wait "${phase_pids[@]}" || true
+  wait_for_phases
   echo
   for name in "${phase_names[@]}"; do
     local log=$phase_directory/$name.log

@@ -88,8 +88,8 @@ def run_script(path, options, cores):
 def choose_cores(core_count: int, max_scripts_per_core: int, assignments: list[list[int]]) -> list[int] | None:
     """Returns `core_count` cores for one more script, or None if it must wait. `assignments` are the running scripts'.
 
-    Scripts wait for timeouts about half of the time, and CI runs other tests beside them. So once each core
-    has a script, this admits a further one only if enough cores are idle, like `make -l`.
+    Scripts wait for timeouts about half of the time. So once each core has a script,
+    this admits a further one only if enough cores are idle, like `make -l`.
     """
     busy_percents = psutil.cpu_percent(POLL_INTERVAL_SECONDS, percpu=True)
     all_cores = os.sched_getaffinity(0)
