@@ -8,6 +8,8 @@ One machine holds 16 nodes with 250 partitions each, or 200 nodes that share 32 
    answered on time there, and what saturates first: the nodes, the aggregators or the coordinators?
 2. An exchange's messages grow with the node count. Is the join to 5 million competitor prices exact within the deadline on 2,000 nodes?
 3. Do waves raise the useful share on the full-depth slice, where each node needs 8 vCPUs and 32 GiB of its own?
+4. The first runs left open whether the slice regressed or the machines were slower, and what a node spends its time on there. That needs 095798ba and this build alternately on the same five machines.
+5. Do the fixes for the surge, the burst and the join hold on 2,000 nodes? On one machine the nodes and coordinators share cores and no network delays a first packet.
 
 ## Method
 
