@@ -104,6 +104,11 @@ final class ResultEncoder {
     notices.forEach(this::reserveMetadata);
     return switch (result) {
       case StatementResult.Command command -> encodeCommand(command.tag(), notices);
+      case StatementResult.Prepare _ ->
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "PREPARE is not supported over HTTP",
+              "Use a PostgreSQL client.");
       case StatementResult.Deallocate deallocate -> encodeCommand(deallocate.tag(), notices);
       case StatementResult.TransactionControl control -> encodeCommand(control.tag(), notices);
       case StatementResult.Discard _ -> encodeCommand("DISCARD ALL", notices);

@@ -4,6 +4,7 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,13 @@ public interface ClientStatement {
   /** Runs {@code decoder} of parameter values, until a cancellation or the statement's deadline. */
   default <T> T decodeParameters(long receiptNanos, Supplier<T> decoder) {
     return decoder.get();
+  }
+
+  /**
+   * Returns this statement for a connection whose prepared statements {@code lookup} finds by name.
+   */
+  default ClientStatement linkStatements(Function<String, Optional<ClientStatement>> lookup) {
+    return this;
   }
 
   /** Returns the cursor of a FETCH, whose columns only the connection knows. */

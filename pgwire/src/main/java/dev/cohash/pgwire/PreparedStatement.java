@@ -11,6 +11,8 @@ import dev.cohash.common.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,10 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
 
   /** Reads the rest of a Parse message, after the statement name. */
   static PreparedStatement parseStatement(
-      FrontendMessage message, ClientSession session, long receiptNanos) {
+      FrontendMessage message,
+      ClientSession session,
+      Function<String, Optional<ClientStatement>> lookup,
+      long receiptNanos) {
     String sql = message.readString();
     List<Integer> oids = new ArrayList<>();
     List<@Nullable DataType> types = new ArrayList<>();
@@ -52,7 +57,8 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     statements.forEach(ClientStatement::checkTransactionStatus);
-    return new PreparedStatement(statements.isEmpty() ? null : statements.getFirst(), oids);
+    return new PreparedStatement(
+        statements.isEmpty() ? null : statements.getFirst().linkStatements(lookup), oids);
   }
 
   List<Integer> getParameterOids(long receiptNanos) {

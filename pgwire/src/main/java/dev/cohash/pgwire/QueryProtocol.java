@@ -144,9 +144,8 @@ final class QueryProtocol {
   }
 
   /** Long messages are long values, which are retained about twice. */
-  private static long estimateRetainedBytes(FrontendMessage message) {
-    return 2L * message.getLength()
-        + RETAINED_BYTES_PER_BYTE * Math.min(message.getLength(), 1 << 20);
+  private static long estimateRetainedBytes(int messageLength) {
+    return 2L * messageLength + RETAINED_BYTES_PER_BYTE * Math.min(messageLength, 1 << 20);
   }
 
   private void handleMessage(FrontendMessage message) throws IOException {
@@ -182,7 +181,9 @@ final class QueryProtocol {
     long startNanos = startClock();
     statements.removeObject(PreparedObjects.UNNAMED);
     List<ClientStatement> parsed =
-        watchStep(() -> session.parseStatements(sql, List.of(), startNanos));
+        watchStep(() -> session.parseStatements(sql, List.of(), startNanos)).stream()
+            .map(statement -> statement.linkStatements(this::findStatement))
+            .toList();
     if (parsed.isEmpty()) {
       commitImplicitTransaction();
       writer.writeSignal(Signal.EMPTY_QUERY);
@@ -207,9 +208,16 @@ final class QueryProtocol {
     }
     statements.addObject(
         name,
-        watchStep(() -> PreparedStatement.parseStatement(message, session, startNanos)),
-        estimateRetainedBytes(message));
+        watchStep(
+            () ->
+                PreparedStatement.parseStatement(
+                    message, session, this::findStatement, startNanos)),
+        estimateRetainedBytes(message.getLength()));
     writer.writeSignal(Signal.PARSE_COMPLETE);
+  }
+
+  private Optional<ClientStatement> findStatement(String name) {
+    return statements.findObject(name).map(PreparedStatement::statement);
   }
 
   private void bindPortal(FrontendMessage message) throws IOException {
@@ -222,7 +230,7 @@ final class QueryProtocol {
     }
     // A portal retains its statement, also after that is closed.
     long byteCount =
-        estimateRetainedBytes(message)
+        estimateRetainedBytes(message.getLength())
             + statements.getByteCount(statementName)
             + watchStep(() -> prepared.estimateElementBytes(message, startClock()));
     List<@Nullable Object> parameters;
@@ -465,6 +473,13 @@ final class QueryProtocol {
           sender.sendRows(rows, 0, rows.rows().getRowCount(), formats, session.getTimeZone());
       case StatementResult.CopyIn copy -> sender.receiveCopyData(copy);
       case StatementResult.CopyOut copy -> sender.sendCopyData(copy);
+      case StatementResult.Prepare prepare -> {
+        statements.addObject(
+            prepare.name(),
+            new PreparedStatement(prepare.statement(), List.of()),
+            estimateRetainedBytes(prepare.sqlLength()));
+        yield "PREPARE";
+      }
       case StatementResult.Deallocate(String tag, String statementName) -> {
         if (statementName == null) {
           statements.removeObjects((name, _) -> !name.isEmpty());

@@ -43,6 +43,13 @@ public sealed interface StatementResult {
   record TransactionControl(String tag, int savepointCount, boolean closesPortals)
       implements StatementResult {}
 
+  /**
+   * PREPARE, whose {@code statement} the connection keeps. Its text has {@code sqlLength}
+   * characters.
+   */
+  record Prepare(String name, ClientStatement statement, int sqlLength)
+      implements StatementResult {}
+
   /** A null {@code statementName} means every named prepared statement. */
   record Deallocate(String tag, @Nullable String statementName) implements StatementResult {}
 

@@ -6,8 +6,11 @@ import dev.cohash.sql.binder.CommandBinder;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.statement.Statement;
+import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.type.Parameters;
+import dev.cohash.sql.type.PseudoTypes;
+import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,5 +66,21 @@ public final class Binder {
     return types.equals(declaredTypes)
         ? new StatementDescription(types, bound)
         : describeStatement(statement, context, new ArrayList<>(types));
+  }
+
+  /** Returns the parameter types that {@code prepare} declares, without their modifiers. */
+  public static List<@Nullable DataType> resolveDeclaredTypes(Command.Prepare prepare) {
+    return prepare.parameterTypes().stream()
+        .map(Types::resolveType)
+        .<@Nullable DataType>map(
+            type ->
+                PseudoTypes.isObjectReference(type) ? DataType.TEXT : Types.removeModifiers(type))
+        .toList();
+  }
+
+  /** Returns the values of the arguments of {@code execute}, in {@code types}. */
+  public static List<@Nullable Object> evaluateArguments(
+      Command.Execute execute, List<DataType> types, BindContext context) {
+    return CommandBinder.evaluateArguments(execute, types, context);
   }
 }

@@ -135,6 +135,8 @@ public enum ScalarFunction {
   LENGTH,
   OCTET_LENGTH,
   ASCII,
+  /** (text) -> integer: PostgreSQL's hash of the UTF-8 bytes. */
+  HASHTEXT,
   /** (int) -> text. */
   CHR,
   /** (text) -> text, as for UPPER, INITCAP, REVERSE, MD5, QUOTE_IDENT and QUOTE_LITERAL. */

@@ -176,7 +176,17 @@ public final class Session implements ClientSession {
             isQuery::get, receiptNanos, () -> SqlParser.parseStatements(sql));
     return statements.stream()
         .<ClientStatement>map(
-            parsed -> new SessionStatement(parsed, parameterTypes, statements.size() > 1))
+            parsed ->
+                switch (parsed.command()) {
+                  case Command.Prepare prepare ->
+                      new PrepareCommand(
+                          prepare,
+                          new SessionStatement(
+                              prepare.statement(), Binder.resolveDeclaredTypes(prepare), false));
+                  case Command.Execute execute ->
+                      new ExecuteCommand(execute, transaction, _ -> Optional.empty());
+                  default -> new SessionStatement(parsed, parameterTypes, statements.size() > 1);
+                })
         .toList();
   }
 
@@ -356,7 +366,7 @@ public final class Session implements ClientSession {
       long receiptNanos,
       Statement statement) {}
 
-  private final class SessionStatement implements ClientStatement {
+  private final class SessionStatement implements PreparableStatement {
     private final ParsedStatement parsed;
     private final List<@Nullable DataType> declaredTypes;
     private final boolean inStatementList;
@@ -416,6 +426,15 @@ public final class Session implements ClientSession {
                 : resolveParameterTypes(receiptNanos);
       }
       return parameterTypes;
+    }
+
+    @Override
+    public List<@Nullable Object> evaluateArguments(Command.Execute execute, long receiptNanos) {
+      List<DataType> types = getParameterTypes(receiptNanos);
+      if (types.isEmpty()) {
+        return List.of();
+      }
+      return runBinder(receiptNanos, context -> Binder.evaluateArguments(execute, types, context));
     }
 
     /** A resend decodes its parameters as the first attempt did, whatever the tables are now. */

@@ -9,13 +9,6 @@ script : statement? (';' statement?)* EOF;
 statement
     : query                                                                        # queryStatement
     | EXPLAIN (ANALYZE? VERBOSE? | '(' option (',' option)* ')') query             # explain
-    | INSERT INTO qualifiedName (AS alias=name)? nameList? query onConflict?       # insert
-    | UPDATE qualifiedName (AS? alias=name)?? SET assignment (',' assignment)*
-      (FROM tableReference (',' tableReference)*)? (WHERE expression)?             # update
-    | DELETE FROM qualifiedName (AS? alias=name)?
-      (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
-    | MERGE INTO qualifiedName (AS? alias=name)? USING tableReference ON expression
-      mergeClause+                                                                 # merge
     | TRUNCATE TABLE? qualifiedName (',' qualifiedName)* (CASCADE | RESTRICT)?     # truncate
     | COPY qualifiedName nameList? FROM STDIN copyOptions                          # copyFrom
     | COPY (qualifiedName nameList? | '(' query ')') TO STDOUT copyOptions         # copyTo
@@ -64,6 +57,8 @@ statement
     | (ROLLBACK | ABORT) (WORK | TRANSACTION)? (TO SAVEPOINT? name)?               # rollback
     | SAVEPOINT name                                                               # savepoint
     | RELEASE SAVEPOINT? name                                                      # release
+    | PREPARE name ('(' typeName (',' typeName)* ')')? AS query                    # prepare
+    | EXECUTE name ('(' expressionList ')')?                                       # execute
     | DEALLOCATE PREPARE? (ALL | name)                                             # deallocate
     | DECLARE name INSENSITIVE? (NO? SCROLL)? CURSOR ((WITH | WITHOUT) HOLD)?
       FOR query (FOR READ ONLY)?                                                   # declare
@@ -80,6 +75,16 @@ statement
     | BACKUP TO string                                                             # backup
     | RESTORE FROM string                                                          # restore
     | PURGE DELETED ROWS                                                           # purge
+    ;
+
+modification
+    : INSERT INTO qualifiedName (AS alias=name)? nameList? query onConflict?       # insert
+    | UPDATE qualifiedName (AS? alias=name)?? SET assignment (',' assignment)*
+      (FROM tableReference (',' tableReference)*)? (WHERE expression)?             # update
+    | DELETE FROM qualifiedName (AS? alias=name)?
+      (USING tableReference (',' tableReference)*)? (WHERE expression)?            # delete
+    | MERGE INTO qualifiedName (AS? alias=name)? USING tableReference ON expression
+      mergeClause+                                                                 # merge
     ;
 
 analyzedTable : qualifiedName nameList?;
@@ -156,13 +161,15 @@ transactionMode
 
 // Queries
 
+// A modification shares this rule, so that prediction need not look past a WITH clause.
 query
-    : (WITH RECURSIVE? commonTable (',' commonTable)*)? queryBody orderBy?
-      (limit offset? | offset limit?)?
+    : (WITH RECURSIVE? commonTable (',' commonTable)*)?
+      (queryBody orderBy? (limit offset? | offset limit?)? | modification)
     ;
 commonTable : name nameList? AS (NOT? MATERIALIZED)? '(' query ')';
 queryBody
     : SELECT (ALL | DISTINCT (ON '(' distinctOn=expressionList ')')?)? selectItem (',' selectItem)*
+      (INTO temporary? TABLE? qualifiedName)?
       (FROM tableReference (',' tableReference)*)? (WHERE where=expression)?
       (GROUP BY groupingItem (',' groupingItem)*)? (HAVING having=expression)?
       (WINDOW namedWindow (',' namedWindow)*)?                                     # select
@@ -197,13 +204,15 @@ tablePrimary
       | '(' tableReference ')'
       | LATERAL? functionCall (WITH ORDINALITY)?
       | ONLY? qualifiedName
-      ) (AS? alias=name nameList?)?
+      ) (AS? alias=name nameList?)? tableSample?
     ;
+tableSample : TABLESAMPLE name '(' percent=expression ')' (REPEATABLE '(' seed=expression ')')?;
 
 // Expressions. The alternatives of these two rules are in PostgreSQL's order of precedence.
 
 expression
     : operand                                                                      # plainOperand
+    | expression OVERLAPS operand                                                  # overlaps
     | expression NOT? BETWEEN SYMMETRIC? operand AND operand                       # between
     | expression NOT? IN '(' (query | expressionList) ')'                          # in
     | expression (NOT? (LIKE | ILIKE) | symbol) (ANY | SOME | ALL)
@@ -312,7 +321,7 @@ unreservedKeyword
     | ACTION | NO | RENAME | TRUNCATE | ABSOLUTE | BACKWARD | CLOSE | CURSOR | DECLARE | FORWARD
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     | ADMIN | OPTION | REVOKE | SCHEMA | DATABASE | OWNED | OWNER | PRIVILEGES | REASSIGN
-    | SCHEMAS | TABLES | MATCHED | MERGE | COMMENT | DATA | EXCLUDING | INCLUDING
+    | SCHEMAS | TABLES | MATCHED | MERGE | COMMENT | DATA | EXCLUDING | INCLUDING | EXECUTE
     ;
 
 reservedKeyword

@@ -77,7 +77,7 @@ PRIOR: 'prior'; RELATIVE: 'relative'; SCROLL: 'scroll'; UNLISTEN: 'unlisten';
 ADMIN: 'admin'; OPTION: 'option'; REVOKE: 'revoke'; SCHEMA: 'schema'; DATABASE: 'database';
 OWNED: 'owned'; OWNER: 'owner'; PRIVILEGES: 'privileges'; REASSIGN: 'reassign';
 SCHEMAS: 'schemas'; TABLES: 'tables';
-COMMENT: 'comment'; DATA: 'data'; EXCLUDING: 'excluding'; INCLUDING: 'including';
+COMMENT: 'comment'; DATA: 'data'; EXCLUDING: 'excluding'; INCLUDING: 'including'; EXECUTE: 'execute';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';

@@ -17,6 +17,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.function.AggregateFunctions;
 import dev.cohash.sql.function.AggregateSink;
+import dev.cohash.sql.function.PeriodOverlap;
 import dev.cohash.sql.function.ScalarFunctions;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.syntax.ParsedExpression;
@@ -82,6 +83,9 @@ final class CallBinder {
       return bindNullIf(arguments);
     } else if (name.equals("mod") && arguments.size() == 2) {
       return binder.bindExpression(new Operation("%", arguments));
+    } else if (name.equals("overlaps") && arguments.size() == 4) {
+      return PeriodOverlap.createCondition(
+          binder.bindExpressions(arguments), context.getFunctionContext());
     } else if (name.equals("grouping")) {
       return bindGrouping(arguments);
     }

@@ -13,6 +13,7 @@ enum Clause {
   LIMIT("LIMIT"),
   VALUES("VALUES"),
   UPDATE("UPDATE"),
+  EXECUTE("EXECUTE parameters"),
   DEFAULT("DEFAULT expressions");
 
   private final String description;

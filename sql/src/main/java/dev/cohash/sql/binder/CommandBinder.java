@@ -28,10 +28,12 @@ import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds one statement of any kind. */
 public final class CommandBinder {
@@ -50,9 +52,37 @@ public final class CommandBinder {
         .bindCommand(command);
   }
 
+  /** Returns the values of the arguments of {@code execute}, in {@code types}. */
+  public static List<@Nullable Object> evaluateArguments(
+      Command.Execute execute, List<DataType> types, BindContext session) {
+    if (execute.arguments().size() != types.size()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          "prepared statement \"%s\" requires %d parameters, but EXECUTE supplies %d",
+          execute.name(),
+          types.size(),
+          execute.arguments().size());
+    }
+    StatementContext context =
+        new StatementContext(
+            session, Parameters.fromValues(List.of()), QueryEvaluator.NO_ROWS, false);
+    ExpressionBinder binder =
+        new ExpressionBinder(context, Scope.createRoot(null).enterClause(Clause.EXECUTE));
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Expression value : binder.bindExpressions(execute.arguments())) {
+      values.add(
+          Constants.requireConstant(
+              context.getCoercer().convertArgument(value, types.get(values.size()), "EXECUTE"),
+              "an EXECUTE parameter"));
+    }
+    return values;
+  }
+
   private Statement bindCommand(Command command) {
     return switch (command) {
       case Command.Utility utility -> utility.statement();
+      case Command.Prepare _, Command.Execute _ ->
+          throw createUnsupportedError("PREPARE or EXECUTE outside a session");
       case Command.Query query ->
           new SettingCalls(context).bindQuery(query.query(), this::bindResult);
       case Command.DeclareCursor cursor ->
@@ -67,11 +97,14 @@ public final class CommandBinder {
           new Statement.SignalSessions(bindResult(signal.query()), signal.signals());
       case Command.Explain explain ->
           new Statement.Explain(bindResult(explain.query()), explain.analyze());
-      case Command.Insert insert -> new ModificationBinder(context).bindInsert(insert);
+      case Command.Insert insert ->
+          new ModificationBinder(context, insert.commonTables()).bindInsert(insert);
       case Command.Merge merge -> new MergeBinder(context, merge).bindMerge();
-      case Command.Update update -> new ModificationBinder(context).bindUpdate(update);
+      case Command.Update update ->
+          new ModificationBinder(context, update.commonTables()).bindUpdate(update);
       case Command.Truncate truncate -> new ModificationBinder(context).bindTruncate(truncate);
-      case Command.Delete delete -> new ModificationBinder(context).bindDelete(delete);
+      case Command.Delete delete ->
+          new ModificationBinder(context, delete.commonTables()).bindDelete(delete);
       case Command.CopyFrom copy ->
           new CopyBinder(copy.options())
               .bindCopyFrom(

@@ -29,6 +29,7 @@ import dev.cohash.sql.context.TemporaryView;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.QualifiedName;
@@ -100,6 +101,7 @@ final class FromBinder {
     Source source =
         switch (reference) {
           case TableReference.Named named -> bindNamed(named.name());
+          case TableReference.Sampled sampled -> bindSampled(sampled);
           case TableReference.Derived derived -> {
             Scope scope =
                 derived.lateral() ? outer.enterQuery(preceding, Clause.FROM, null) : outer;
@@ -125,10 +127,25 @@ final class FromBinder {
             aliased.columnNames(),
             "table \"" + aliased.alias() + "\"");
     List<Expression> primaryKey =
-        aliased.source() instanceof TableReference.Named
+        (aliased.source() instanceof TableReference.Named
+                || aliased.source() instanceof TableReference.Sampled)
             ? source.namespace().relations().getFirst().primaryKey()
             : List.of();
     return new Source(source.plan(), Namespace.fromRelation(aliased.alias(), fields, primaryKey));
+  }
+
+  private Source bindSampled(TableReference.Sampled sampled) {
+    Source source = bindNamed(sampled.name());
+    if (!(source.plan() instanceof PlanNode.Scan || source.plan() instanceof PlanNode.Values)) {
+      throw Errors.createUnsupportedError(
+          "TABLESAMPLE of a view or WITH query", "Sample one of its tables.");
+    }
+    return new Source(
+        new PlanNode.Filter(
+            source.plan(),
+            new SampleBinder(context, outer)
+                .bindCondition(sampled, source.namespace().relations().getFirst())),
+        source.namespace());
   }
 
   private Source bindNamed(QualifiedName name) {

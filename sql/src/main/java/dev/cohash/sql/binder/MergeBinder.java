@@ -46,7 +46,7 @@ final class MergeBinder {
   private final Command.Merge merge;
   private final Table table;
   private final ModificationBinder modifications;
-  private final Scope rootScope = Scope.createRoot(null);
+  private final Scope rootScope;
   private final FromBinder.Source target;
   private final FromBinder.Source source;
 
@@ -59,6 +59,8 @@ final class MergeBinder {
   private final List<BoundClause> clauses = new ArrayList<>();
 
   MergeBinder(StatementContext context, Command.Merge merge) {
+    rootScope =
+        new QueryBinder(context).bindCommonTables(merge.commonTables(), Scope.createRoot(null));
     this.context = context;
     this.merge = merge;
     table = context.getResolver().resolvePermanentTarget(merge.table(), "MERGE");

@@ -53,9 +53,14 @@ final class ModificationBinder {
 
   private final StatementContext context;
   private final DefaultBinder defaultBinder;
-  private final Scope rootScope = Scope.createRoot(null);
+  private final Scope rootScope;
 
   ModificationBinder(StatementContext context) {
+    this(context, List.of());
+  }
+
+  ModificationBinder(StatementContext context, List<ParsedQuery.CommonTable> commonTables) {
+    rootScope = new QueryBinder(context).bindCommonTables(commonTables, Scope.createRoot(null));
     this.context = context;
     defaultBinder = new DefaultBinder(context);
   }

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -54,6 +55,7 @@ final class StatementContext {
   private final SharedDependences sharedDependences = new SharedDependences();
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
   private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
+  private final long randomSeed = ThreadLocalRandom.current().nextLong();
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -91,6 +93,10 @@ final class StatementContext {
 
   Operators getOperators() {
     return new Operators(functionContext);
+  }
+
+  long getRandomSeed() {
+    return randomSeed;
   }
 
   Parameters getParameters() {

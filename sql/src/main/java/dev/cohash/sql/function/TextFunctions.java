@@ -31,6 +31,7 @@ final class TextFunctions {
   private TextFunctions() {}
 
   static void addOverloads(Overloads table) {
+    table.addCall("hashtext", INTEGER, ScalarFunction.HASHTEXT, TEXT);
     addTextCalls(table, "lower upper initcap reverse md5 quote_ident quote_literal", TEXT);
     addTextCalls(table, "btrim ltrim rtrim", TEXT);
     addTextCalls(table, "btrim ltrim rtrim", TEXT, TEXT);

@@ -16,12 +16,9 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.sql.statement.RoleStatement;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
-import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
-import dev.cohash.sql.syntax.QualifiedName;
 import java.time.ZoneOffset;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,8 +37,10 @@ final class CommandBuilder {
 
   Command buildCommand(SqlGrammar.StatementContext context) {
     return switch (context) {
-      case SqlGrammar.QueryStatementContext query ->
-          SignalCalls.buildQueryCommand(queries.buildQuery(query.query()));
+      case SqlGrammar.QueryStatementContext query -> buildQueryCommand(query.query());
+      case SqlGrammar.ExecuteContext execute ->
+          new Command.Execute(
+              readName(execute.name()), expressions.buildList(execute.expressionList()));
       case SqlGrammar.ExplainContext explain -> buildExplain(explain);
       case SqlGrammar.DeclareContext declare ->
           new Command.DeclareCursor(
@@ -61,37 +60,10 @@ final class CommandBuilder {
                               readQualifiedName(table.qualifiedName()),
                               readNames(table.nameList())))
                   .toList());
-      case SqlGrammar.InsertContext insert -> buildInsert(insert);
-      case SqlGrammar.UpdateContext update -> {
-        QualifiedName table = readQualifiedName(update.qualifiedName());
-        yield new Command.Update(
-            table,
-            update.alias == null ? table.name() : readName(update.alias),
-            buildAssignments(update.assignment()),
-            queries.buildFromList(update.tableReference()),
-            expressions.buildOptional(update.expression()));
-      }
-      case SqlGrammar.MergeContext merge -> {
-        QualifiedName table = readQualifiedName(merge.qualifiedName());
-        yield new Command.Merge(
-            table,
-            merge.alias == null ? table.name() : readName(merge.alias),
-            queries.buildFromList(List.of(merge.tableReference())).getFirst(),
-            expressions.buildExpression(merge.expression()),
-            merge.mergeClause().stream().map(this::buildMergeClause).toList());
-      }
       case SqlGrammar.TruncateContext truncate ->
           new Command.Truncate(
               truncate.qualifiedName().stream().map(Tokens::readQualifiedName).toList(),
               truncate.CASCADE() != null);
-      case SqlGrammar.DeleteContext delete -> {
-        QualifiedName table = readQualifiedName(delete.qualifiedName());
-        yield new Command.Delete(
-            table,
-            delete.alias == null ? table.name() : readName(delete.alias),
-            queries.buildFromList(delete.tableReference()),
-            expressions.buildOptional(delete.expression()));
-      }
       case SqlGrammar.CopyFromContext copy ->
           new Command.CopyFrom(
               readQualifiedName(copy.qualifiedName()),
@@ -122,6 +94,28 @@ final class CommandBuilder {
               drop.CASCADE() != null);
       default -> buildAdministration(context);
     };
+  }
+
+  /** Builds a query, a SELECT INTO or a modification. */
+  Command buildQueryCommand(SqlGrammar.QueryContext query) {
+    if (query.modification() != null) {
+      return new ModificationBuilder(queries, queries.buildCommonTables(query))
+          .buildModification(query.modification());
+    }
+    SqlGrammar.QueryBodyContext first = query.queryBody();
+    while (first instanceof SqlGrammar.SetOperationContext operation) {
+      first = operation.queryBody(0);
+    }
+    if (first instanceof SqlGrammar.SelectContext select && select.INTO() != null) {
+      queries.allowIntoClause(select);
+      return new Command.CreateTableAs(
+          new Command.CreateTable(
+              readQualifiedName(select.qualifiedName()), false, List.of(), List.of(), null),
+          select.temporary() != null,
+          List.of(),
+          queries.buildQuery(query));
+    }
+    return SignalCalls.buildQueryCommand(queries.buildQuery(query));
   }
 
   private static Command buildAdministration(SqlGrammar.StatementContext context) {
@@ -286,68 +280,6 @@ final class CommandBuilder {
     return new Command.Explain(queries.buildQuery(explain.query()), analyze);
   }
 
-  private Command buildInsert(SqlGrammar.InsertContext insert) {
-    QualifiedName table = readQualifiedName(insert.qualifiedName());
-    Command.OnConflict onConflict = null;
-    if (insert.onConflict() != null) {
-      onConflict =
-          new Command.OnConflict(
-              readNames(insert.onConflict().nameList()),
-              buildAssignments(insert.onConflict().assignment()),
-              expressions.buildOptional(insert.onConflict().expression()));
-    }
-    return new Command.Insert(
-        table,
-        insert.alias == null ? table.name() : readName(insert.alias),
-        readNames(insert.nameList()),
-        queries.buildQuery(insert.query()),
-        onConflict);
-  }
-
-  private Command.MergeClause buildMergeClause(SqlGrammar.MergeClauseContext clause) {
-    ParsedExpression condition = expressions.buildOptional(clause.expression());
-    if (clause.INSERT() != null) {
-      return new Command.MergeClause(
-          false,
-          condition,
-          Command.MergeClause.Action.INSERT,
-          readNames(clause.nameList()),
-          clause.expressionList() == null
-              ? List.of()
-              : clause.expressionList().expression().stream()
-                  .map(expressions::buildExpression)
-                  .toList());
-    }
-    if (clause.UPDATE() != null) {
-      Map<String, ParsedExpression> assignments = buildAssignments(clause.assignment());
-      return new Command.MergeClause(
-          true,
-          condition,
-          Command.MergeClause.Action.UPDATE,
-          List.copyOf(assignments.keySet()),
-          List.copyOf(assignments.values()));
-    }
-    return new Command.MergeClause(
-        clause.NOT() == null,
-        condition,
-        clause.DELETE() == null
-            ? Command.MergeClause.Action.NOTHING
-            : Command.MergeClause.Action.DELETE,
-        List.of(),
-        List.of());
-  }
-
-  private Map<String, ParsedExpression> buildAssignments(List<SqlGrammar.AssignmentContext> items) {
-    Map<String, ParsedExpression> assignments = new LinkedHashMap<>();
-    items.forEach(
-        item ->
-            putOnce(
-                assignments,
-                readName(item.name()),
-                expressions.buildExpression(item.expression())));
-    return assignments;
-  }
-
   private static Statement buildSet(SqlGrammar.SetContext set) {
     String value = readSettingValue(set.settingName(), set.settingValue());
     if (set.SCHEMA() != null) {
@@ -434,7 +366,7 @@ final class CommandBuilder {
     return value.NUMBER() != null ? value.getText() : readName(value);
   }
 
-  private static <T> void putOnce(Map<String, T> map, String name, T value) {
+  static <T> void putOnce(Map<String, T> map, String name, T value) {
     if (map.put(name, value) != null) {
       throw createError(SqlState.SYNTAX_ERROR, "\"%s\" is specified more than once", name);
     }

@@ -128,6 +128,17 @@ final class ExpressionBuilder {
           negateIf(between.NOT() != null, buildBetween(between));
       case SqlGrammar.InContext in -> negateIf(in.NOT() != null, buildIn(in));
       case SqlGrammar.QuantifiedContext quantified -> buildQuantified(quantified);
+      case SqlGrammar.OverlapsContext overlaps -> {
+        if (!(buildExpression(overlaps.expression()) instanceof ParsedExpression.Row left
+            && buildOperand(overlaps.operand()) instanceof ParsedExpression.Row right
+            && left.fields().size() == 2
+            && right.fields().size() == 2)) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "each side of OVERLAPS must be a row of two values");
+        }
+        yield FunctionCall.createCall(
+            "overlaps", Stream.concat(left.fields().stream(), right.fields().stream()).toList());
+      }
       case SqlGrammar.LikeContext like -> {
         List<ParsedExpression> operands =
             new ArrayList<>(List.of(buildExpression(like.expression())));

@@ -7,6 +7,7 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** Builds queries and FROM items from the parse tree of one statement. */
 final class QueryBuilder {
@@ -31,6 +33,13 @@ final class QueryBuilder {
 
   private final ExpressionBuilder expressions = new ExpressionBuilder(this);
   private final PrimaryBuilder primaries = new PrimaryBuilder(this, expressions);
+
+  private SqlGrammar.@Nullable SelectContext intoSelect;
+
+  /** Accepts the INTO clause of {@code select}, which the caller interprets. */
+  void allowIntoClause(SqlGrammar.SelectContext select) {
+    intoSelect = select;
+  }
 
   ExpressionBuilder getExpressionBuilder() {
     return expressions;
@@ -50,17 +59,24 @@ final class QueryBuilder {
         null);
   }
 
+  List<ParsedQuery.CommonTable> buildCommonTables(SqlGrammar.QueryContext query) {
+    return query.commonTable().stream()
+        .map(
+            table ->
+                new ParsedQuery.CommonTable(
+                    readName(table.name()),
+                    readNames(table.nameList()),
+                    buildQuery(table.query()),
+                    query.RECURSIVE() != null))
+        .toList();
+  }
+
   ParsedQuery buildQuery(SqlGrammar.QueryContext query) {
-    List<ParsedQuery.CommonTable> commonTables =
-        query.commonTable().stream()
-            .map(
-                table ->
-                    new ParsedQuery.CommonTable(
-                        readName(table.name()),
-                        readNames(table.nameList()),
-                        buildQuery(table.query()),
-                        query.RECURSIVE() != null))
-            .toList();
+    if (query.modification() != null) {
+      throw Errors.createUnsupportedError(
+          Ascii.toUpperCase(query.modification().start.getText()) + " inside another statement");
+    }
+    List<ParsedQuery.CommonTable> commonTables = buildCommonTables(query);
     Body body = buildBody(query.queryBody());
     SqlGrammar.LimitContext limit = query.limit();
     ParsedExpression rowCount =
@@ -141,6 +157,9 @@ final class QueryBuilder {
   }
 
   private Select buildSelect(SqlGrammar.SelectContext select) {
+    if (select.INTO() != null && !select.equals(intoSelect)) {
+      throw createError(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
+    }
     Map<String, WindowDefinition> windows = new HashMap<>();
     for (SqlGrammar.NamedWindowContext window : select.namedWindow()) {
       String name = readName(window.name());
@@ -249,6 +268,19 @@ final class QueryBuilder {
               primaries.buildCall(table.functionCall()), table.ORDINALITY() != null);
     } else {
       source = new TableReference.Named(Tokens.readQualifiedName(table.qualifiedName()));
+    }
+    SqlGrammar.TableSampleContext sample = table.tableSample();
+    if (sample != null) {
+      if (!(source instanceof TableReference.Named(QualifiedName name))) {
+        throw createError(SqlState.SYNTAX_ERROR, "syntax error at or near \"TABLESAMPLE\"");
+      }
+      source =
+          new TableReference.Sampled(
+              name,
+              readName(sample.name()),
+              expressions.buildExpression(sample.percent),
+              expressions.buildOptional(sample.seed),
+              sample.start.getTokenIndex());
     }
     return table.alias == null
         ? source

@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedStatement;
 import java.util.ArrayList;
@@ -157,6 +158,22 @@ public final class ScriptParser {
             .mapToInt(Tokens::readParameterNumber)
             .max()
             .orElse(0);
+    if (statement instanceof SqlGrammar.PrepareContext prepare) {
+      ParsedStatement body =
+          new ParsedStatement(
+              Tokens.getSourceText(prepare.query()),
+              parameterCount,
+              new CommandBuilder().buildQueryCommand(prepare.query()),
+              hasUnqualifiedName(prepare));
+      return new ParsedStatement(
+          Tokens.getSourceText(prepare),
+          0,
+          new Command.Prepare(
+              Tokens.readName(prepare.name()),
+              prepare.typeName().stream().map(Tokens::readTypeName).toList(),
+              body),
+          false);
+    }
     return new ParsedStatement(
         Tokens.getSourceText(statement),
         parameterCount,

@@ -26,8 +26,8 @@ final class SyntaxErrors {
   /** The statements of which the grammar has no form. */
   private static final Set<String> STATEMENT_WORDS =
       splitWords(
-          "call checkpoint cluster do execute import listen load lock"
-              + " notify prepare refresh reindex security vacuum");
+          "call checkpoint cluster do import listen load lock"
+              + " notify refresh reindex security vacuum");
 
   /** The statements of which the grammar has few forms, which their first words select. */
   private static final Set<String> DEFINITION_WORDS = splitWords("create alter drop discard");
@@ -35,15 +35,13 @@ final class SyntaxErrors {
   private static final Set<String> CLAUSE_WORDS =
       splitWords(
           "check current_time cycle deferrable exclude force generated inherits into localtime"
-              + " overlaps placing program returning search tablesample unique variadic");
+              + " placing program returning search unique variadic");
   private static final Set<String> TABLE_CLAUSE_WORDS =
       splitWords("collate like match on partition randomly tablespace using with");
   private static final Map<String, String> HINTS =
       Map.of(
           "index",
           "Queries use the primary key, the join index and block statistics.",
-          "tablesample",
-          "SET cohash.sample_percent, which also gives confidence intervals.",
           "unique",
           "Only the primary key can be unique.");
 
@@ -149,13 +147,11 @@ final class SyntaxErrors {
     if (first.equals("COPY") && (previous.equals("FROM") || previous.equals("TO"))) {
       return "COPY with a file or program on the server (use STDIN, STDOUT or psql's \\copy)";
     }
-    boolean isWrite = Set.of("INSERT", "UPDATE", "DELETE").contains(last);
-    if (first.equals("WITH") && previous.equals(")") && isWrite) {
-      return "WITH before " + last;
-    }
+
     if (CLAUSE_WORDS.contains(last)
-        || (first.equals("CREATE") && TABLE_CLAUSE_WORDS.contains(last) && !words.contains("VIEW"))
-        || ((first.equals("EXPLAIN") || first.equals("WITH")) && isWrite)) {
+        || (first.equals("CREATE")
+            && TABLE_CLAUSE_WORDS.contains(last)
+            && !words.contains("VIEW"))) {
       return last + " in " + first;
     }
     if (previous.equals("SET") && last.equals("(") && words.contains("UPDATE")) {

@@ -17,6 +17,11 @@ public sealed interface Command {
 
   record Query(ParsedQuery query) implements Command {}
 
+  record Prepare(String name, List<TypeName> parameterTypes, ParsedStatement statement)
+      implements Command {}
+
+  record Execute(String name, List<ParsedExpression> arguments) implements Command {}
+
   /** {@code signals} has the indexes of the select items that are process ids. */
   record SignalSessions(ParsedQuery query, Map<Integer, SessionSignal> signals)
       implements Command {}
@@ -32,6 +37,7 @@ public sealed interface Command {
   record Analyze(List<Map.Entry<QualifiedName, List<String>>> tables) implements Command {}
 
   record Insert(
+      List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       List<String> columnNames,
@@ -46,6 +52,7 @@ public sealed interface Command {
       @Nullable ParsedExpression where) {}
 
   record Update(
+      List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       Map<String, ParsedExpression> assignments,
@@ -54,6 +61,7 @@ public sealed interface Command {
       implements Command {}
 
   record Merge(
+      List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       TableReference source,
@@ -82,6 +90,7 @@ public sealed interface Command {
   record Truncate(List<QualifiedName> tables, boolean cascade) implements Command {}
 
   record Delete(
+      List<ParsedQuery.CommonTable> commonTables,
       QualifiedName table,
       String alias,
       List<TableReference> using,

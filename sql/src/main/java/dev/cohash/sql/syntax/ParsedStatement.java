@@ -76,7 +76,7 @@ public record ParsedStatement(
           Command.Utility(Statement.Purge _),
           Command.Utility(Statement.AcceptPartitions _) ->
           Category.WRITE;
-      case Command.Utility _ -> Category.SESSION;
+      case Command.Utility _, Command.Prepare _, Command.Execute _ -> Category.SESSION;
       case Command.Insert _,
           Command.Delete _,
           Command.CopyFrom _,

@@ -7,6 +7,15 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TableReference {
   record Named(QualifiedName name) implements TableReference {}
 
+  /** A table with TABLESAMPLE. {@code tokenIndex} distinguishes the clauses of one statement. */
+  record Sampled(
+      QualifiedName name,
+      String methodName,
+      ParsedExpression percent,
+      @Nullable ParsedExpression seed,
+      int tokenIndex)
+      implements TableReference {}
+
   record Derived(ParsedQuery query, boolean lateral) implements TableReference {}
 
   record Function(ParsedExpression.FunctionCall call, boolean withOrdinality)

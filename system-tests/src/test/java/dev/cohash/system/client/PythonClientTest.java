@@ -43,6 +43,7 @@ class PythonClientTest {
         "ibis: ibis, psycopg",
         "odbc: pyodbc",
         "pandas: pandas, psycopg2, sqlalchemy",
+        "pgbouncer: psycopg",
         "pgcli: pgcli, pexpect",
         "psycopg: psycopg",
         "superset: superset, psycopg2"

@@ -52,6 +52,7 @@ final class TextFunctions {
       case INITCAP -> capitalizeWords(text);
       case REVERSE -> new StringBuilder(text).reverse().toString();
       case MD5 -> computeMd5(text);
+      case HASHTEXT -> (long) JenkinsHash.hashText(text);
       case QUOTE_IDENT ->
           text.matches("[a-z_][a-z0-9_]*") && !QUOTED_KEYWORDS.contains(text)
               ? text

@@ -1,0 +1,21 @@
+# Prepared statements, samples and WITH before a write
+
+## Problem
+Scripts written for PostgreSQL failed on `PREPARE`, `SELECT INTO`, `WITH` before a write, `OVERLAPS`, `TABLESAMPLE` and `hashtext`.
+
+## Decisions
+Only the chosen options were built, and none was timed. PostgreSQL 15 produced the expected results of the scenario files.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where `PREPARE` keeps a statement | In the session, or with the protocol's prepared statements | With the protocol's. They share one namespace in PostgreSQL, and already have a count limit, memory accounting, `DEALLOCATE` and `DISCARD ALL`. The HTTP API therefore has no `PREPARE`. |
+| The grammar of `WITH` before a write | A clause in each statement, or writes as an alternative of `query` | An alternative of `query`. Otherwise prediction reads the whole `WITH` clause of every query before it parses it. |
+| The rows of `TABLESAMPLE` | A random generator in the scan, or a seeded hash of the key | A hash. Replicas compact independently, so their row order differs, and a hedged or repeated scan must select the same rows. It reads the whole table, and hashes boxed text. |
+| `random()` | The same hash, of the input row | Not built. Equal rows would get equal values, which is a wrong answer for a table without a key. It needs a row identity on which replicas agree, such as an ordinal among equal rows. |
+
+## Remaining work, in order
+1. SQL functions, `random()` and the type `time`.
+2. The schema changes that [dbt-adapter.md](dbt-adapter.md) lists.
+3. [Padded foreign keys](bugs/char-parent-rejects-padded-key.md).
+4. A vector kernel for the sample's hash, and `SYSTEM` samples that skip buckets.
+5. `EXPLAIN EXECUTE`, `CREATE TABLE AS EXECUTE` and `pg_prepared_statements`.
