@@ -184,7 +184,7 @@ PROBES = {
         for sql in [
             "UPDATE {p}sites SET site_id = 1",
             "TRUNCATE {p}sites",
-            "SELECT random()",
+            "SELECT clock_timestamp()",
             "CREATE TABLE {p}other (id integer PRIMARY KEY, n integer CHECK (n > 0))",
         ]
     ],

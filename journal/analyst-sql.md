@@ -10,11 +10,12 @@ Only the chosen options were built, and none was timed. PostgreSQL 15 produced t
 |---|---|---|
 | Where `PREPARE` keeps a statement | In the session, or with the protocol's prepared statements | With the protocol's. They share one namespace in PostgreSQL, and already have a count limit, memory accounting, `DEALLOCATE` and `DISCARD ALL`. The HTTP API therefore has no `PREPARE`. |
 | The grammar of `WITH` before a write | A clause in each statement, or writes as an alternative of `query` | An alternative of `query`. Otherwise prediction reads the whole `WITH` clause of every query before it parses it. |
-| The rows of `TABLESAMPLE` | A random generator in the scan, or a seeded hash of the key | A hash. Replicas compact independently, so their row order differs, and a hedged or repeated scan must select the same rows. It reads the whole table, and hashes boxed text. |
-| `random()` | The same hash, of the input row | Not built. Equal rows would get equal values, which is a wrong answer for a table without a key. It needs a row identity on which replicas agree, such as an ordinal among equal rows. |
+| The rows of `TABLESAMPLE` | A random generator in the scan, or a seeded hash of the key | A hash. Replicas compact independently, so their row order differs, and a hedged or repeated scan must select the same rows. It reads the whole table, and hashes boxed values. |
+| The identity of a row, for `random()` and samples | All its values, or a key that is derived from the plan | A key. The first version hashed the values, so equal rows were sampled together: a table of five distinct values gave groups of all rows or none. Primary keys and grouping keys now pass through the plan, and other rows get an ordinal among equal rows. |
+| The hash | Jenkins's hash of the text, or SipHash with a secret seed | SipHash. The key may be a column that the role cannot read, so `EXPLAIN` omits the seed, and `REPEATABLE`, which chooses it, needs the privilege. |
 
 ## Remaining work, in order
-1. SQL functions, `random()` and the type `time`.
+1. SQL functions and the type `time`.
 2. The schema changes that [dbt-adapter.md](dbt-adapter.md) lists.
 3. [Padded foreign keys](bugs/char-parent-rejects-padded-key.md).
 4. A vector kernel for the sample's hash, and `SYSTEM` samples that skip buckets.

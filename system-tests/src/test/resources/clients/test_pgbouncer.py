@@ -11,6 +11,7 @@ import unittest
 import urllib.parse
 
 import psycopg
+
 from support import URL_PARTS
 
 PGBOUNCER = shutil.which("pgbouncer", path=os.environ["PATH"] + ":/usr/sbin")

@@ -109,7 +109,7 @@ final class SqlParserTest {
         "SELECT 'a' COLLATE \"en_US\"",
         "SELECT interval '1.5' day",
         "SELECT '{}'::json",
-        "SELECT random()",
+        "SELECT clock_timestamp()",
         "SELECT sin(1)",
         "SELECT date_trunc('day', interval '50 hours')",
         "SELECT 1 << 2",

@@ -71,6 +71,8 @@ public final class ExpressionPrinter {
     }
     return switch (call.function()) {
       case NOT -> "NOT " + formatOperand(arguments.getFirst());
+      // With the seed, a role could test guesses of the columns that it cannot read.
+      case RANDOM -> "random()";
       case IS_NULL -> formatOperand(arguments.getFirst()) + " IS NULL";
       case CAST -> formatOperand(arguments.getFirst()) + "::" + call.type();
       case IN ->

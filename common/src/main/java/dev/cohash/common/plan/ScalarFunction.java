@@ -241,6 +241,11 @@ public enum ScalarFunction {
   /** (key...) -> bigint: the bucket that the key hashes to, within its partition. */
   BUCKET_INDEX,
 
+  /**
+   * (constant bigint seed, value...) -> double in [0, 1), never NULL: a keyed hash of the values.
+   */
+  RANDOM,
+
   /** (bigint rowCount, value) -> value, also for a NULL count; SQLSTATE 21000 if it exceeds 1. */
   REQUIRE_SINGLE_ROW,
 

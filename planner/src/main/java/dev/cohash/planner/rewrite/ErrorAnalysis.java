@@ -22,6 +22,7 @@ final class ErrorAnalysis {
     return switch (call.function()) {
       case AND, OR, NOT, IS_NULL, IS_NOT_DISTINCT, IN, CASE, COALESCE, GREATEST, LEAST -> true;
       case LENGTH, LOWER, UPPER, INITCAP, LEFT, RIGHT, BTRIM, LTRIM, RTRIM, REPLACE -> true;
+      case HASHTEXT, RANDOM -> true;
       case STRPOS, STARTS_WITH, CONCAT, CONCAT_STRICT, CONCAT_WS, SIGN, FLOOR, CEIL -> true;
       case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS -> call.type().kind() == TypeKind.NUMERIC;
       case DATE_TRUNC, EXTRACT -> call.arguments().getFirst() instanceof Literal;

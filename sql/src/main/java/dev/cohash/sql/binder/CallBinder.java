@@ -86,6 +86,8 @@ final class CallBinder {
     } else if (name.equals("overlaps") && arguments.size() == 4) {
       return PeriodOverlap.createCondition(
           binder.bindExpressions(arguments), context.getFunctionContext());
+    } else if (name.equals("random") && arguments.isEmpty()) {
+      return bindRandom(call);
     } else if (name.equals("grouping")) {
       return bindGrouping(arguments);
     }
@@ -93,6 +95,17 @@ final class CallBinder {
         name,
         binder.bindExpressions(name.equals("make_interval") ? arrangeFields(arguments) : arguments),
         context.getFunctionContext());
+  }
+
+  private Expression bindRandom(FunctionCall call) {
+    if (scope.randomCalls() != null) {
+      return scope.randomCalls().addCall(call);
+    }
+    if (scope.clause() != Clause.VALUES || scope.hasVisibleColumns()) {
+      throw RandomCalls.createPositionError(scope.clause().getDescription());
+    }
+    return new IdentifiedRows(FromBinder.SINGLE_ROW, List.of())
+        .createRandomNumber(context.getRandomSeed(call));
   }
 
   SetFunction bindSetFunction(FunctionCall call, SetFunctionRows rows) {

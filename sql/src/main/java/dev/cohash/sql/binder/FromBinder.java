@@ -141,11 +141,7 @@ final class FromBinder {
           "TABLESAMPLE of a view or WITH query", "Sample one of its tables.");
     }
     return new Source(
-        new PlanNode.Filter(
-            source.plan(),
-            new SampleBinder(context, outer)
-                .bindCondition(sampled, source.namespace().relations().getFirst())),
-        source.namespace());
+        new SampleBinder(context, outer).sampleRows(sampled, source.plan()), source.namespace());
   }
 
   private Source bindNamed(QualifiedName name) {

@@ -33,6 +33,7 @@ import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
 import dev.cohash.sql.syntax.ParsedExpression.UntypedLiteral;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.syntax.TableReference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -147,12 +148,17 @@ final class ModificationBinder {
     FromBinder fromBinder = new FromBinder(context, rootScope);
     FromBinder.Source target = fromBinder.bindTarget(table, update.alias());
     FromBinder.Source source = fromBinder.appendItems(target, update.from());
+    RandomCalls randomCalls = new RandomCalls(context);
     ExpressionBinder binder =
         new ExpressionBinder(
-            context, rootScope.enterQuery(source.namespace(), Clause.UPDATE, null));
+            context,
+            rootScope
+                .enterQuery(source.namespace(), Clause.UPDATE, null)
+                .collectRandomCalls(randomCalls));
     // As in PostgreSQL, WHERE decides the type of a parameter that SET also uses.
     Expression condition = binder.bindCondition(update.where(), "WHERE");
     Map<Integer, Expression> assignments = bindAssignments(binder, table, update.assignments());
+    checkRandomTarget(randomCalls, table, update.from());
     List<Field> storedFields = source.namespace().relations().getFirst().fields();
     List<Field> fields = new ArrayList<>();
     for (Column column : table.columns()) {
@@ -170,7 +176,10 @@ final class ModificationBinder {
               : joinFirstMatch(target.plan(), source.plan(), condition);
       return new Statement.Update(table, context.createQueryPlan(matches, fields));
     }
-    PlanNode rows = context.projectFields(Plans.createFilter(source.plan(), condition), fields);
+    PlanNode rows =
+        context.projectFields(
+            Plans.createFilter(randomCalls.appendRemainingNumbers(source.plan()), condition),
+            fields);
     // A row may match several rows of FROM. If they give it different values, the batch fails.
     PlanNode distinctRows =
         update.from().isEmpty() ? rows : new PlanNode.Aggregate(rows, rows.getOutputs(), List.of());
@@ -209,12 +218,16 @@ final class ModificationBinder {
     FromBinder.Source using = fromBinder.bindFromClause(delete.using());
     // The target and USING share one scope, so a name that both define is ambiguous.
     Namespace namespace = target.namespace().appendNamespace(using.namespace());
+    RandomCalls randomCalls = new RandomCalls(context);
     ExpressionBinder binder =
-        new ExpressionBinder(context, rootScope.enterQuery(namespace, Clause.WHERE, null));
+        new ExpressionBinder(
+            context,
+            rootScope.enterQuery(namespace, Clause.WHERE, null).collectRandomCalls(randomCalls));
     Expression condition = binder.bindCondition(delete.where(), "WHERE");
+    checkRandomTarget(randomCalls, table, delete.using());
     PlanNode rows =
         Plans.createFilter(
-            target.plan(),
+            randomCalls.appendRemainingNumbers(target.plan()),
             delete.using().isEmpty()
                 ? condition
                 : new Subquery.Exists(Plans.createFilter(using.plan(), condition)));
@@ -229,6 +242,14 @@ final class ModificationBinder {
                             .orElseThrow())
                 .toList();
     return new Statement.Delete(table, context.createQueryPlan(rows, keys));
+  }
+
+  private static void checkRandomTarget(
+      RandomCalls calls, Table table, List<TableReference> joined) {
+    if (!calls.isEmpty() && (table.primaryKey().isEmpty() || !joined.isEmpty())) {
+      throw RandomCalls.createPositionError(
+          "an UPDATE or DELETE with a join or without a primary key");
+    }
   }
 
   Statement bindTruncate(Command.Truncate truncate) {

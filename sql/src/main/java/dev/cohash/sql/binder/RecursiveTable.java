@@ -120,6 +120,11 @@ final class RecursiveTable implements CommonTable {
     if (referenceCount.get() == 0) {
       return Optional.empty();
     }
+    if (RandomCalls.containsCall(boundStep.plan())) {
+      throw createUnsupportedError(
+          "random() or TABLESAMPLE in the recursive term of a query",
+          "Every iteration would get the same numbers. Use it in the enclosing query.");
+    }
     if (referenceCount.get() > 1
         || !Plans.containsMatch(boundStep.plan(), node -> readsBatch(node, placeholder))) {
       throw createError(

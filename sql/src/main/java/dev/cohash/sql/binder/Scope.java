@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent the scope of the enclosing query
  * @param calls collects the aggregate and window calls of the SELECT that this scope belongs to
+ * @param randomCalls collects the calls of {@code random()}; null where there can be none
  * @param view the view whose text is being bound
  */
 record Scope(
@@ -30,25 +31,30 @@ record Scope(
     Map<String, CommonTable> commonTables,
     Clause clause,
     @Nullable SelectCalls calls,
+    @Nullable RandomCalls randomCalls,
     @Nullable View view) {
 
   static Scope createRoot(@Nullable View view) {
-    return new Scope(null, Namespace.EMPTY, Map.of(), Clause.FROM, null, view);
+    return new Scope(null, Namespace.EMPTY, Map.of(), Clause.FROM, null, null, view);
   }
 
   /** Returns the scope of a query inside this one, whose FROM clause gives {@code names}. */
   Scope enterQuery(Namespace names, Clause newClause, @Nullable SelectCalls newCalls) {
-    return new Scope(this, names, commonTables, newClause, newCalls, view);
+    return new Scope(this, names, commonTables, newClause, newCalls, null, view);
+  }
+
+  Scope collectRandomCalls(RandomCalls collector) {
+    return new Scope(parent, namespace, commonTables, clause, calls, collector, view);
   }
 
   Scope enterClause(Clause newClause) {
-    return new Scope(parent, namespace, commonTables, newClause, calls, view);
+    return new Scope(parent, namespace, commonTables, newClause, calls, randomCalls, view);
   }
 
   Scope addCommonTable(String name, CommonTable table) {
     Map<String, CommonTable> extended = new HashMap<>(commonTables);
     extended.put(name, table);
-    return new Scope(parent, namespace, extended, clause, calls, view);
+    return new Scope(parent, namespace, extended, clause, calls, randomCalls, view);
   }
 
   /** Returns {@code calls} for a kind of function that only a select list or ORDER BY may call. */
@@ -58,6 +64,10 @@ record Scope(
           errorState, "%s are not allowed in %s", functionKind, clause.getDescription());
     }
     return calls;
+  }
+
+  boolean hasVisibleColumns() {
+    return !namespace.fields().isEmpty() || (parent != null && parent.hasVisibleColumns());
   }
 
   /** Resolves {@code [[schema.]table.]column}. */

@@ -61,7 +61,7 @@ final class SecurityBarriers {
     }
     boolean isTotal =
         switch (call.function()) {
-          case AND, OR, NOT, IS_NULL, IS_NOT_DISTINCT, IN -> true;
+          case AND, OR, NOT, IS_NULL, IS_NOT_DISTINCT, IN, RANDOM -> true;
           case CAST -> CommonTypes.isLosslessCast(call.arguments().getFirst().type(), call.type());
           default -> call.function().isComparison();
         };

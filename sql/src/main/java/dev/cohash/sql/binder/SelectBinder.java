@@ -3,6 +3,7 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
@@ -47,6 +48,7 @@ final class SelectBinder {
   private final StatementContext context;
   private final Select select;
   private final SelectCalls calls;
+  private final RandomCalls randomCalls;
   private final FromBinder.Source source;
   private final Scope scope;
   private final List<Field> fields = new ArrayList<>();
@@ -62,7 +64,9 @@ final class SelectBinder {
     this.select = select;
     this.calls = new SelectCalls(context, select);
     this.source = new FromBinder(context, outer).bindFromClause(select.from());
-    this.scope = outer.enterQuery(source.namespace(), Clause.SELECT, calls);
+    this.randomCalls = new RandomCalls(context);
+    this.scope =
+        outer.enterQuery(source.namespace(), Clause.SELECT, calls).collectRandomCalls(randomCalls);
   }
 
   BoundQuery bindSelect(List<SortItem> orderBy) {
@@ -71,9 +75,9 @@ final class SelectBinder {
     }
     select.items().forEach(this::bindItem);
     Limits.COLUMN_COUNT.checkCount(fields.size());
+    Expression where = createBinder(Clause.WHERE).bindCondition(select.where(), "WHERE");
     PlanNode plan =
-        Plans.createFilter(
-            source.plan(), createBinder(Clause.WHERE).bindCondition(select.where(), "WHERE"));
+        Plans.createFilter(randomCalls.appendNumbers(source.plan(), List.of(where)), where);
     Expression having = createBinder(Clause.HAVING).bindCondition(select.having(), "HAVING");
     List<SortExpression> order =
         orderBy.stream()
@@ -93,11 +97,18 @@ final class SelectBinder {
       laterExpressions.addAll(distinctOn);
       order.forEach(item -> laterExpressions.add(item.value()));
       laterExpressions.addAll(calls.getWindowInputs());
+      plan =
+          randomCalls.appendNumbers(
+              plan, Iterables.concat(Iterables.concat(groupingSets), calls.getAggregateInputs()));
       Aggregation aggregation =
           new Aggregation(context, plan, source.namespace(), calls, groupingSets);
       rewrite = aggregation::rewriteExpression;
-      plan = Plans.createFilter(aggregation.buildPlan(laterExpressions), rewrite.apply(having));
+      plan =
+          Plans.createFilter(
+              randomCalls.appendNumbers(aggregation.buildPlan(laterExpressions), List.of(having)),
+              rewrite.apply(having));
     }
+    plan = randomCalls.appendNumbers(plan, calls.getWindowInputs());
     plan = WindowBinder.appendWindows(context, plan, calls, rewrite);
     order = SortExpression.mapValues(order, rewrite);
     distinctOn = distinctOn.stream().map(rewrite).toList();
@@ -105,6 +116,9 @@ final class SelectBinder {
       fields.set(index, fields.get(index).replaceValue(rewrite.apply(fields.get(index).value())));
     }
     if (precedesSetFunctions(order, distinctOn)) {
+      plan =
+          randomCalls.appendNumbers(
+              plan, Iterables.concat(distinctOn, Lists.transform(order, SortExpression::value)));
       Projection projection = new Projection(context, plan);
       List<SortKey> sortKeys = projection.addSortKeys(order);
       List<Variable> distinctKeys = projection.addKeys(distinctOn);
@@ -113,7 +127,10 @@ final class SelectBinder {
       fields.replaceAll(field -> field.replaceValue(projection.findVariable(field.value())));
       distinctOn = List.of();
     }
-    return buildOutput(calls.setFunctionRows().repeatRows(plan, rewrite), order, distinctOn);
+    plan = randomCalls.appendRemainingNumbers(calls.setFunctionRows().repeatRows(plan, rewrite));
+    BoundQuery query = buildOutput(plan, order, distinctOn);
+    randomCalls.checkUncorrelated(query.plan());
+    return query;
   }
 
   /** PostgreSQL evaluates set-returning functions after ORDER BY and DISTINCT ON if it can. */
@@ -182,9 +199,11 @@ final class SelectBinder {
       FunctionCall call = (FunctionCall) item.expression();
       fields.add(new Field(ColumnNames.getColumnName(item), bindRoleValue(call, role), role));
     } else if (!(item.expression() instanceof Star(List<String> qualifier))) {
-      Expression value =
-          itemValues.computeIfAbsent(
-              item.expression(), createBinder(Clause.SELECT)::bindExpression);
+      Expression value = itemValues.get(item.expression());
+      if (value == null || randomCalls.isReadBy(value)) {
+        value = createBinder(Clause.SELECT).bindExpression(item.expression());
+        itemValues.putIfAbsent(item.expression(), value);
+      }
       fields.add(new Field(ColumnNames.getColumnName(item), value));
     } else if (!qualifier.isEmpty()) {
       addColumns(scope.resolveRelation(qualifier).fields());

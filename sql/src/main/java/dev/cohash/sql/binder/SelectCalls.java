@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,21 @@ record SelectCalls(
         new LinkedHashMap<>(),
         new LinkedHashMap<>(),
         new SetFunctionRows(context));
+  }
+
+  List<Expression> getAggregateInputs() {
+    List<Expression> inputs = new ArrayList<>();
+    for (GroupFunction function : aggregates.keySet()) {
+      switch (function) {
+        case Mode mode -> inputs.add(mode.order().value());
+        case Aggregate call -> {
+          inputs.addAll(call.arguments());
+          call.orderBy().forEach(item -> inputs.add(item.value()));
+          Optional.ofNullable(call.filter()).ifPresent(inputs::add);
+        }
+      }
+    }
+    return inputs;
   }
 
   /** Returns the expressions that window and set-returning functions read. */

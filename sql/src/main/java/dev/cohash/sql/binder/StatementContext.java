@@ -1,5 +1,6 @@
 package dev.cohash.sql.binder;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
@@ -28,21 +29,24 @@ import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.PseudoTypeEraser;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The state that all parts of the binder share while they bind one statement. */
 final class StatementContext {
+  private static final Supplier<SecureRandom> SEED_SOURCE = Suppliers.memoize(SecureRandom::new);
+
   private final FunctionContext functionContext;
   private final Parameters parameters;
   private final AccessControl access;
@@ -55,7 +59,7 @@ final class StatementContext {
   private final SharedDependences sharedDependences = new SharedDependences();
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
   private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
-  private final long randomSeed = ThreadLocalRandom.current().nextLong();
+  private final IdentityHashMap<Object, Long> randomSeeds = new IdentityHashMap<>();
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -95,8 +99,9 @@ final class StatementContext {
     return new Operators(functionContext);
   }
 
-  long getRandomSeed() {
-    return randomSeed;
+  /** Returns the seed of {@code syntaxNode}. All references to a WITH query bind the same nodes. */
+  long getRandomSeed(Object syntaxNode) {
+    return randomSeeds.computeIfAbsent(syntaxNode, _ -> SEED_SOURCE.get().nextLong());
   }
 
   Parameters getParameters() {

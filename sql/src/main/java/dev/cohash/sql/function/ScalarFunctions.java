@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 public final class ScalarFunctions {
   private static final Overloads OVERLOADS = new Overloads();
   private static final Set<String> VOLATILE_NAMES =
-      Set.of("random", "gen_random_uuid", "clock_timestamp", "pg_sleep", "nextval", "set_config");
+      Set.of("gen_random_uuid", "clock_timestamp", "pg_sleep", "nextval", "set_config");
 
   /** PostgreSQL's more common functions that Cohash lacks, to tell them from misspellings. */
   private static final Pattern UNSUPPORTED_NAME =
@@ -46,7 +46,7 @@ public final class ScalarFunctions {
     if (VOLATILE_NAMES.contains(name)) {
       throw Errors.createUnsupportedError(
           "volatile function " + name,
-          "Every replica must compute the same result. To sample, SET cohash.sample_percent.");
+          "Every replica must compute the same result. Use random() or now().");
     }
     if (name.equals("date_trunc")
         && arguments.size() == 2

@@ -279,8 +279,7 @@ final class QueryBuilder {
               name,
               readName(sample.name()),
               expressions.buildExpression(sample.percent),
-              expressions.buildOptional(sample.seed),
-              sample.start.getTokenIndex());
+              expressions.buildOptional(sample.seed));
     }
     return table.alias == null
         ? source

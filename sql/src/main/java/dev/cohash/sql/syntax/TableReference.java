@@ -7,13 +7,12 @@ import org.jspecify.annotations.Nullable;
 public sealed interface TableReference {
   record Named(QualifiedName name) implements TableReference {}
 
-  /** A table with TABLESAMPLE. {@code tokenIndex} distinguishes the clauses of one statement. */
+  /** A table with TABLESAMPLE. */
   record Sampled(
       QualifiedName name,
       String methodName,
       ParsedExpression percent,
-      @Nullable ParsedExpression seed,
-      int tokenIndex)
+      @Nullable ParsedExpression seed)
       implements TableReference {}
 
   record Derived(ParsedQuery query, boolean lateral) implements TableReference {}

@@ -69,6 +69,7 @@ public final class ScalarFunctions {
         }
         yield arguments.getNullable(1);
       }
+      case RANDOM -> RandomNumbers.computeUniform(arguments.getLong(0), arguments.getValuesFrom(1));
       case GREATEST -> findExtreme(arguments, 1);
       case LEAST -> findExtreme(arguments, -1);
       case CONCAT -> TextFunctions.joinTexts("", arguments.getValuesFrom(0));
