@@ -70,6 +70,28 @@ The join of lines costs about 200 ns per input row, including scans and the join
 
 `lag` by product over 5 million lines ran alternately through `WindowShuffle` and through the exchange: 7.8, 5.5 and 6.1 CPU seconds against 5.8, 5.8 and 5.9. Commit `c68fafe0` therefore deleted that class.
 
+### Plans of the pricing mix
+
+`PricingPlanTest` scales the statistics of the retail tables, and lists the queries of the 59 that the estimates send to an exchange. A pilot may still cancel that.
+
+| Statistics | `best_effort` before | `exact` before | Either mode now |
+|---|--:|--:|--:|
+| 4 nodes, a billion lines, two split customers | 4 | 12 | 2 |
+| The same without split customers | 0 | 6 | 0 |
+| 2,000 nodes, 10 million lines, two split customers | 3 | 5 | 2 |
+| The same without split customers | 0 | 1 | 0 |
+
+The suspected cause, a distinct count of the distribution key, was one of four:
+
+| The estimate ignored that | Queries |
+|---|---|
+| A partition counts its own customers | `category_buyers`, `buyers_by_category`, `monthly_buyers`, `cohort_retention` |
+| `customer_id IN (1, 2)` or `IS NULL` leaves three groups | `high_spenders`, `top_customers`, `promotion_share_bands`, `returning_share`, `cohort_retention` |
+| The query tree packs 32 integers into a row | `products_by_store` |
+| `row_number() = 1` leaves a row per group and bucket | `first_order_channel` |
+
+`days_between_orders` and `repurchase_price_ratio` remain. Their `lag` needs every row of the split customers, and the exchange replaced `WindowShuffle` for that.
+
 ### Traffic
 
 These figures precede [slices](spilling.md).

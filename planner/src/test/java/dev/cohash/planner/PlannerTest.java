@@ -272,7 +272,7 @@ final class PlannerTest {
 
   @Test
   void exchangesDistinctValuesOnlyIfTheExchangeDividesThem() {
-    String sql = "SELECT count(DISTINCT product_id)%s FROM line_items";
+    String sql = "SELECT sum(DISTINCT product_id)%s FROM line_items";
     assertThat(needsShuffle(sql.formatted(""))).isTrue();
     assertThat(needsShuffle(sql.formatted(", count(DISTINCT order_id)"))).isFalse();
   }

@@ -1,5 +1,7 @@
 package dev.cohash.common.analysis;
 
+import java.util.Collections;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.Expression;
@@ -126,6 +128,23 @@ public final class PlanProperties {
       }
     }
     return locality;
+  }
+
+  /**
+   * Returns whether the rows with one non-NULL value of {@code argument} in a group of {@code keys}
+   * are in one partition, so that the distinct counts of the partitions add up.
+   */
+  public boolean confinesValues(Expression argument, List<Variable> keys) {
+    List<Variable> variables = new ArrayList<>(keys);
+    if (Expressions.stripLosslessCasts(argument) instanceof Variable variable) {
+      variables.add(variable);
+    }
+    return switch (getLocality(variables)) {
+      case Locality.Confined _ -> true;
+      case Locality.ConfinedUnlessNull confined ->
+          Collections.disjoint(confined.nullableVariables(), keys);
+      case Locality.Spanning _ -> false;
+    };
   }
 
   /**

@@ -559,21 +559,11 @@ public final class GroupGather implements GatherTask {
 
   /** Returns whether each value that a DISTINCT call sees in a group is in one partition. */
   static boolean isLocal(AggregateCall call, List<Variable> keys, RowSource source) {
-    List<Variable> variables = new ArrayList<>(keys);
-    Expression argument = call.arguments().getFirst();
-    if (Expressions.stripLosslessCasts(argument) instanceof Variable variable) {
-      variables.add(variable);
-    }
     Expression filter = call.filter();
     PlanProperties rows =
         filter == null || source.getManifest().splitRows().isEmpty()
             ? source.getProperties()
             : source.getProperties(filter);
-    return switch (rows.getLocality(variables)) {
-      case Locality.Confined _ -> true;
-      case Locality.ConfinedUnlessNull confined ->
-          Collections.disjoint(confined.nullableVariables(), keys);
-      case Locality.Spanning _ -> false;
-    };
+    return rows.confinesValues(call.arguments().getFirst(), keys);
   }
 }

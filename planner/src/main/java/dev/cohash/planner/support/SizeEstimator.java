@@ -2,6 +2,10 @@ package dev.cohash.planner.support;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.analysis.RankLimit;
+import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
@@ -29,11 +33,14 @@ public final class SizeEstimator {
   /** For a key without statistics, which is usually a category or a period. */
   private static final double UNKNOWN_DISTINCT_COUNT = 30;
 
+  /** The consecutive integers of a distinct count that the query tree sends in one row. */
+  private static final double PACKED_VALUE_COUNT = 32;
+
   private final PlannerContext context;
   private final RelationEstimator relations;
   private final boolean isPessimistic;
   private final double unknownCount;
-  private final Map<Variable, Double> distinctCounts = new HashMap<>();
+  private final IdentityHashMap<PlanNode, Map<Variable, Double>> distinctCounts = new IdentityHashMap<>();
   private final Function<PlanNode.Gather, OptionalDouble> measurements;
   private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
@@ -63,15 +70,33 @@ public final class SizeEstimator {
     return rowCount;
   }
 
-  /** Returns the groups of {@code aggregate}, times the values that its DISTINCT calls keep. */
+  /** Returns the rows in which the groups of {@code aggregate} and their DISTINCT values merge. */
   public double estimateStateCount(PlanNode.Aggregate aggregate) {
-    double count = estimateRowCount(aggregate);
-    for (AggregateCall call : aggregate.calls()) {
-      if (call.distinct()) {
-        Set<Variable> keys = new LinkedHashSet<>(aggregate.keys());
-        Expressions.collectVariables(call.arguments().getFirst(), keys);
-        count = Math.max(count, estimateGroupCount(aggregate.input(), keys));
-      }
+    return aggregate.calls().stream()
+        .filter(AggregateCall::distinct)
+        .mapToDouble(call -> estimateValueRowCount(aggregate, call))
+        .reduce(estimateRowCount(aggregate), Math::max);
+  }
+
+  /** Returns 0 if each partition aggregates the values of {@code call} by itself. */
+  private double estimateValueRowCount(PlanNode.Aggregate aggregate, AggregateCall call) {
+    Expression argument = call.arguments().getFirst();
+    PlanNode source =
+        aggregate.input() instanceof PlanNode.Gather gather ? gather.input() : aggregate.input();
+    PlanNode rows = call.filter() == null ? source : new PlanNode.Filter(source, call.filter());
+    PlanProperties properties = context.getProperties(rows);
+    if (properties.isPartitioned() && properties.confinesValues(argument, aggregate.keys())) {
+      return 0;
+    }
+    Set<Variable> keys = new LinkedHashSet<>(aggregate.keys());
+    Expressions.collectVariables(argument, keys);
+    double count = Math.min(estimateGroupCount(rows, keys), estimateRowCount(aggregate.input()));
+    if (!isPessimistic
+        && call.function() == AggregateFunction.COUNT
+        && argument instanceof Variable variable
+        && variable.type().kind().isInteger()) {
+      double rangeSize = new ValueEstimator(properties, context).estimateRangeSize(variable);
+      return Math.min(count, estimateRowCount(aggregate) * Math.ceil(rangeSize / PACKED_VALUE_COUNT));
     }
     return count;
   }
@@ -81,10 +106,7 @@ public final class SizeEstimator {
       case PlanNode.Scan _, PlanNode.Values _ -> relations.estimateRowCount(node);
       case PlanNode.Gather gather ->
           measurements.apply(gather).orElseGet(() -> estimateRowCount(gather.input()));
-      case PlanNode.Filter filter when !isPessimistic && !selectsSplitKeys(filter) ->
-          estimateRowCount(filter.input())
-              * new ValueEstimator(context.getProperties(filter.input()), context)
-                  .estimateSelectivity(filter.predicate());
+      case PlanNode.Filter filter when !isPessimistic -> estimateFilter(filter);
       case PlanNode.Aggregate aggregate -> estimateGroupCount(aggregate.input(), aggregate.keys());
       case PlanNode.Limit limit when limit.count() != null ->
           Math.min(limit.count().doubleValue(), estimateRowCount(limit.input()));
@@ -92,6 +114,27 @@ public final class SizeEstimator {
       case PlanNode.Join join -> estimateJoin(join);
       default -> node.getInputs().stream().mapToDouble(this::estimateRowCount).sum();
     };
+  }
+
+  private double estimateFilter(PlanNode.Filter filter) {
+    double inputCount = estimateRowCount(filter.input());
+    if (filter.input() instanceof PlanNode.Window window
+        && RankLimit.findLimit(window, Expressions.splitConjuncts(filter.predicate()))
+            instanceof RankLimit limit) {
+      PlanProperties properties = context.getProperties(window.input());
+      double executionCount =
+          properties.isPartitioned()
+                  && properties.getLocality(window.partitionBy()) instanceof Locality.Spanning
+              ? context.getCatalog().partitionCount() * Buckets.COUNT
+              : 1;
+      double groupCount = estimateGroupCount(window.input(), window.partitionBy());
+      return Math.min(inputCount, groupCount * executionCount * (double) Math.max(0, limit.maxRank()));
+    }
+    return selectsSplitKeys(filter)
+        ? inputCount
+        : inputCount
+            * new ValueEstimator(context.getProperties(filter.input()), context)
+                .estimateSelectivity(filter.predicate());
   }
 
   /** A split key has far more rows than the mean of its column. */
@@ -140,10 +183,11 @@ public final class SizeEstimator {
   /** {@code value} is an expression over the outputs of {@code rows}. */
   private double estimateDistinctCount(PlanNode rows, Expression value) {
     if (value instanceof Variable variable) {
-      Double count = distinctCounts.get(variable);
+      Map<Variable, Double> counts = distinctCounts.computeIfAbsent(rows, _ -> new HashMap<>());
+      Double count = counts.get(variable);
       if (count == null) {
         count = estimateVariable(rows, variable);
-        distinctCounts.put(variable, count);
+        counts.put(variable, count);
       }
       return count;
     }
@@ -178,6 +222,11 @@ public final class SizeEstimator {
       double count =
           new ValueEstimator(context.getProperties(rows), context).estimateDistinctCount(variable);
       return Math.min(estimateRowCount(rows), Double.isFinite(count) ? count : unknownCount);
+    }
+    if (rows instanceof PlanNode.Filter filter) {
+      return Math.min(
+          estimateDistinctCount(filter.input(), variable),
+          ValueEstimator.countListedValues(filter.predicate(), variable));
     }
     if (rows instanceof PlanNode.Project project) {
       return estimateDistinctCount(

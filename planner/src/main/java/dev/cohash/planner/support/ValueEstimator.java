@@ -1,5 +1,6 @@
 package dev.cohash.planner.support;
 
+import java.util.stream.DoubleStream;
 import com.google.common.collect.Range;
 import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.analysis.ConstantComparison;
@@ -54,12 +55,9 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
   /** Returns a bound of the distinct values of {@code variable}, which may be infinity. */
   double estimateDistinctCount(Variable variable) {
     ColumnReference column = properties.findSourceColumn(variable).orElse(null);
-    double count = Double.POSITIVE_INFINITY;
+    double count = estimateRangeSize(variable);
     if (column == null) {
       return count;
-    }
-    if (variable.type().kind().isInteger() || variable.type().kind() == TypeKind.DATE) {
-      count = context.findValueRange(column).map(range -> getWidth(range) + 1).orElse(count);
     }
     Table table = context.getCatalog().getTable(column.tableId());
     List<Integer> columnIndexes = List.of(column.columnIndex());
@@ -70,6 +68,39 @@ record ValueEstimator(PlanProperties properties, PlannerContext context) {
       }
     }
     return keyCount == 0 ? count : Math.min(count, (double) keyCount);
+  }
+
+  /** Returns the number of integers or dates in the range of {@code variable}, or infinity. */
+  double estimateRangeSize(Variable variable) {
+    return properties
+        .findSourceColumn(variable)
+        .filter(_ -> variable.type().kind().isInteger() || variable.type().kind() == TypeKind.DATE)
+        .flatMap(context::findValueRange)
+        .map(range -> getWidth(range) + 1)
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /**
+   * Returns to how many constants, including NULL, {@code predicate} restricts {@code variable};
+   * infinity if it does not.
+   */
+  static double countListedValues(Expression predicate, Variable variable) {
+    if (!(predicate instanceof Call call)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    List<Expression> arguments = call.arguments();
+    DoubleStream counts =
+        arguments.stream().mapToDouble(argument -> countListedValues(argument, variable));
+    return switch (call.function()) {
+      case AND -> counts.min().orElseThrow();
+      case OR -> counts.sum();
+      case IS_NULL, EQUAL, IN ->
+          Expressions.stripLosslessCasts(arguments.getFirst()).equals(variable)
+                  && arguments.stream().skip(1).allMatch(Literal.class::isInstance)
+              ? Math.max(1, arguments.size() - 1)
+              : Double.POSITIVE_INFINITY;
+      default -> Double.POSITIVE_INFINITY;
+    };
   }
 
   private double estimateCall(Call call) {

@@ -73,6 +73,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -508,6 +509,14 @@ public final class InProcessWarehouse implements AutoCloseable {
         ShuffleCosts.forCluster(1));
   }
 
+  /** Explains {@code sql} for the statistics that {@code scaling} derives from the actual ones. */
+  List<String> explainQuery(
+      String sql, UnaryOperator<Manifest> scaling, AnswerMode mode, ShuffleCosts costs) {
+    Manifest scaled = scaling.apply(manifest);
+    QueryPlan plan = new RepeatedQuery(((Statement.Query) bindStatement(sql)).plan(), scaled).plan;
+    return QueryExecutor.explainQuery(plan, getCatalog(), scaled, mode, costs);
+  }
+
   static ResultTable formatRows(Answer answer) {
     List<List<@Nullable String>> rows = new ArrayList<>();
     for (List<@Nullable Object> values : answer.rows().toRows()) {
@@ -547,7 +556,7 @@ public final class InProcessWarehouse implements AutoCloseable {
         router.getSplitRows(getCatalog()));
   }
 
-  private Catalog getCatalog() {
+  Catalog getCatalog() {
     return new Catalog(partitionCount, List.copyOf(tables), List.copyOf(views));
   }
 
