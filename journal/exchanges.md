@@ -114,6 +114,19 @@ to every node of 2,000. The simulated network has latency but no bandwidth, so i
 | Pack blocks from 4 rows; `toPackedBytes` starts at 256 | 321 | 116 kB |
 | Concatenate small slices, whose object overhead filled the blocks | 223 | 101 kB |
 
+### Commands and connections on 2,000 nodes
+
+On 2,000 real nodes, the join with 5.4 million prices took 4.7 s, of which its three stages took 2.6 s. Three changes followed, and **their effect on elapsed time is not measured**.
+
+- An aggregator forwards each command to its cell. The coordinator repeats it directly to a node that does not confirm it, so an aggregator that is cut off blames no other node.
+- Consecutive ranges share relays, and successive shuffles have the same consumers, spread over the hosts.
+- A light exchange does not wait for the first wave. If a broadcast would exceed 2 billion row copies, it does not wait for every partition to answer a pilot either.
+
+| One simulated exchange into 200 ranges, with its scan | Peers of the coordinator | Pairs of processes | Messages |
+|---|--:|--:|--:|
+| Before | 2000 | 50375 | 199626 |
+| With the first two changes | 200 | 12638 | 60400 |
+
 ### Faults
 
 `ExchangeSimulationTest` covers the streams. `ShuffleSimulationTest` sends a row per bucket through the production query tree and two chained exchanges, on up to 90 nodes, with kills,
@@ -137,12 +150,13 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 
 ## Remaining work, in order
 
-1. **Make a short `best_effort` query exact more often.** Wait for the first wave only if the nodes are saturated, or make it cheap for large joins. For lines joined to lines it can itself miss 3 s.
+1. **Make the first wave cheap for large joins.** For lines joined to lines it can itself miss 3 s. A light exchange assumes a tenth of a core per node, and should consider the load too.
 2. **Estimates across an exchange,** for a join whose build input is complete. Today a late shuffle gives only the first wave's bounds.
-3. **2,000 nodes.** No query has run there. The coordinator sends each open, renewal and commit to every node; route them through the cells. Run the two inputs of a join concurrently, and merge the counting pilot with the key sample.
+3. **2,000 nodes.** Time the join again, and add an exchange to the warm-up of a node. Run the two inputs of a join concurrently, and merge the counting pilot with the key sample.
 4. **The scattered and cached broadcast, and filters on join keys.** Neither is started. A broadcast into ranges is also sent and indexed once per range.
 5. **Delete the range merge.** It still runs `best_effort` groupings, because its group sample has no replacement, and exact ones of under 3.2 million groups. `SplitRowSampler` likewise remains as the estimate of a window over split keys.
 6. Close an exchange after its last consumer, and do not hedge a producer that only waits for credit: a fifth of the producers were hedged on saturated cores.
 7. Divide the remaining heavy keys: `FULL JOIN`, build inputs, percentiles, equal rows and the peers of a rank. `lag` by brand sorts by text, and takes twice as long as by product.
 8. Calibrate the cost of 2.5 broadcast rows per exchanged row, which is a guess. Count every bucket before the choice if the pilot is near the threshold.
 9. Run 200 million lines, TPC-DS at scale factor 10, and Trino on the same cores.
+10. Fix the three known issues on exchanges, of which two lack a script, and store temporary tables on the nodes.

@@ -1,15 +1,15 @@
 package dev.cohash.common.analysis;
 
-import java.util.Collections;
-import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -32,6 +32,12 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean trustsRowByt
   private static final double MAX_ROWS_PER_NODE = 1e9;
   private static final double MIN_LARGE_RESULT_BYTES = 64 << 20;
   private static final double MAX_ROWS_PER_NODE_MILLISECOND = 50_000;
+
+  /** At 1 microsecond of CPU time for each row, this rate takes a tenth of one core. */
+  private static final double LIGHT_ROWS_PER_NODE_MILLISECOND = 100;
+
+  private static final double MAX_BROADCAST_ROW_COPIES = 2e9;
+
   private static final double TARGET_RANGE_BYTES = 16 << 20;
   private static final double MIN_RANGE_ROW_COUNT = 50_000;
   private static final int RANGES_PER_NODE = 4;
@@ -60,6 +66,19 @@ public record ShuffleCosts(int nodeCount, long minRowCount, boolean trustsRowByt
   public boolean isExcessive(double rowCount, Duration timeout) {
     return rowCount / nodeCount
         > Math.min(MAX_ROWS_PER_NODE, MAX_ROWS_PER_NODE_MILLISECOND * timeout.toMillis());
+  }
+
+  /**
+   * Returns whether an exchange of {@code rowCount} leaves the nodes idle for most of {@code
+   * timeout}.
+   */
+  public boolean isLight(double rowCount, Duration timeout) {
+    return rowCount / nodeCount < LIGHT_ROWS_PER_NODE_MILLISECOND * timeout.toMillis();
+  }
+
+  /** Returns whether a broadcast of {@code rowCount} is no practical alternative to an exchange. */
+  public boolean isExcessiveBroadcast(double rowCount) {
+    return rowCount * nodeCount > MAX_BROADCAST_ROW_COPIES;
   }
 
   /** Returns whether a result is sorted on the nodes and spooled, instead of held in memory. */

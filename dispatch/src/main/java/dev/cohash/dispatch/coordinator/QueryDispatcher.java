@@ -11,6 +11,7 @@ import dev.cohash.dispatch.wave.WaveScheduler;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.ClusterState;
 import java.security.SecureRandom;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -21,6 +22,7 @@ import java.util.random.RandomGenerator;
 public final class QueryDispatcher {
   private final Requester requester;
   private final HealthMonitor health;
+  private final BitSet usedShuffleSlots = new BitSet();
   private final WaveScheduler scheduler;
   private final Executor decoder;
 
@@ -84,6 +86,7 @@ public final class QueryDispatcher {
           new QueryShuffles(
               requester,
               health,
+              usedShuffleSlots,
               state,
               demand,
               (current, share) ->

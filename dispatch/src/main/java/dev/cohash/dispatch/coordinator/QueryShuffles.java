@@ -1,5 +1,7 @@
 package dev.cohash.dispatch.coordinator;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.Shuffle;
 import dev.cohash.common.query.ShuffleCosts;
@@ -13,6 +15,7 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.membership.FailureDetector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -29,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of each shuffle of one query. Thread-safe. */
 final class QueryShuffles implements ShuffleRunner {
+  /** A prime, so that the rotations of concurrent shuffles differ for most cell sizes. */
+  private static final int ROTATION_PER_SLOT = 11;
+
   private final Requester requester;
+  private final BitSet usedSlots;
   private final HealthMonitor health;
 
   private final Demand demand;
@@ -43,15 +50,24 @@ final class QueryShuffles implements ShuffleRunner {
   private final SequencedSet<Integer> lostNodeIds = new LinkedHashSet<>();
   private @Nullable SqlException failure;
 
-  /** {@code queries} opens further rounds of the query, on a share of the partitions. */
+  /**
+   * Creates the runner of one query.
+   *
+   * @param usedSlots has a bit for each running shuffle of the coordinator, and is confined to the
+   *     event loop. A shuffle takes the lowest free slot, which selects its consumers, so
+   *     successive shuffles reuse connections and compiled code.
+   * @param queries opens further rounds of the query, on a share of the partitions
+   */
   QueryShuffles(
       Requester requester,
       HealthMonitor health,
+      BitSet usedSlots,
       ClusterState state,
       Demand demand,
       BiFunction<ClusterState, Double, DispatchedQuery> queries) {
     this.requester = requester;
     this.health = health;
+    this.usedSlots = usedSlots;
     this.state = state;
     this.demand = demand;
     this.queries = queries;
@@ -89,14 +105,31 @@ final class QueryShuffles implements ShuffleRunner {
       throw failure;
     }
     Set<Integer> omittedIds = chooseOmittedNodes();
-    producers.avoidNodes(omittedIds.stream().map(id -> state.getNode(id).getAddress()).toList());
+    Set<Address> omittedAddresses =
+        omittedIds.stream().map(id -> state.getNode(id).getAddress()).collect(toSet());
+    producers.avoidNodes(omittedAddresses);
     List<List<Integer>> cells =
         state.placement().cells().stream()
             .map(cell -> cell.stream().filter(id -> !omittedIds.contains(id)).toList())
             .filter(cell -> !cell.isEmpty())
             .toList();
+    Set<Address> aggregators =
+        health.getTopology(state).getCells().stream()
+            .flatMap(
+                cell ->
+                    health
+                        .findAggregators(cell, FailureDetector.NO_TIMEOUT, omittedAddresses)
+                        .stream()
+                        .limit(1))
+            .collect(toSet());
+    int slotIndex = usedSlots.nextClearBit(0);
+    ShuffleNodes nodes =
+        new ShuffleNodes(
+            ShuffleNodes.spreadOverHosts(cells, state), aggregators, slotIndex * ROTATION_PER_SLOT);
     ShuffleDispatch dispatch =
-        new ShuffleDispatch(requester, state, cells, demand.user(), lostNodeIds::addFirst);
+        new ShuffleDispatch(requester, state, nodes, demand.user(), lostNodeIds::addFirst);
+    usedSlots.set(slotIndex);
+    dispatch.addEndListener(() -> usedSlots.clear(slotIndex));
     dispatches.removeIf(ShuffleDispatch::hasEnded);
     dispatches.add(dispatch);
     return dispatch;

@@ -4,12 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.ResultLostException;
@@ -19,7 +18,9 @@ import dev.cohash.dispatch.attempt.Requester;
 import dev.cohash.dispatch.exchange.CloseExchanges;
 import dev.cohash.dispatch.exchange.CommitExchange;
 import dev.cohash.dispatch.exchange.ConsumeRange;
+import dev.cohash.dispatch.exchange.ExchangeCommand;
 import dev.cohash.dispatch.exchange.ExchangeSettings;
+import dev.cohash.dispatch.exchange.ForwardToCell;
 import dev.cohash.dispatch.exchange.Generation;
 import dev.cohash.dispatch.exchange.GenerationId;
 import dev.cohash.dispatch.exchange.OpenExchange;
@@ -46,11 +47,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -82,6 +84,7 @@ final class ShuffleDispatch {
   private final EventLoop eventLoop;
   private final ClusterState state;
   private final List<List<Integer>> cells;
+  private final Set<Address> aggregators;
   private final List<Integer> nodeIds;
   private final String user;
   private final IntConsumer lossListener;
@@ -100,32 +103,32 @@ final class ShuffleDispatch {
 
   private long stepCount;
 
-  private Map<Integer, Integer> coreCounts = Map.of();
+  private final Map<Integer, Integer> coreCounts = new HashMap<>();
   private long renewalNanos;
 
   /**
    * Starts to watch the nodes.
    *
-   * @param cells the ids of the participating nodes, by cell
    * @param lossListener receives the id of the node whose loss fails this shuffle
    */
   ShuffleDispatch(
       Requester requester,
       ClusterState state,
-      List<List<Integer>> cells,
+      ShuffleNodes nodes,
       String user,
       IntConsumer lossListener) {
     this.requester = requester;
     this.state = state;
-    this.cells = cells;
+    cells = nodes.cells();
+    aggregators = nodes.aggregators();
     this.user = user;
     this.lossListener = lossListener;
     eventLoop = requester.getTransport().getEventLoop();
     nodeIds = cells.stream().flatMap(List::stream).toList();
     queryId = requester.getRandom().nextLong();
-    rotation = requester.getRandom().nextInt();
+    rotation = nodes.rotation();
     renewalNanos = eventLoop.getTimeNanos();
-    nodeIds.forEach(nodeId -> requester.getDetector().probePeer(getAddress(nodeId)));
+    renewLeases();
     eventLoop.scheduleTask(CHECK_INTERVAL, this::checkNodes);
   }
 
@@ -163,19 +166,19 @@ final class ShuffleDispatch {
             rotation);
     generations.put(exchangeId, generation);
     ExchangeSettings settings = chooseSettings(types, rangeCount);
-    SetMultimap<Integer, Integer> peerIds = findPeers(generation);
+    List<Integer> consumerIds =
+        Lists.transform(generation.computeRoutes(), Generation.Route::consumerId);
     return sendToAll(
-            nodeId ->
+            cell ->
                 new OpenExchange(
                     generation,
                     settings,
-                    Maps.toMap(peerIds.get(nodeId), this::getAddress),
+                    Maps.toMap(Iterables.concat(cell, consumerIds), this::getAddress),
                     queryId,
                     user,
                     LEASE_MILLIS))
         .thenApply(
-            responses -> {
-              coreCounts = Maps.transformValues(responses, OpenExchange.Response::coreCount);
+            _ -> {
               openIds.add(generation.id());
               return exchangeId;
             });
@@ -184,27 +187,15 @@ final class ShuffleDispatch {
   CompletableFuture<Void> commitExchange(long exchangeId, List<WriterReceipt> receipts) {
     ListMultimap<Integer, WriterReceipt> receiptsByNode =
         Multimaps.index(receipts, WriterReceipt::nodeId);
-    Map<Integer, CommitExchange> commits = new HashMap<>();
-    for (List<Integer> cell : cells) {
-      CommitExchange commit =
-          new CommitExchange(
-              getGeneration(exchangeId).id(),
-              cell.stream().flatMap(nodeId -> receiptsByNode.get(nodeId).stream()).toList());
-      cell.forEach(nodeId -> commits.put(nodeId, commit));
-    }
     checkState(
-        commits.keySet().containsAll(receiptsByNode.keySet()),
+        Set.copyOf(nodeIds).containsAll(receiptsByNode.keySet()),
         "a node outside exchange %s has a receipt",
         exchangeId);
-    return sendToAll(nodeId -> requireNonNull(commits.get(nodeId)))
-        .thenAccept(
-            responses ->
-                responses.forEach(
-                    (nodeId, response) -> {
-                      if (!response.lostRangeIndexes().isEmpty()) {
-                        loseNode(nodeId, "it lacks rows of ranges " + response.lostRangeIndexes());
-                      }
-                    }));
+    return sendToAll(
+        cell ->
+            new CommitExchange(
+                getGeneration(exchangeId).id(),
+                cell.stream().flatMap(nodeId -> receiptsByNode.get(nodeId).stream()).toList()));
   }
 
   /**
@@ -269,6 +260,10 @@ final class ShuffleDispatch {
         .thenApply(ReadPage.Response::rows);
   }
 
+  void addEndListener(Runnable listener) {
+    var _ = failure.whenComplete((_, _) -> listener.run());
+  }
+
   boolean hasEnded() {
     return failure.isDone();
   }
@@ -283,7 +278,7 @@ final class ShuffleDispatch {
       List.copyOf(pendingSteps.values()).forEach(step -> step.completeExceptionally(error));
       CloseExchanges close =
           new CloseExchanges(generations.values().stream().map(Generation::id).toList());
-      nodeIds.forEach(nodeId -> requester.getTransport().sendMessage(getAddress(nodeId), close));
+      var _ = sendToAll(_ -> close);
     }
   }
 
@@ -310,10 +305,13 @@ final class ShuffleDispatch {
     }
     if (eventLoop.getTimeNanos() - renewalNanos >= RENEWAL_INTERVAL.toNanos()) {
       renewalNanos = eventLoop.getTimeNanos();
-      nodeIds.forEach(nodeId -> detector.probePeer(getAddress(nodeId)));
-      RenewExchanges renewal = new RenewExchanges(List.copyOf(openIds), LEASE_MILLIS);
-      var _ = sendToAll(_ -> renewal);
+      renewLeases();
     }
+  }
+
+  private void renewLeases() {
+    RenewExchanges renewal = new RenewExchanges(List.copyOf(openIds), LEASE_MILLIS);
+    var _ = sendToAll(_ -> renewal);
   }
 
   private CompletableFuture<Void> drainQueue(Queue<Supplier<CompletableFuture<?>>> queue) {
@@ -322,13 +320,77 @@ final class ShuffleDispatch {
         : queue.remove().get().thenComposeAsync(_ -> drainQueue(queue), eventLoop);
   }
 
-  /** Returns the responses by node id. */
-  private <R> CompletableFuture<Map<Integer, R>> sendToAll(IntFunction<Request<R>> requests) {
-    Map<Integer, CompletableFuture<R>> responses =
-        Maps.toMap(
-            nodeIds, nodeId -> sendRequest(nodeId, requests.apply(nodeId), FIRST_REQUEST_TIMEOUT));
-    return awaitAll(responses.values())
-        .thenApply(_ -> Maps.transformValues(responses, CompletableFuture::join));
+  /**
+   * Completes when every node has executed the command that {@code commands} returns for its cell.
+   */
+  private CompletableFuture<Void> sendToAll(Function<List<Integer>, ExchangeCommand> commands) {
+    return awaitAll(cells.stream().map(cell -> sendToCell(commands.apply(cell), cell)).toList());
+  }
+
+  private CompletableFuture<Void> sendToCell(ExchangeCommand command, List<Integer> cell) {
+    return forwardCommand(command, cell)
+        .thenCompose(
+            confirmedIds ->
+                awaitAll(
+                    IntStream.range(0, cell.size())
+                        .filter(nodeIndex -> !confirmedIds.contains(cell.get(nodeIndex)))
+                        .mapToObj(nodeIndex -> sendToNode(command, cell, nodeIndex))
+                        .toList()));
+  }
+
+  /**
+   * Returns the ids of the nodes that have confirmed {@code command} to an aggregator. A single
+   * cell uses none.
+   */
+  private CompletableFuture<List<Integer>> forwardCommand(
+      ExchangeCommand command, List<Integer> cell) {
+    Map<Integer, Address> addresses = Maps.toMap(cell, this::getAddress);
+    Optional<Address> aggregator =
+        addresses.values().stream().filter(aggregators::contains).findFirst();
+    if (cells.size() == 1 || aggregator.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    requester.getDetector().probePeer(aggregator.get());
+    return requester
+        .getTransport()
+        .sendRequest(
+            aggregator.get(),
+            new ForwardToCell(command, cell, addresses),
+            ForwardToCell.TIMEOUT.plus(FIRST_REQUEST_TIMEOUT))
+        .thenApply(
+            response -> {
+              coreCounts.putAll(response.coreCounts());
+              return response.confirmedNodeIds();
+            })
+        .exceptionally(_ -> List.of());
+  }
+
+  private CompletableFuture<Void> sendToNode(
+      ExchangeCommand command, List<Integer> cell, int nodeIndex) {
+    if (hasEnded() && !(command instanceof CloseExchanges)) {
+      return CompletableFuture.failedFuture(failure.exceptionNow());
+    }
+    int nodeId = cell.get(nodeIndex);
+    requester.getDetector().probePeer(getAddress(nodeId));
+    return switch (command) {
+      case OpenExchange open ->
+          sendRequest(nodeId, open.retainPeers(cell, nodeIndex), FIRST_REQUEST_TIMEOUT)
+              .thenAccept(response -> coreCounts.put(nodeId, response.coreCount()));
+      case RenewExchanges renewal ->
+          sendRequest(nodeId, renewal, FIRST_REQUEST_TIMEOUT).thenAccept(_ -> {});
+      case CommitExchange commit ->
+          sendRequest(nodeId, commit.retainWriters(nodeIndex), FIRST_REQUEST_TIMEOUT)
+              .thenAccept(
+                  response -> {
+                    if (!response.lostRangeIndexes().isEmpty()) {
+                      loseNode(nodeId, "it lacks rows of ranges " + response.lostRangeIndexes());
+                    }
+                  });
+      case CloseExchanges close -> {
+        requester.getTransport().sendMessage(getAddress(nodeId), close);
+        yield CompletableFuture.completedFuture(null);
+      }
+    };
   }
 
   /** The first failure of one of {@code futures}, which complete on the event loop, ends all. */
@@ -365,17 +427,6 @@ final class ShuffleDispatch {
               }
               return CompletableFuture.failedFuture(error);
             });
-  }
-
-  /** Returns, by node id, the nodes of its cell and the consumers of the ranges that it relays. */
-  private SetMultimap<Integer, Integer> findPeers(Generation generation) {
-    SetMultimap<Integer, Integer> peerIds = LinkedHashMultimap.create();
-    List<Generation.Route> routes = generation.computeRoutes();
-    for (List<Integer> cell : cells) {
-      cell.forEach(nodeId -> peerIds.putAll(nodeId, cell));
-      routes.forEach(route -> peerIds.put(cell.get(route.getRelayIndex(cell)), route.consumerId()));
-    }
-    return peerIds;
   }
 
   private ExchangeSettings chooseSettings(List<DataType> types, int rangeCount) {

@@ -4,4 +4,5 @@ import dev.cohash.rpc.Message;
 import java.util.List;
 
 /** Releases generations before their leases end, and cancels their writers and consumers. */
-public record CloseExchanges(List<GenerationId> generationIds) implements Message {}
+public record CloseExchanges(List<GenerationId> generationIds)
+    implements Message, ExchangeCommand {}

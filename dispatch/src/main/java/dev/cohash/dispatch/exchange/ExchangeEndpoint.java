@@ -76,6 +76,8 @@ public final class ExchangeEndpoint {
                 .exchange()
                 .commitWriters(request.receipts())
                 .thenApply(CommitExchange.Response::new));
+    transport.registerRequestHandler(
+        ForwardToCell.class, request -> new CommandForwarder(transport, request).forwardCommand());
     transport.registerMessageHandler(
         CloseExchanges.class,
         (_, message) -> message.generationIds().forEach(service::closeGeneration));

@@ -31,7 +31,10 @@ public record Generation(
     checkArgument(!rangeIndexes.isEmpty(), "rangeIndexes is empty");
   }
 
-  /** Returns a route per range. Consecutive ones differ in both their cell and their relays. */
+  /**
+   * Returns a route per range. Consecutive ones differ in their cell and share their relays, so a
+   * writer has only as many streams with rows as a cell has ranges.
+   */
   public List<Route> computeRoutes() {
     int maxCellSize = cells.stream().mapToInt(List::size).max().orElseThrow();
     List<Route> routes = new ArrayList<>(rangeIndexes.size());
@@ -40,7 +43,7 @@ public record Generation(
       List<Integer> cell = cells.get(cellIndex);
       int offset = step / cells.size() % maxCellSize;
       if (offset < cell.size()) {
-        int nodeIndex = Math.floorMod((long) offset + cellIndex + rotation, cell.size());
+        int nodeIndex = Math.floorMod((long) offset + rotation, cell.size());
         routes.add(new Route(rangeIndexes.get(routes.size()), cell.get(nodeIndex), nodeIndex));
       }
     }

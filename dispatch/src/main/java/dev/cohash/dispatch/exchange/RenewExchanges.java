@@ -9,4 +9,4 @@ import java.util.List;
  * with SQLSTATE 08006 if one is not open there.
  */
 public record RenewExchanges(List<GenerationId> generationIds, int leaseMillis)
-    implements Request<Acknowledgement> {}
+    implements Request<Acknowledgement>, ExchangeCommand {}

@@ -19,6 +19,7 @@ import dev.cohash.simulation.Simulation;
 import dev.cohash.storage.spill.SpillStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -97,6 +98,65 @@ final class ShuffleSimulationTest {
       }
     }
     assertThat(rerunCount).isGreaterThan(SEED_COUNT / 4);
+  }
+
+  /** Node 0 forwards the commands to its cell, and node 50 only receives them. */
+  @ParameterizedTest
+  @CsvSource({
+    "kill, 0",
+    "pause, 0",
+    "restart, 0",
+    "cut, 0",
+    "kill, 50",
+    "pause, 50",
+    "restart, 50",
+    "cut, 50"
+  })
+  void lostNodeOfSeveralCellsCostsARerun(String fault, int nodeId) {
+    startCluster(2, 90);
+    injectFault(fault, nodeId, Duration.ofMillis(100), Duration.ofSeconds(20));
+    long startNanos = cluster.simulation.getTimeNanos();
+
+    assertThat(runQuery()).isGreaterThan(1);
+    assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(fault.equals("cut") ? 25 : 4));
+  }
+
+  @Test
+  void smallExchangeOnManyNodesUsesFewConnections() {
+    int nodeCount = 2000;
+    startCluster(3, nodeCount);
+    Set<List<Address>> links = new HashSet<>();
+    cluster.simulation.setNetworkPartition(
+        (source, target) -> {
+          links.add(List.of(source, target));
+          return false;
+        });
+    long deadlineNanos = cluster.simulation.getTimeNanos() + TIMEOUT.toNanos();
+
+    try (DispatchedQuery query = cluster.openExactQuery("analyst", deadlineNanos);
+        Shuffle shuffle = query.findShuffleRunner().orElseThrow().openShuffle()) {
+      ExchangeSink sink = openSink(shuffle, 200);
+      FragmentResult receipts =
+          awaitStep(
+              shuffle.runProducer(
+                  SimulatedCluster.PARTITIONED_FRAGMENT.writeToSink(sink), deadlineNanos));
+      awaitStep(shuffle.commitExchange(sink.exchangeId(), receipts.partialResults()));
+      List<Batch> rows =
+          awaitStep(
+              shuffle.consumeRanges(
+                  IntStream.range(0, 200).boxed().toList(),
+                  _ -> RANGE_FRAGMENT,
+                  List.of(sink.exchangeId())));
+      assertThat(rows.stream().mapToInt(Batch::rowCount).sum())
+          .isEqualTo(cluster.partitionCount * Buckets.COUNT);
+    }
+
+    String nodeHost = cluster.nodes[0].getLocalAddress().host();
+    long coordinatorPeerCount =
+        links.stream().filter(link -> !link.getFirst().host().equals(nodeHost)).count();
+    assertThat(coordinatorPeerCount).isLessThanOrEqualTo(300);
+    assertThat(links.size() / 2).isLessThan(10 * nodeCount);
   }
 
   private void startCluster(long seed, int nodeCount) {

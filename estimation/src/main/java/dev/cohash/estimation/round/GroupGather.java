@@ -46,7 +46,6 @@ import dev.cohash.estimation.types.AggregateTypes;
 import dev.cohash.estimation.types.GroupSupport;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;

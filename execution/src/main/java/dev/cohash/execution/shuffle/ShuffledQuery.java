@@ -64,8 +64,8 @@ public final class ShuffledQuery {
   private volatile boolean isExchanging;
 
   /**
-   * {@code barrier} runs before the first exchange. {@code spooledAnswers} is null if the result
-   * must be in memory.
+   * {@code barrier} runs before exchanges that may saturate the nodes. {@code spooledAnswers} is
+   * null if the result must be in memory.
    */
   public ShuffledQuery(
       ShuffleContext context,
@@ -120,7 +120,8 @@ public final class ShuffledQuery {
     Duration remainingTime =
         Duration.ofNanos(
             context.requiresExact() ? Long.MAX_VALUE : context.deadlineNanos() - System.nanoTime());
-    if (plan.costs().isExcessive(plan.estimateMaxRowCount(), remainingTime)) {
+    double rowCount = plan.estimateMaxRowCount();
+    if (plan.costs().isExcessive(rowCount, remainingTime)) {
       return Optional.empty();
     }
     // The rounds that follow the exchanges can end with a sample, if they are left some time.
@@ -132,10 +133,12 @@ public final class ShuffledQuery {
     Optional<Supplier<Answer>> finalStage;
     isExchanging = true;
     try {
-      if (hasAllPartitions) {
+      boolean isLight = plan.costs().isLight(rowCount, remainingTime);
+      if (hasAllPartitions && !isLight) {
         barrier.run();
       }
-      finalStage = repeatAttempts(plan, endNanos);
+      finalStage =
+          repeatAttempts(plan, endNanos, isLight && plan.costs().isExcessiveBroadcast(rowCount));
     } catch (SqlException error) {
       if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
         throw error;
@@ -147,12 +150,18 @@ public final class ShuffledQuery {
     return finalStage.map(Supplier::get);
   }
 
-  /** Returns empty if the answer may be approximate, and a partition does not respond. */
-  private Optional<Supplier<Answer>> repeatAttempts(ShufflePlan plan, long endNanos) {
+  /**
+   * Returns empty if the answer may be approximate, and a partition does not respond.
+   *
+   * @param skipsFirstPilot whether the first attempt starts without a response of every partition.
+   *     Among thousands, one is often too late for a pilot.
+   */
+  private Optional<Supplier<Answer>> repeatAttempts(
+      ShufflePlan plan, long endNanos, boolean skipsFirstPilot) {
     boolean hasRecentPilot = !measuredRowCounts.isEmpty();
     Duration delay = MIN_RETRY_DELAY;
-    while (true) {
-      if (!context.requiresExact()) {
+    for (boolean needsPilot = !skipsFirstPilot; ; needsPilot = true) {
+      if (needsPilot && !context.requiresExact()) {
         if (!hasRecentPilot) {
           findPartitionedScan(context.plan().root()).ifPresent(this::countRows);
         }

@@ -93,9 +93,15 @@ public final class ShuffleChooser {
         context,
         isPessimistic,
         gather ->
-            gathersManyRows(gather, estimates)
+            gathersManyRows(gather, estimates) && !isExcessiveScan(gather.input(), estimates)
                 ? measurements.apply(gather)
                 : OptionalDouble.empty());
+  }
+
+  /** The manifest has the row count of a whole table, so a pilot could not change this choice. */
+  private boolean isExcessiveScan(PlanNode node, SizeEstimator estimates) {
+    return node instanceof PlanNode.Scan
+        && costs.isExcessiveBroadcast(estimates.estimateRowCount(node));
   }
 
   private boolean prefersExchange(PlanNode build, PlanNode probe, SizeEstimator sizes) {

@@ -2,13 +2,13 @@ package dev.cohash.planner.support;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.cohash.common.analysis.RankLimit;
-import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.analysis.Locality;
-import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.analysis.PartitionKey;
 import dev.cohash.common.analysis.PlanProperties;
+import dev.cohash.common.analysis.RankLimit;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -40,7 +40,8 @@ public final class SizeEstimator {
   private final RelationEstimator relations;
   private final boolean isPessimistic;
   private final double unknownCount;
-  private final IdentityHashMap<PlanNode, Map<Variable, Double>> distinctCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Map<Variable, Double>> distinctCounts =
+      new IdentityHashMap<>();
   private final Function<PlanNode.Gather, OptionalDouble> measurements;
   private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
@@ -96,7 +97,8 @@ public final class SizeEstimator {
         && argument instanceof Variable variable
         && variable.type().kind().isInteger()) {
       double rangeSize = new ValueEstimator(properties, context).estimateRangeSize(variable);
-      return Math.min(count, estimateRowCount(aggregate) * Math.ceil(rangeSize / PACKED_VALUE_COUNT));
+      return Math.min(
+          count, estimateRowCount(aggregate) * Math.ceil(rangeSize / PACKED_VALUE_COUNT));
     }
     return count;
   }
@@ -128,7 +130,8 @@ public final class SizeEstimator {
               ? context.getCatalog().partitionCount() * Buckets.COUNT
               : 1;
       double groupCount = estimateGroupCount(window.input(), window.partitionBy());
-      return Math.min(inputCount, groupCount * executionCount * (double) Math.max(0, limit.maxRank()));
+      return Math.min(
+          inputCount, groupCount * executionCount * (double) Math.max(0, limit.maxRank()));
     }
     return selectsSplitKeys(filter)
         ? inputCount

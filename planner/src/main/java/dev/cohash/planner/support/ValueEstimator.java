@@ -1,6 +1,5 @@
 package dev.cohash.planner.support;
 
-import java.util.stream.DoubleStream;
 import com.google.common.collect.Range;
 import dev.cohash.common.analysis.ColumnReference;
 import dev.cohash.common.analysis.ConstantComparison;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
 
 /** Estimates the values of one relation, as if each column were uniform in its manifest range. */
 record ValueEstimator(PlanProperties properties, PlannerContext context) {
