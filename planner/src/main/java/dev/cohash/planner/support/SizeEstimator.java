@@ -120,24 +120,27 @@ public final class SizeEstimator {
 
   private double estimateFilter(PlanNode.Filter filter) {
     double inputCount = estimateRowCount(filter.input());
-    if (filter.input() instanceof PlanNode.Window window
-        && RankLimit.findLimit(window, Expressions.splitConjuncts(filter.predicate()))
-            instanceof RankLimit limit) {
-      PlanProperties properties = context.getProperties(window.input());
-      double executionCount =
-          properties.isPartitioned()
-                  && properties.getLocality(window.partitionBy()) instanceof Locality.Spanning
-              ? context.getCatalog().partitionCount() * Buckets.COUNT
-              : 1;
-      double groupCount = estimateGroupCount(window.input(), window.partitionBy());
-      return Math.min(
-          inputCount, groupCount * executionCount * (double) Math.max(0, limit.maxRank()));
+    if (filter.input() instanceof PlanNode.Window window) {
+      RankLimit limit = RankLimit.findLimit(window, Expressions.splitConjuncts(filter.predicate()));
+      if (limit != null) {
+        return Math.min(inputCount, countRankings(window) * (double) Math.max(0, limit.maxRank()));
+      }
     }
     return selectsSplitKeys(filter)
         ? inputCount
         : inputCount
             * new ValueEstimator(context.getProperties(filter.input()), context)
                 .estimateSelectivity(filter.predicate());
+  }
+
+  /** A window partition that spans the buckets is ranked in each of them. */
+  private double countRankings(PlanNode.Window window) {
+    PlanProperties properties = context.getProperties(window.input());
+    double groupCount = estimateGroupCount(window.input(), window.partitionBy());
+    return properties.isPartitioned()
+            && properties.getLocality(window.partitionBy()) instanceof Locality.Spanning
+        ? groupCount * context.getCatalog().partitionCount() * Buckets.COUNT
+        : groupCount;
   }
 
   /** A split key has far more rows than the mean of its column. */
