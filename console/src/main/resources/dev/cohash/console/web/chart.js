@@ -3,9 +3,10 @@
 import { drawBars } from "./bars.js";
 import { createElement, createNote, formatCount } from "./dom.js";
 import { drawLines, groupSeries, MAX_SERIES_COUNT, parseTime } from "./lines.js";
-import { listPoints } from "./plot.js";
+import { getMagnitude, listPoints, selectLargest } from "./plot.js";
 
 const MAX_BAR_COUNT = 60;
+const MAX_TIME_COUNT = 400;
 
 /** The column that the user last chose, which later results chart too if they have it. */
 let chosenMeasureName = null;
@@ -14,12 +15,21 @@ let chosenMeasureName = null;
 export const listMeasureIndexes = ({ columns }) =>
   [...columns.keys()].filter((index) => columns[index].numeric && columns[index].measure);
 
+const listTimes = (points) => [...new Set(points.map(({ time }) => time))];
+
+const sumMagnitudes = (points) => points.reduce((sum, point) => sum + getMagnitude(point), 0);
+
+/** Returns no note if the chart has all `totalCount` items. */
+const createSelectionNote = (adjective, count, totalCount, noun) =>
+  count < totalCount &&
+  createNote(
+    `The chart has the ${adjective} ${formatCount(count)} of ${formatCount(totalCount)} ${noun}.`,
+  );
+
 /** Returns null unless the points have several times, and at most one value for each in a series. */
 function drawTimeSeries(result, measureIndex, keyIndexes) {
   const timeIndex = keyIndexes.find((index) =>
-    result.compact.rows.every(
-      ({ cells }) => cells[index] === null || Number.isFinite(parseTime(cells[index])),
-    ),
+    result.rows.every((row) => row[index] === null || Number.isFinite(parseTime(row[index]))),
   );
   if (timeIndex === undefined) {
     return null;
@@ -27,39 +37,49 @@ function drawTimeSeries(result, measureIndex, keyIndexes) {
   const otherIndexes = keyIndexes.filter((index) => index !== timeIndex);
   const points = listPoints(result, measureIndex, [timeIndex, ...otherIndexes]);
   const allSeries = groupSeries(points);
-  const series = allSeries.slice(0, MAX_SERIES_COUNT);
-  const countTimes = (timedPoints) => new Set(timedPoints.map(({ time }) => time)).size;
+  const allTimes = listTimes(allSeries.flat());
+  const times = new Set(selectLargest(allTimes, MAX_TIME_COUNT, (time) => time));
+  const latestSeries = allSeries
+    .map((line) => line.filter(({ time }) => times.has(time)))
+    .filter((line) => line.length > 0);
+  const series = selectLargest(latestSeries, MAX_SERIES_COUNT, sumMagnitudes);
   if (
     !series.some((line) => line.length > 1) ||
-    series.some((line) => countTimes(line) < line.length)
+    series.some((line) => listTimes(line).length < line.length)
   ) {
     return null;
   }
   const untimedCount = points.length - allSeries.flat().length;
   return [
     ...drawLines(series, result.seriesColors),
-    allSeries.length > series.length &&
-      createNote(
-        `The chart has the first ${series.length} of ${formatCount(allSeries.length)} series.`,
-      ),
+    createSelectionNote("largest", series.length, allSeries.length, "series"),
+    createSelectionNote("latest", times.size, allTimes.length, "periods"),
     untimedCount > 0 &&
       createNote(`Rows without a time, which are not charted: ${formatCount(untimedCount)}.`),
-    points.some(({ isMissing }) => isMissing) &&
+    series.flat().some(({ isMissing }) => isMissing) &&
       createNote("A dashed range without a point is a possibly missing row."),
   ];
 }
 
+function drawLargestBars(result, measureIndex, keyIndexes) {
+  const points = listPoints(result, measureIndex, keyIndexes);
+  const largestPoints = selectLargest(points, MAX_BAR_COUNT, getMagnitude);
+  return [
+    createSelectionNote("largest", largestPoints.length, points.length, "rows"),
+    drawBars(largestPoints),
+  ];
+}
+
 function drawPlot(result, measureIndex, keyIndexes) {
-  const lines = drawTimeSeries(result, measureIndex, keyIndexes);
-  const rowCount = Math.min(result.compact.rows.length, lines ? Infinity : MAX_BAR_COUNT);
   return createElement(
     "div",
     {},
-    rowCount < result.row_count &&
+    result.truncated &&
       createNote(
-        `The chart has the first ${formatCount(rowCount)} of ${formatCount(result.row_count)} rows.`,
+        `Only the first ${formatCount(result.rows.length)} of ${formatCount(result.row_count)} rows were received. The chart ignores the others.`,
       ),
-    ...(lines ?? [drawBars(listPoints(result, measureIndex, keyIndexes).slice(0, rowCount))]),
+    ...(drawTimeSeries(result, measureIndex, keyIndexes) ??
+      drawLargestBars(result, measureIndex, keyIndexes)),
   );
 }
 

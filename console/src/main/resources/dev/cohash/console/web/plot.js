@@ -10,12 +10,45 @@ export const TICK_FORMAT = new Intl.NumberFormat("en-US", {
 /** Returns NaN for NULL. */
 const parseNumber = (text) => Number(text ?? NaN);
 
-/** Returns a point for each row. `keys` has the row's values at `keyIndexes`. */
-export function listPoints({ compact, rows }, measureIndex, keyIndexes) {
+/** The `_status` column is followed by five other label columns. */
+const STATUS_INDEX_FROM_END = -6;
+
+/** Returns the status and the text of a measure in a row that the server has not formatted. */
+function describeRawRow({ compact, rows, row_statuses: rowStatuses }, rowIndex, measureIndex) {
+  const values = rows[rowIndex];
   const lowIndex = compact.columns[measureIndex].low_index;
-  return compact.rows.map(({ status, cells }, rowIndex) => {
-    const values = rows[rowIndex];
-    const text = cells[measureIndex];
+  const value = values[measureIndex];
+  const [low, high] = lowIndex === null ? [value, value] : values.slice(lowIndex);
+  const interval = `${low ?? "unbounded"} to ${high ?? "unbounded"}`;
+  return [
+    compact.has_label_columns
+      ? values.at(STATUS_INDEX_FROM_END)
+      : (rowStatuses[rowIndex] ?? "present"),
+    low === value && high === value ? value : value === null ? interval : `${value} (${interval})`,
+  ];
+}
+
+/** Returns the absolute value of a point, or without one that of its lower bound. */
+export const getMagnitude = ({ value, low }) => Math.abs([value, low, 0].find(Number.isFinite));
+
+/** Returns the `count` of `items` with the largest `getSize`, in their original order. */
+export function selectLargest(items, count, getSize) {
+  return items
+    .map((item, index) => ({ item, index, size: getSize(item) }))
+    .sort((left, right) => right.size - left.size)
+    .slice(0, count)
+    .sort((left, right) => left.index - right.index)
+    .map(({ item }) => item);
+}
+
+/** Returns a point for each received row. `keys` has the row's values at `keyIndexes`. */
+export function listPoints(result, measureIndex, keyIndexes) {
+  const lowIndex = result.compact.columns[measureIndex].low_index;
+  return result.rows.map((values, rowIndex) => {
+    const compactRow = result.compact.rows[rowIndex];
+    const [status, text] = compactRow
+      ? [compactRow.status, compactRow.cells[measureIndex]]
+      : describeRawRow(result, rowIndex, measureIndex);
     const isMissing = status === "possibly_missing";
     const low = parseNumber(values[lowIndex ?? measureIndex]);
     const high = parseNumber(values[lowIndex === null ? measureIndex : lowIndex + 1]);

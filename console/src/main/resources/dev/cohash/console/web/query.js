@@ -1,7 +1,14 @@
 // Runs the editor's statements, and keeps their history.
 
 import { getUser, runSql } from "./api.js";
-import { createBanner, createElement, createErrorCard, formatCount, getElement } from "./dom.js";
+import {
+  createBanner,
+  createElement,
+  createErrorCard,
+  createNote,
+  formatCount,
+  getElement,
+} from "./dom.js";
 import { getText, getTextToRun, mayContainPassword, setText } from "./editor.js";
 import { createResultCard } from "./result.js";
 import { refreshSchema } from "./schema.js";
@@ -88,7 +95,16 @@ function createOutcomeCard({ title, text }) {
   return createElement("section", { className: "card outcome" }, banner);
 }
 
-/** With `estimatedResults`, the run replaces those, and a SET in `sql` cannot change `settings`. */
+/** Shows `error` above the estimates, which stay on the page. */
+function showExactRunFailure(error) {
+  const card = createErrorCard(error);
+  card.append(createNote("The exact run failed. The results below are still those of the earlier run."));
+  getElement("results").querySelector(":scope > .error")?.remove();
+  getElement("results").prepend(card);
+  card.scrollIntoView({ block: "nearest" });
+}
+
+/** With `estimatedResults`, a successful run replaces those, and a SET in `sql` cannot change `settings`. */
 async function runScript(sql, settings, estimatedResults) {
   if (cancelController || !sql.trim()) {
     return;
@@ -116,6 +132,10 @@ async function runScript(sql, settings, estimatedResults) {
   const outcome = describeOutcome(response);
   if (!getUser()) {
     getElement("login-error").append(` ${outcome?.text ?? ""}`);
+  }
+  if (estimatedResults && error) {
+    showExactRunFailure(error);
+    return;
   }
   const isRepeatable = !error && results.every(({ command }) => REPEATABLE_COMMAND.test(command));
   const runExactly = isRepeatable ? () => runScript(sql, EXACT_SETTINGS, results) : null;

@@ -186,4 +186,42 @@ class ConsoleDisplayTest {
 
     page.awaitText("#slow-queries", " not sampled");
   }
+
+  @Test
+  void chartsTheLargestSeriesAndTheLatestPeriods() {
+    // 12 series of 500 days, in 6,000 rows of which the table shows the first 1,000.
+    page.runSql(
+        "SELECT date '2020-01-01' + d AS day, chr(96 + s) AS name, sum(s) FROM generate_series(0, 499) d, generate_series(1, 12) s, sales WHERE id = 1 GROUP BY 1, 2 ORDER BY 1, 2");
+
+    page.awaitText(".chart", "the largest 10 of 12 series");
+    assertThat(page.findElement(".chart").getText()).contains("the latest 400 of 500 periods");
+    assertThat(String.join("", page.listTexts(".legend span"))).isEqualTo("cdefghijkl");
+    assertThat(page.findElement(".series:last-child g:last-child title").getDomProperty("textContent"))
+        .isEqualTo("2021-05-14, l: 12");
+  }
+
+  @Test
+  void chartsTheLargestBarsWithTheIntervalsOfRowsThatTheTableOmits() {
+    page.runSql(
+        "SET cohash.sample_percent = 50; SELECT k, sum(k * (id % 7)) FROM sales, generate_series(1, 1100) k WHERE id <= 400 GROUP BY 1 ORDER BY 1");
+
+    page.awaitText(".chart", "the largest 60 of 1,100 rows");
+    assertThat(page.listTexts(".chart .error-bar")).hasSize(60);
+    assertThat(page.findElement(".chart g.present:last-child title").getDomProperty("textContent"))
+        .matches("1100: [\\d.]+ \\([\\d.]+ to [\\d.]+\\)");
+  }
+
+  @Test
+  void keepsTheEstimateIfTheExactRunFails() throws IOException {
+    page.runSql(
+        "SET cohash.sample_percent = 50; SELECT sum(id % 7) FROM sales; SELECT 1 / (current_setting('cohash.answer_mode') <> 'exact')::int");
+    page.awaitText(".banner.warning", "Approximate");
+    List<String> estimates = page.listTexts("#results td");
+
+    page.findElement(".run-exactly").click();
+
+    page.awaitText(".error", "division by zero");
+    assertThat(page.listTexts("#results td")).isEqualTo(estimates);
+    assertThat(page.exportCsv("approximate-result.csv").get(1)).contains("\"approximate\"");
+  }
 }
