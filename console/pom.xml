@@ -23,5 +23,15 @@
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.dhatim</groupId>
+      <artifactId>fastexcel</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>codemirror</artifactId>
+      <!-- The version is also in StaticFiles.CODEMIRROR_DIRECTORY. -->
+      <version>5.65.21</version>
+    </dependency>
   </dependencies>
 </project>

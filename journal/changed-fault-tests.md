@@ -198,3 +198,8 @@ Two tests of `StageSchedulerTest` mocked held rows for the fragment of a window.
 
 The product lost one fallback: the hash sample of complete window partitions, in which ranks and `lag` were exact. A window whose exchange fails is now estimated from a sample of rows or buckets,
 so an aggregate of ranks, `lag` or `lead` can have wider or open intervals. The difference was not measured.
+
+## The console's editor
+
+The editor is no longer a text area. `ConsoleFaultTest`, `console_blank_selection_runs_editor` and `console_export_omits_row_status` now set, select and
+read its text through CodeMirror. Their statements, faults, limits and assertions are unchanged.

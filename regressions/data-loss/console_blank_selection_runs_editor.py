@@ -22,8 +22,9 @@ with start_cluster() as cluster:
     run_in_console(
         cluster,
         """
-getElement("sql").value = "SELECT 1;\\n\\nTRUNCATE sales;";
-getElement("sql").setSelectionRange(...(arguments[2] ? [0, 9] : [10, 11]));
+const editor = document.querySelector(".CodeMirror").CodeMirror;
+editor.setValue("SELECT 1;\\n\\nTRUNCATE sales;");
+editor.setSelection(...(arguments[2] ? [0, 9] : [10, 11]).map((index) => editor.posFromIndex(index)));
 getElement("sql").dispatchEvent(new KeyboardEvent("keydown", { key: "Enter", ctrlKey: true }));
 await waitUntil(() => !getElement("run").disabled);
 done(null);

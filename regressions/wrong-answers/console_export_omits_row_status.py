@@ -23,9 +23,10 @@ with start_cluster() as cluster:
     marked_row_count, text = run_in_console(
         cluster,
         """
-getElement("sql").value = `SET cohash.answer_mode = ${arguments[2] ? "best_effort" : "explicit"};
+document.querySelector(".CodeMirror").CodeMirror.setValue(`
+  SET cohash.answer_mode = ${arguments[2] ? "best_effort" : "explicit"};
   SET cohash.deadline = '20s'; SET cohash.sample_percent = 25;
-  SELECT region, count(*), cohash_answer() FROM sales GROUP BY 1 HAVING count(*) >= 500`;
+  SELECT region, count(*), cohash_answer() FROM sales GROUP BY 1 HAVING count(*) >= 500`);
 getElement("run").click();
 await waitUntil(() => document.querySelector(".export"));
 const markedRowCount = document.querySelectorAll("tr.uncertain, tr.possibly_missing").length;

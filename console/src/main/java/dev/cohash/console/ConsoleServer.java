@@ -182,6 +182,12 @@ public final class ConsoleServer implements AutoCloseable {
     addPost(
         "/api/v1/sql", request -> sql.runSql(authenticator.authenticateSqlUser(request), request));
     addPost(
+        WorkbookEndpoint.PATH,
+        request -> {
+          authenticator.authenticateUser(request);
+          return WorkbookEndpoint.createWorkbook(request);
+        });
+    addPost(
         "/api/v1/cancel",
         request -> sql.cancelRequest(authenticator.authenticateUser(request), request));
   }

@@ -32,7 +32,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** Bodies arrive before authentication. Beyond this size, they share a budget. */
+  /** The rows of a full response, which the console sends back for a workbook. */
+  private static final int MAX_WORKBOOK_BODY_BYTES = 16 << 20;
+
+  /**
+   * Bodies arrive before authentication. Beyond this size, they share a budget, with a permit for
+   * each {@code MAX_BODY_BYTES}.
+   */
   private static final int SMALL_BODY_BYTES = 16 << 10;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
@@ -45,7 +51,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Future<?> timeout;
   private @Nullable HttpRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
-  private boolean hasLargeBodyPermit;
+  private int largeBodyPermitCount;
   private @Nullable SqlException refusal;
   private @Nullable Request runningRequest;
   private boolean hasPipelinedRequest;
@@ -107,12 +113,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void appendBody(byte[] bytes) {
     int length = body.size() + bytes.length;
-    hasLargeBodyPermit =
-        hasLargeBodyPermit || (length > SMALL_BODY_BYTES && largeBodyPermits.tryAcquire());
-    if (length > MAX_BODY_BYTES) {
-      refusal =
-          new HttpException(413, "the request body exceeds %d bytes".formatted(MAX_BODY_BYTES));
-    } else if (length > SMALL_BODY_BYTES && !hasLargeBodyPermit) {
+    int maxLength =
+        head != null && head.uri().equals(WorkbookEndpoint.PATH)
+            ? MAX_WORKBOOK_BODY_BYTES
+            : MAX_BODY_BYTES;
+    if (length > maxLength) {
+      refusal = new HttpException(413, "the request body exceeds %d bytes".formatted(maxLength));
+    } else if (length > SMALL_BODY_BYTES && !tryAcquirePermits(length)) {
       refusal =
           new SqlException(
               SqlState.TOO_MANY_CONNECTIONS,
@@ -121,6 +128,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       body.writeBytes(bytes);
     }
+  }
+
+  private boolean tryAcquirePermits(int bodyLength) {
+    int requiredCount = Math.ceilDiv(bodyLength, MAX_BODY_BYTES);
+    if (!largeBodyPermits.tryAcquire(requiredCount - largeBodyPermitCount)) {
+      return false;
+    }
+    largeBodyPermitCount = requiredCount;
+    return true;
   }
 
   private void startRequest(
@@ -191,10 +207,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void releaseBody() {
-    if (hasLargeBodyPermit) {
-      hasLargeBodyPermit = false;
-      largeBodyPermits.release();
-    }
+    largeBodyPermits.release(largeBodyPermitCount);
+    largeBodyPermitCount = 0;
   }
 
   private void setTimeout(ChannelHandlerContext context, Duration duration) {

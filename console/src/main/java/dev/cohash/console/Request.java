@@ -32,12 +32,16 @@ record Request(
     return head.headers().get(name, "");
   }
 
-  <T> T readJson(Class<T> type) {
+  void checkJsonContentType() {
     String contentType = getHeader("Content-Type");
     if (!contentType.toLowerCase(Locale.ROOT).matches("application/json\\s*(;.*)?")) {
       throw new HttpException(
           415, "the Content-Type is \"%s\", not application/json".formatted(contentType));
     }
+  }
+
+  <T> T readJson(Class<T> type) {
+    checkJsonContentType();
     try {
       T value = Response.MAPPER.readValue(body, type);
       if (value == null) {

@@ -2,6 +2,7 @@
 
 /** Limits every request but those of the editor's statements. */
 const RESPONSE_TIMEOUT_MILLIS = 9000;
+const EXPORT_TIMEOUT_MILLIS = 120000;
 const HEARTBEAT_INTERVAL_MILLIS = 2000;
 const RESEND_DELAY_MILLIS = 500;
 
@@ -25,8 +26,8 @@ function abortRequests() {
 export const getUser = () => sessionStorage.getItem("token") && sessionStorage.getItem("user");
 
 /**
- * Sends a POST, or without `body` a GET. Returns the response body and its `status`. Every failure,
- * the network's too, is in its `error`.
+ * Sends a POST, or without `body` a GET. Returns the response body, or with `expectsFile` its
+ * `blob`, and its `status`. Every failure, the network's too, is in its `error`.
  */
 async function sendRequest(
   path,
@@ -35,6 +36,7 @@ async function sendRequest(
     authorization = `Bearer ${sessionStorage.getItem("token")}`,
     signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MILLIS),
     keepalive = false,
+    expectsFile = false,
   } = {},
 ) {
   try {
@@ -45,7 +47,8 @@ async function sendRequest(
       signal: AbortSignal.any([signal, loginController.signal]),
       keepalive,
     });
-    const content = await response.json();
+    const content =
+      expectsFile && response.ok ? { blob: await response.blob() } : await response.json();
     if (response.status === 401 && authorization === `Bearer ${sessionStorage.getItem("token")}`) {
       sessionStorage.removeItem("token");
       loginEvents.dispatchEvent(new Event("expired"));
@@ -90,6 +93,12 @@ export function logOut() {
   sendRequest("api/v1/logout", {}, { keepalive: true });
   sessionStorage.clear();
 }
+
+export const createWorkbook = (table) =>
+  sendRequest("api/v1/xlsx", table, {
+    signal: AbortSignal.timeout(EXPORT_TIMEOUT_MILLIS),
+    expectsFile: true,
+  });
 
 const sleepMillis = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 

@@ -1,61 +1,64 @@
-// The SQL editor: a text area, with a highlighted copy of its text behind it.
+// The SQL editor, on CodeMirror.
 
-import { createElement, getElement } from "./dom.js";
-
-const KEYWORDS = `all alter and as asc begin between by case cast colocate commit create cross date
-  delete desc distinct distributed drop else end except exists explain false filter from full group
-  having in inner insert intersect interval into is join key left like limit not null offset on or
-  order outer over partition primary references replicated right select set show table then true
-  union using values view when where with`;
-const TOKEN = new RegExp(
-  [
-    String.raw`(?<comment>--.*|/\*[^]*?(?:\*/|$))`,
-    String.raw`(?<string>'[^']*'?)`,
-    String.raw`(?<number>\b\d+(?:\.\d+)?\b)`,
-    String.raw`(?<keyword>\b(?:${KEYWORDS.split(/\s+/).join("|")})\b)`,
-    String.raw`"[^"]*"?|\w+|\s+|[^]`,
-  ].join("|"),
-  "gi",
-);
-const MAX_HIGHLIGHTED_CHARS = 50000;
+import { getElement } from "./dom.js";
 
 /** A longer draft could exceed the quota of the session storage. */
 const MAX_STORED_DRAFT_CHARS = 1 << 20;
 
-const textArea = getElement("sql");
-const highlight = getElement("highlight");
+/** The names of the columns, by the name of each table. All are quoted where SQL requires it. */
+let columnNamesByTable = {};
 
-/** Such text is never stored in the browser. */
+const editor = CodeMirror(getElement("sql"), {
+  mode: "text/x-pgsql",
+  theme: "cohash",
+  lineNumbers: true,
+  placeholder: "SELECT …   (Ctrl+Space completes a name)",
+  screenReaderLabel: "SQL",
+  // Tab moves the focus, so that the page stays usable without a mouse.
+  extraKeys: { "Ctrl-Space": showCompletions, Tab: false, "Shift-Tab": false },
+});
+
+/** Such text is never stored. */
 export const mayContainPassword = (text) => /password/i.test(text);
 
-function alignHighlight() {
-  highlight.scrollTo(textArea.scrollLeft, textArea.scrollTop);
+/** Offers keywords, tables, and the columns of the tables that the text names. */
+function showCompletions() {
+  const text = editor.getValue().toLowerCase();
+  const columnNames = Object.entries(columnNamesByTable)
+    .filter(([tableName]) => text.includes(tableName.toLowerCase()))
+    .flatMap(([, names]) => names);
+  // The library offers unqualified columns of one table only, so that table has them all.
+  const defaultTable = " ";
+  const options = {
+    tables: { ...columnNamesByTable, [defaultTable]: [...new Set(columnNames)] },
+    defaultTable,
+  };
+  const listCompletions = () => {
+    const completions = CodeMirror.hint.sql(editor, structuredClone(options));
+    return { ...completions, list: completions.list.filter((item) => item.text !== defaultTable) };
+  };
+  editor.showHint({ hint: listCompletions, completeSingle: false });
 }
 
-function highlightText() {
-  const text = textArea.value;
-  const nodes = [...text.slice(0, MAX_HIGHLIGHTED_CHARS).matchAll(TOKEN)].map((match) => {
-    const kind = Object.keys(match.groups).find((name) => match.groups[name] !== undefined);
-    return kind ? createElement("span", { className: `token-${kind}` }, match[0]) : match[0];
-  });
-  // The line breaks let the copy scroll as far as the text area, which may have a scroll bar.
-  highlight.replaceChildren(...nodes, text.slice(MAX_HIGHLIGHTED_CHARS), "\n\n\n");
-  alignHighlight();
-  const isStorable = text.length <= MAX_STORED_DRAFT_CHARS && !mayContainPassword(text);
-  sessionStorage.setItem("draft", isStorable ? text : "");
+export function setCompletionTables(tables) {
+  columnNamesByTable = tables;
 }
 
-export const getText = () => textArea.value;
+export const getText = () => editor.getValue();
 
-export function setText(text) {
-  textArea.value = text;
-  highlightText();
+export const setText = (text) => editor.setValue(text);
+
+/** Also clears the undo history, which may have the text of another user. */
+export function resetText(text) {
+  editor.setValue(text);
+  editor.clearHistory();
 }
+
+export const focusEditor = () => editor.focus();
 
 export function insertText(text) {
-  textArea.focus();
-  textArea.setRangeText(text, textArea.selectionStart, textArea.selectionEnd, "end");
-  highlightText();
+  editor.focus();
+  editor.replaceSelection(text);
 }
 
 /**
@@ -63,12 +66,20 @@ export function insertText(text) {
  * selection, so that the line and character in an error are those of the editor.
  */
 export function getTextToRun() {
-  const { value, selectionStart, selectionEnd } = textArea;
-  const selection = value.slice(selectionStart, selectionEnd);
-  const lines = value.slice(0, selectionStart).split("\n");
-  const padding = "\n".repeat(lines.length - 1) + " ".repeat([...lines.at(-1)].length);
-  return selection ? padding + selection : value;
+  const { line, ch } = editor.getCursor("from");
+  const padding = "\n".repeat(line) + " ".repeat([...editor.getLine(line).slice(0, ch)].length);
+  return editor.somethingSelected() ? padding + editor.getSelection() : editor.getValue();
 }
 
-textArea.addEventListener("input", highlightText);
-textArea.addEventListener("scroll", alignHighlight);
+// With several selections, it would be unclear which text runs.
+editor.on("beforeSelectionChange", (_, selection) => {
+  if (selection.ranges.length > 1) {
+    selection.update(selection.ranges.slice(-1));
+  }
+});
+editor.on("changes", () => {
+  const text = editor.getValue();
+  const isStorable = text.length <= MAX_STORED_DRAFT_CHARS && !mayContainPassword(text);
+  sessionStorage.setItem("draft", isStorable ? text : "");
+});
+new ResizeObserver(() => editor.refresh()).observe(getElement("sql"));

@@ -3,6 +3,7 @@
 import { getUser, logIn, loginEvents, logOut } from "./api.js";
 import { refreshCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
+import { focusEditor } from "./editor.js";
 import { restoreQueryPage } from "./query.js";
 import { clearSchema, refreshSchema } from "./schema.js";
 
@@ -40,7 +41,7 @@ function showApplication() {
   getElement("application").hidden = !user;
   getElement("current-user").textContent = user;
   showPage();
-  getElement(user ? "sql" : "user").focus();
+  user ? focusEditor() : getElement("user").focus();
 }
 
 getElement("login").addEventListener("submit", async (event) => {

@@ -9,7 +9,7 @@ import {
   formatCount,
   getElement,
 } from "./dom.js";
-import { getText, getTextToRun, mayContainPassword, setText } from "./editor.js";
+import { getText, getTextToRun, mayContainPassword, resetText, setText } from "./editor.js";
 import { createResultCard } from "./result.js";
 import { refreshSchema } from "./schema.js";
 
@@ -161,7 +161,7 @@ async function runScript(sql, settings, estimatedResults) {
 const runEditorText = () => runScript(getTextToRun(), readSettings());
 
 export function restoreQueryPage() {
-  setText(sessionStorage.getItem("draft") ?? "");
+  resetText(sessionStorage.getItem("draft") ?? "");
   history = JSON.parse(sessionStorage.getItem("history") ?? "[]");
   getElement("results").replaceChildren();
   getElement("deadline").value = "";

@@ -1,15 +1,16 @@
 // Shows one statement's result. The server has already formatted the cells, in `result.compact`.
 
 import { createChart, listMeasureIndexes } from "./chart.js";
-import { downloadCsv } from "./csv.js";
 import {
   createBadge,
   createBanner,
   createElement,
+  createErrorCard,
   createNote,
   createTable,
   formatCount,
 } from "./dom.js";
+import { downloadCsv, downloadWorkbook } from "./export.js";
 
 const STATUSES = {
   uncertain: {
@@ -30,20 +31,36 @@ const WRITE_BADGES = {
   unknown: ["may have committed", "warning"],
 };
 
+async function exportWorkbook(result, button) {
+  const card = button.closest(".result");
+  card.querySelector(".error")?.remove();
+  button.disabled = true;
+  const error = await downloadWorkbook(result);
+  button.disabled = false;
+  if (error) {
+    card.prepend(createErrorCard(error));
+  }
+}
+
+function createExportButtons(result) {
+  const createButton = (className, text, onclick) =>
+    createElement("button", { className, disabled: result.truncated, onclick }, text);
+  return [
+    createButton("export", "Export CSV", () => downloadCsv(result)),
+    createButton("export-xlsx", "Export .xlsx", ({ target }) => exportWorkbook(result, target)),
+  ];
+}
+
 function createLabelBanner(result, runExactly) {
   const { label } = result;
-  const exportButton = createElement(
-    "button",
-    { className: "export", disabled: result.truncated, onclick: () => downloadCsv(result) },
-    "Export CSV",
-  );
+  const exportButtons = createExportButtons(result);
   const rowCount = `${formatCount(result.row_count)} ${result.row_count === 1 ? "row" : "rows"}`;
   if (!label) {
-    return createBanner("", rowCount, "", result.notices, exportButton);
+    return createBanner("", rowCount, "", result.notices, ...exportButtons);
   }
   const summary = `${label.summary} · ${rowCount}`;
   if (label.answer === "exact") {
-    return createBanner("good", "Exact", summary, [], exportButton);
+    return createBanner("good", "Exact", summary, [], ...exportButtons);
   }
   const exactButton =
     runExactly &&
@@ -54,7 +71,7 @@ function createLabelBanner(result, runExactly) {
     summary,
     [label.explanation],
     exactButton,
-    exportButton,
+    ...exportButtons,
   );
 }
 

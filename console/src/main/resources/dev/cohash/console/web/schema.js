@@ -2,10 +2,12 @@
 
 import { queryTables } from "./api.js";
 import { createElement, getElement } from "./dom.js";
-import { insertText } from "./editor.js";
+import { insertText, setCompletionTables } from "./editor.js";
 
 const COLUMNS_QUERY = `
   SELECT nspname AS schema_name, relname AS table_name, quote_ident(attname) AS quoted_name,
+    CASE WHEN nspname = 'public' THEN '' ELSE quote_ident(nspname) || '.' END
+      || quote_ident(relname) AS quoted_table_name,
     attname AS name, format_type(atttypid, atttypmod) AS type
   FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_class c ON c.oid = attrelid
@@ -55,11 +57,19 @@ function showSchema() {
   getElement("schema").replaceChildren(...sections);
 }
 
+function setColumns(newColumns) {
+  columns = newColumns;
+  const tables = [...Map.groupBy(columns, (column) => column.quoted_table_name)].map(
+    ([name, tableColumns]) => [name, tableColumns.map((column) => column.quoted_name)],
+  );
+  setCompletionTables(Object.fromEntries(tables));
+  showSchema();
+}
+
 export function clearSchema() {
-  columns = [];
   openTableNames.clear();
   getElement("schema-filter").value = "";
-  showSchema();
+  setColumns([]);
 }
 
 export async function refreshSchema() {
@@ -69,8 +79,7 @@ export async function refreshSchema() {
       createElement("p", { className: "error-text" }, error.message),
     );
   } else {
-    [columns] = tables;
-    showSchema();
+    setColumns(tables[0]);
   }
 }
 

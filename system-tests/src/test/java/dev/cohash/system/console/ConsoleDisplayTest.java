@@ -1,5 +1,6 @@
 package dev.cohash.system.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.system.SalesFixture;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.openqa.selenium.Keys;
 
 /** That the console's tables, charts and editor state nothing false. */
 class ConsoleDisplayTest {
@@ -111,24 +114,22 @@ class ConsoleDisplayTest {
     page.runSql("SELECT 'earlier'");
     page.awaitText("#results td", "earlier");
     for (String draft : List.of("ALTER ROLE maria PASSWORD 'secret'", "x".repeat(50_001))) {
-      page.getBrowser()
-          .executeScript("arguments[0].value = arguments[1]", page.findElement("#sql"), draft);
+      page.setEditorText(draft);
 
       page.findElement("#history option:last-child").click();
-      assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo("SELECT 'earlier'");
+      assertThat(page.getEditorText()).isEqualTo("SELECT 'earlier'");
       assertThat((String) page.getBrowser().executeScript("return JSON.stringify(sessionStorage)"))
           .doesNotContain("secret");
       page.findElement("#history option:nth-child(2)").click();
 
-      assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo(draft);
+      assertThat(page.getEditorText()).isEqualTo(draft);
     }
   }
 
   @Test
   void reportsTheEditorsLineForAnErrorInASelection() {
-    page.findElement("#sql").sendKeys("\n\nSELECT 1;\n\nSELECT 2; SELECT )");
-    page.getBrowser()
-        .executeScript("arguments[0].setSelectionRange(23, 31)", page.findElement("#sql"));
+    page.pressEditorKeys("\n\nSELECT 1;\n\nSELECT 2; SELECT )");
+    page.pressEditorKeys(Keys.chord(Keys.SHIFT, Keys.LEFT.toString().repeat(8)));
     page.findElement("#run").click();
 
     page.awaitText(".error", "line 5, at character 18");
@@ -196,7 +197,8 @@ class ConsoleDisplayTest {
     page.awaitText(".chart", "the largest 10 of 12 series");
     assertThat(page.findElement(".chart").getText()).contains("the latest 400 of 500 periods");
     assertThat(String.join("", page.listTexts(".legend span"))).isEqualTo("cdefghijkl");
-    assertThat(page.findElement(".series:last-child g:last-child title").getDomProperty("textContent"))
+    assertThat(
+            page.findElement(".series:last-child g:last-child title").getDomProperty("textContent"))
         .isEqualTo("2021-05-14, l: 12");
   }
 
@@ -208,7 +210,7 @@ class ConsoleDisplayTest {
     page.awaitText(".chart", "the largest 60 of 1,100 rows");
     assertThat(page.listTexts(".chart .error-bar")).hasSize(60);
     assertThat(page.findElement(".chart g.present:last-child title").getDomProperty("textContent"))
-        .matches("1100: [\\d.]+ \\([\\d.]+ to [\\d.]+\\)");
+        .matches("1100: \\d+ \\(\\w+ to \\w+\\)");
   }
 
   @Test
@@ -223,5 +225,52 @@ class ConsoleDisplayTest {
     page.awaitText(".error", "division by zero");
     assertThat(page.listTexts("#results td")).isEqualTo(estimates);
     assertThat(page.exportCsv("approximate-result.csv").get(1)).contains("\"approximate\"");
+  }
+
+  @Test
+  void numbersLinesAndCompletesTablesAndColumns() {
+    page.awaitText("#schema", "sales");
+    String completionKeys = Keys.chord(Keys.CONTROL, Keys.SPACE);
+
+    page.pressEditorKeys("SELECT 1", Keys.ENTER, "FROM sal", completionKeys);
+    page.awaitText(".CodeMirror-hints", "sales");
+    page.pressEditorKeys(Keys.ENTER, " s WHERE amo", completionKeys);
+    page.awaitText(".CodeMirror-hints", "amount");
+    page.pressEditorKeys(Keys.ENTER, " > 0 AND s.reg", completionKeys);
+    page.awaitText(".CodeMirror-hints", "s.region");
+    page.pressEditorKeys(Keys.ENTER);
+
+    assertThat(page.getEditorText())
+        .isEqualToIgnoringWhitespace("SELECT 1 FROM sales s WHERE amount > 0 AND s.region");
+    assertThat(page.listTexts(".CodeMirror-code .CodeMirror-linenumber")).containsExactly("1", "2");
+  }
+
+  @Test
+  void exportsAWorkbookWithTextAndTheLabel() throws IOException {
+    // The 4,000 rows exceed the body limit of the other routes.
+    page.runSql(
+        "SELECT '007' AS code, '=1+1' AS formula, id, repeat('x', 300) FROM sales ORDER BY id");
+    page.awaitText(".banner", "Exact");
+
+    try (ZipFile workbook =
+        new ZipFile(page.downloadFile(".export-xlsx", "exact-result.xlsx").toFile())) {
+      String sheet =
+          new String(
+              workbook.getInputStream(workbook.getEntry("xl/worksheets/sheet1.xml")).readAllBytes(),
+              UTF_8);
+      assertThat(sheet)
+          .contains(">007</t>", ">=1+1</t>", "<v>4000</v>", ">_answer</t>", ">exact</t>")
+          .doesNotContain("<f>");
+    }
+  }
+
+  @Test
+  void refusesAWorkbookThatWouldTruncateAValue() {
+    page.runSql("SELECT repeat('x', 40000)");
+    page.awaitText(".banner", "1 row");
+
+    page.findElement(".export-xlsx").click();
+
+    page.awaitText(".result .error", "row 1, column 1 has 40000 characters");
   }
 }

@@ -128,7 +128,7 @@ class ConsoleFaultTest {
       assertThat(page.findElement("#login").isDisplayed()).isTrue();
       assertThat(page.getBrowser().executeScript("return sessionStorage.getItem('token')"))
           .isNull();
-      assertThat(page.findElement("#sql").getDomProperty("value")).isEmpty();
+      assertThat(page.getEditorText()).isEmpty();
     } finally {
       cluster.resumeProcesses(List.of("coordinator-0"));
     }
@@ -165,7 +165,7 @@ class ConsoleFaultTest {
     page.awaitText("#login-error", "Your login has expired. The statements did not run.");
     page.findElement("#password").sendKeys(PASSWORD, Keys.ENTER);
     page.awaitText("#current-user", "maria");
-    assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo(sql);
+    assertThat(page.getEditorText()).isEqualTo(sql);
   }
 
   private static void awaitQuorum() {

@@ -75,17 +75,38 @@ final class ConsolePage implements AutoCloseable {
   }
 
   void runSql(String sql) {
-    findElement("#sql").clear();
-    findElement("#sql").sendKeys(sql, Keys.chord(Keys.CONTROL, Keys.ENTER));
+    setEditorText(sql);
+    pressEditorKeys(Keys.chord(Keys.CONTROL, Keys.ENTER));
+  }
+
+  void setEditorText(String text) {
+    browser.executeScript(
+        "arguments[0].CodeMirror.setValue(arguments[1])", findElement(".CodeMirror"), text);
+  }
+
+  String getEditorText() {
+    return String.valueOf(
+        browser.executeScript(
+            "return arguments[0].CodeMirror.getValue()", findElement(".CodeMirror")));
+  }
+
+  void pressEditorKeys(CharSequence... keys) {
+    browser.executeScript("arguments[0].CodeMirror.focus()", findElement(".CodeMirror"));
+    browser.switchTo().activeElement().sendKeys(keys);
   }
 
   List<String> exportCsv(String fileName) throws IOException {
-    findElement(".export").click();
-    Path file = downloadDirectory.resolve(fileName);
-    await().atMost(TIMEOUT).ignoreExceptions().until(() -> Files.size(file) > 0);
+    Path file = downloadFile(".export", fileName);
     List<String> lines = Files.readAllLines(file);
     Files.delete(file);
     return lines;
+  }
+
+  Path downloadFile(String buttonSelector, String fileName) {
+    findElement(buttonSelector).click();
+    Path file = downloadDirectory.resolve(fileName);
+    await().atMost(TIMEOUT).ignoreExceptions().until(() -> Files.size(file) > 0);
+    return file;
   }
 
   void awaitText(String selector, String expected) {

@@ -248,8 +248,8 @@ class WebConsoleTest {
 
   @Test
   void runsAStatementOnceForADoubleClick() {
-    page.findElement("#sql").clear();
-    page.findElement("#sql").sendKeys("SELECT 1");
+    page.setEditorText("");
+    page.pressEditorKeys("SELECT 1");
     page.findElement("#run").click();
     page.awaitText("#results", "Finished");
 
@@ -284,11 +284,11 @@ class WebConsoleTest {
     assertThat((String) browser.executeScript("return JSON.stringify(sessionStorage)"))
         .doesNotContain("secret");
 
-    page.findElement("#sql").clear();
-    page.findElement("#sql").sendKeys("SELECT 'draft'");
+    page.setEditorText("");
+    page.pressEditorKeys("SELECT 'draft'");
     page.findElement("#history option:nth-child(2)").click();
 
-    assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo("SELECT 'earlier'");
+    assertThat(page.getEditorText()).isEqualTo("SELECT 'earlier'");
     assertThat(page.findElement("#history").getText()).contains("SELECT 'draft'");
   }
 
@@ -328,11 +328,11 @@ class WebConsoleTest {
   @Test
   void insertsAColumnFromTheSchemaBrowser() {
     page.awaitText("#schema", "sales");
-    page.findElement("#sql").clear();
+    page.setEditorText("");
     page.findElement("#schema-filter").sendKeys("sales.amo");
     page.findElement("#schema button").click();
 
-    assertThat(page.findElement("#sql").getDomProperty("value")).isEqualTo("amount");
+    assertThat(page.getEditorText()).isEqualTo("amount");
   }
 
   @Test

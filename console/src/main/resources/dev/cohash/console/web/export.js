@@ -1,10 +1,12 @@
 // Exports the result that is on the page, with its bounds and its label.
 
+import { createWorkbook } from "./api.js";
 import { createElement } from "./dom.js";
 
 const NUMBER = /^-?\d+(\.\d+)?(e[+-]?\d+)?$/;
 const NUMERIC_TYPE = /^(smallint|integer|bigint|numeric|real|double precision)/;
 const FORMULA_START = /^[\t\r\n]|^\s*[=+\-@＝＋－＠]/;
+const ADDED_COLUMN_TYPES = { number: "bigint", boolean: "boolean" };
 
 /** Spreadsheets need it to read the file as UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
@@ -31,7 +33,8 @@ function createHeader(queryNames, labelNames) {
   return names;
 }
 
-function formatCsv({ columns, rows, row_statuses: rowStatuses, label, compact }) {
+/** Returns the `columns` and `rows` of a result, with the label columns in every answer mode. */
+function createLabeledTable({ columns, rows, row_statuses: rowStatuses, label, compact }) {
   const addedColumns =
     label && !compact.has_label_columns
       ? [
@@ -50,29 +53,45 @@ function formatCsv({ columns, rows, row_statuses: rowStatuses, label, compact })
     columns.map(({ name }) => name),
     addedColumns.map((name) => `_${name}`),
   );
-  const numericFlags = [
-    ...columns.map(({ type }) => NUMERIC_TYPE.test(type)),
-    ...addedColumns.map((name) => typeof label[name] === "number"),
+  const types = [
+    ...columns.map(({ type }) => type),
+    ...addedColumns.map((name) => ADDED_COLUMN_TYPES[typeof label[name]] ?? "text"),
   ];
+  return {
+    columns: names.map((name, index) => ({ name, type: types[index] })),
+    rows: rows.map((row, rowIndex) => [...row, ...listAddedValues(rowStatuses[rowIndex])]),
+  };
+}
+
+function formatCsv({ columns, rows }) {
+  const numericFlags = columns.map(({ type }) => NUMERIC_TYPE.test(type));
   return [
-    names.map((name) => formatField(name, false)),
-    ...rows.map((row, rowIndex) =>
-      [...row, ...listAddedValues(rowStatuses[rowIndex])].map((text, index) =>
-        formatField(text, numericFlags[index]),
-      ),
-    ),
+    columns.map(({ name }) => formatField(name, false)),
+    ...rows.map((row) => row.map((text, index) => formatField(text, numericFlags[index]))),
   ]
     .map((fields) => `${fields.join(",")}\r\n`)
     .join("");
 }
 
-export function downloadCsv(result) {
-  const url = URL.createObjectURL(
-    new Blob([BYTE_ORDER_MARK, formatCsv(result)], { type: "text/csv" }),
-  );
+function downloadFile(result, extension, blob) {
+  const url = URL.createObjectURL(blob);
   createElement("a", {
     href: url,
-    download: `${result.label?.answer ?? "query"}-result.csv`,
+    download: `${result.label?.answer ?? "query"}-result.${extension}`,
   }).click();
   URL.revokeObjectURL(url);
+}
+
+export function downloadCsv(result) {
+  const parts = [BYTE_ORDER_MARK, formatCsv(createLabeledTable(result))];
+  downloadFile(result, "csv", new Blob(parts, { type: "text/csv" }));
+}
+
+/** Returns the error, if there is one. */
+export async function downloadWorkbook(result) {
+  const { blob, error } = await createWorkbook(createLabeledTable(result));
+  if (!error) {
+    downloadFile(result, "xlsx", blob);
+  }
+  return error;
 }
