@@ -1,6 +1,7 @@
 package dev.cohash.bench.depth;
 
 import dev.cohash.bench.check.DuckDatabase;
+import dev.cohash.demo.client.ResultTable;
 import dev.cohash.demo.retail.SqlScripts;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +26,7 @@ import org.postgresql.PGConnection;
  * @param rowQueries by table: the DuckDB query that returns its rows in one batch
  * @param literals by parameter: the values from which a query draws
  */
-record FileWorkload(
+public record FileWorkload(
     Path directory,
     long lineCount,
     int batchCount,
@@ -40,7 +41,7 @@ record FileWorkload(
     void loadFile(String tableName, Path file) throws SQLException, IOException;
   }
 
-  static FileWorkload readDirectory(Path directory, long lineCount, int batchCount)
+  public static FileWorkload readDirectory(Path directory, long lineCount, int batchCount)
       throws IOException, SQLException {
     return new FileWorkload(
         directory.toAbsolutePath(),
@@ -86,29 +87,49 @@ record FileWorkload(
   }
 
   private Statements drawStatements(String template, long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    String sql =
-        SqlScripts.replaceParameters(
-            template,
-            name -> {
-              List<String> candidates = getParameter(literals, name);
-              return candidates.get(random.nextInt(candidates.size()));
-            });
+    String sql = drawLiterals(template, seed);
     return new Statements(sql, sql);
+  }
+
+  /** Returns one of {@link #queryTemplates} with the literals that {@code seed} determines. */
+  public String drawLiterals(String template, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    return SqlScripts.replaceParameters(
+        template,
+        name -> {
+          List<String> candidates = getParameter(literals, name);
+          return candidates.get(random.nextInt(candidates.size()));
+        });
+  }
+
+  /** Returns the rows of one batch as text, by table name. */
+  public Map<String, ResultTable> generateRows(int batchIndex) throws SQLException {
+    Map<String, ResultTable> tables = new HashMap<>();
+    try (Connection generator = DriverManager.getConnection(IN_MEMORY_URL)) {
+      for (Map.Entry<String, String> entry : rowQueries.entrySet()) {
+        tables.put(
+            entry.getKey(),
+            ResultTable.runQuery(generator, selectBatch(entry.getValue(), batchIndex)));
+      }
+    }
+    return tables;
+  }
+
+  private String selectBatch(String rowQuery, int batchIndex) {
+    Map<String, Object> parameters =
+        Map.of(
+            "batch", batchIndex, "batches", batchCount, "lines", lineCount, "directory", directory);
+    return SqlScripts.replaceParameters(
+        rowQuery, name -> escapeQuotes(getParameter(parameters, name)));
   }
 
   private void generateBatch(int batchIndex, CsvConsumer consumer)
       throws SQLException, IOException {
-    Map<String, Object> parameters =
-        Map.of(
-            "batch", batchIndex, "batches", batchCount, "lines", lineCount, "directory", directory);
     Path file = Files.createTempFile("cohash", ".csv");
     try (Connection generator = DriverManager.getConnection(IN_MEMORY_URL);
         Statement statement = generator.createStatement()) {
       for (Map.Entry<String, String> entry : rowQueries.entrySet()) {
-        String query =
-            SqlScripts.replaceParameters(
-                entry.getValue(), name -> escapeQuotes(getParameter(parameters, name)));
+        String query = selectBatch(entry.getValue(), batchIndex);
         statement.execute(
             "COPY (%s\n) TO '%s' (FORMAT csv, HEADER true)".formatted(query, escapeQuotes(file)));
         consumer.loadFile(entry.getKey(), file);

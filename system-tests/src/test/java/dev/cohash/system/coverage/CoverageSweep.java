@@ -3,6 +3,7 @@ package dev.cohash.system.coverage;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Futures;
 import dev.cohash.bench.coverage.CoverageReport;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.ResultTable;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,8 +24,6 @@ import org.apache.commons.statistics.distribution.BinomialDistribution;
  * number, only while its errors are too frequent to rule out a broken promise.
  *
  * @param screeningDrawCount the fewest draws of a query at one percentage
- * @param plannedDownPercent if present, each sample includes the stratum of its query, and this
- *     share of the partitions is down
  */
 record CoverageSweep(
     long seed,
@@ -33,14 +31,20 @@ record CoverageSweep(
     List<Double> percents,
     int screeningDrawCount,
     int threadCount,
-    OptionalDouble plannedDownPercent) {
+    Sampler sampler) {
+  /** Answers a query from {@code percent} of the data. */
+  interface Sampler {
+    LabeledAnswer runSample(
+        InProcessWarehouse.RepeatedQuery query, double percent, SplittableRandom random);
+  }
+
   CoverageSweep(
       long seed,
       int partitionCount,
       List<Double> percents,
       int screeningDrawCount,
       int threadCount) {
-    this(seed, partitionCount, percents, screeningDrawCount, threadCount, OptionalDouble.empty());
+    this(seed, partitionCount, percents, screeningDrawCount, threadCount, InProcessWarehouse.RepeatedQuery::runSample);
   }
 
   static final List<Double> ALL_PERCENTS = List.of(1.0, 5.0, 50.0, 90.0, 99.9);
@@ -107,10 +111,7 @@ record CoverageSweep(
       tally = new SampleTally(truth.get(), judgesBias);
       do {
         for (int index = 0; index < screeningDrawCount; index++, drawCount++) {
-          tally.addAnswer(
-              plannedDownPercent.isPresent()
-                  ? query.get().runPlannedSample(percent, plannedDownPercent.getAsDouble(), random)
-                  : query.get().runSample(percent, random));
+          tally.addAnswer(sampler.runSample(query.get(), percent, random));
         }
       } while (drawCount < CoverageReport.CONCLUSIVE_ANSWER_COUNT
           && isInconclusive(tally, drawCount));

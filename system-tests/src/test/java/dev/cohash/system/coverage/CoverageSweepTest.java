@@ -9,7 +9,6 @@ import dev.cohash.system.coverage.CoverageSweep.Result;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,7 +208,7 @@ final class CoverageSweepTest {
                 List.of(60.0),
                 SCREENING_DRAW_COUNT,
                 THREAD_COUNT,
-                OptionalDouble.of(downPercent))
+                (query, percent, random) -> query.runPlannedSample(percent, downPercent, random))
             .runScenario(scenario, directory);
     assertThat(SweepCommand.describeFailures(results)).isEmpty();
     return results;

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import dev.cohash.bench.coverage.CoverageReport;
 import dev.cohash.bench.coverage.SkewedSales;
+import dev.cohash.bench.depth.FileWorkload;
 import dev.cohash.demo.retail.PricingQuery;
 import dev.cohash.demo.retail.RetailSpec;
 import dev.cohash.demo.retail.SqlScripts;
@@ -129,6 +130,16 @@ record Scenario(
         (directory, partitionCount) ->
             InProcessWarehouse.createRetail(directory, partitionCount, spec, batchCount),
         drawLiterals(queries, spec));
+  }
+
+  static Scenario createWorkload(FileWorkload workload, long seed) {
+    return new Scenario(
+        "%s with %d lines".formatted(workload.directory().getFileName(), workload.lineCount()),
+        (directory, partitionCount) ->
+            InProcessWarehouse.createWorkload(directory, partitionCount, workload),
+        Maps.transformEntries(
+            workload.queryTemplates(),
+            (name, template) -> workload.drawLiterals(template, seed + name.hashCode())));
   }
 
   static List<PricingQuery> listRetailQueries() {

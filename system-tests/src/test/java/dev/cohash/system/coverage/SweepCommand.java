@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.cohash.bench.coverage.ErrorTally;
+import dev.cohash.bench.depth.FileWorkload;
+import dev.cohash.demo.client.LabeledAnswer;
 import dev.cohash.demo.client.TextTable;
 import dev.cohash.demo.retail.PricingQuery;
 import dev.cohash.demo.retail.RetailSpec;
@@ -14,9 +16,9 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,8 @@ final class SweepCommand implements Callable<Integer> {
         "spreads: random variances and regressions of estimated groups, on random data.",
         "contrasts: random differences and ratios of estimated groups, on random data.",
         "nested: random stacks of operators, on data without large customers.",
-        "FILE.sql: a script, or queries on the retail data if it creates no table."
+        "FILE.sql: a script, or queries on the retail data if it creates no table.",
+        "DIRECTORY: a workload in the format of docs/benchmark-workloads.md."
       })
   private List<String> sources = List.of();
 
@@ -72,7 +75,7 @@ final class SweepCommand implements Callable<Integer> {
   @Option(names = "--random-queries")
   private int randomQueryCount = 1000;
 
-  @Option(names = "--lines", description = "Retail line items.")
+  @Option(names = "--lines", description = "Line items of the retail data or of a workload.")
   private long lineCount = 100_000;
 
   @Option(names = "--heavy-keys", description = "Of the retail data; with any, keys are split.")
@@ -88,6 +91,12 @@ final class SweepCommand implements Callable<Integer> {
           "Samples whole partitions with each query's stratum, while this share of all is down.")
   private @Nullable Double plannedDownPercent;
 
+  @Option(
+      names = "--cut-off",
+      paramLabel = "PERCENT",
+      description = "This share of all partitions is late while running, and not merely missing.")
+  private @Nullable Double cutOffPercent;
+
   @Option(names = "--threads")
   private int threadCount = 4;
 
@@ -102,7 +111,7 @@ final class SweepCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, SQLException {
     CoverageSweep sweep =
         new CoverageSweep(
             seed,
@@ -110,9 +119,7 @@ final class SweepCommand implements Callable<Integer> {
             percents,
             drawCount,
             threadCount,
-            plannedDownPercent == null
-                ? OptionalDouble.empty()
-                : OptionalDouble.of(plannedDownPercent));
+            this::runSample);
     List<Result> results = new ArrayList<>();
     for (String source : sources) {
       for (Scenario scenario :
@@ -139,7 +146,17 @@ final class SweepCommand implements Callable<Integer> {
     return results.stream().allMatch(result -> result.failures().isEmpty()) ? 0 : 1;
   }
 
-  private List<Scenario> createScenarios(String source) throws IOException {
+  private LabeledAnswer runSample(
+      InProcessWarehouse.RepeatedQuery query, double percent, SplittableRandom random) {
+    if (plannedDownPercent != null) {
+      return query.runPlannedSample(percent, plannedDownPercent, random);
+    }
+    return cutOffPercent == null
+        ? query.runSample(percent, random)
+        : query.runLateSample(percent, cutOffPercent, random);
+  }
+
+  private List<Scenario> createScenarios(String source) throws IOException, SQLException {
     RetailSpec retail = new RetailSpec(seed, lineCount, heavyKeyCount);
     List<Scenario> scenarios = new ArrayList<>();
     switch (source) {
@@ -169,6 +186,10 @@ final class SweepCommand implements Callable<Integer> {
               });
         }
       }
+      case String name when Files.isDirectory(Path.of(name)) ->
+          scenarios.add(
+              Scenario.createWorkload(
+                  FileWorkload.readDirectory(Path.of(name), lineCount, batchCount), seed));
       default -> {
         Path file = Path.of(source);
         String text = Files.readString(file);

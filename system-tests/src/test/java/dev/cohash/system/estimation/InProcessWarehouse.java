@@ -3,9 +3,11 @@ package dev.cohash.system.estimation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.cohash.bench.coverage.SkewedSales;
+import dev.cohash.bench.depth.FileWorkload;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.DistributionKeys;
@@ -56,6 +58,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -110,19 +113,14 @@ public final class InProcessWarehouse implements AutoCloseable {
   /** If {@code spec} has heavy keys, customers are split at the threshold of a real cluster. */
   public static InProcessWarehouse createRetail(
       Path directory, int partitionCount, RetailSpec spec, int batchCount) throws IOException {
-    String distribution = "DISTRIBUTED BY (customer_id)";
-    String options =
-        spec.heavyKeyCount() == 0
-            ? ""
-            : " WITH (split_threshold = %d)"
-                .formatted(Math.max(500, spec.getOrderCount() / Math.max(500, partitionCount) / 2));
+    List<String> schema = RetailTable.getSchemaStatements();
     InProcessWarehouse warehouse =
         new InProcessWarehouse(
             directory,
             partitionCount,
-            Lists.transform(
-                RetailTable.getSchemaStatements(),
-                sql -> sql.replace(distribution, distribution + options)));
+            spec.heavyKeyCount() == 0
+                ? schema
+                : addSplitThresholds(schema, spec.getOrderCount(), partitionCount));
     RetailGenerator generator = new RetailGenerator(spec);
     for (int batchIndex = 0; batchIndex < batchCount; batchIndex++) {
       RetailSpec.OrderRange batch = spec.getHistoryBatch(batchIndex, batchCount);
@@ -136,6 +134,36 @@ public final class InProcessWarehouse implements AutoCloseable {
       warehouse.loadBatch(lines);
     }
     return warehouse;
+  }
+
+  /** Root keys are split as if their child table had the line count of {@code workload}. */
+  public static InProcessWarehouse createWorkload(
+      Path directory, int partitionCount, FileWorkload workload) throws IOException {
+    InProcessWarehouse warehouse =
+        new InProcessWarehouse(
+            directory,
+            partitionCount,
+            addSplitThresholds(workload.schemaStatements(), workload.lineCount(), partitionCount));
+    try {
+      for (int batchIndex = 0; batchIndex < workload.batchCount(); batchIndex++) {
+        warehouse.loadFields(
+            Maps.transformValues(workload.generateRows(batchIndex), ResultTable::rows));
+      }
+    } catch (SQLException error) {
+      throw new IOException("cannot generate the rows of " + workload.directory(), error);
+    }
+    return warehouse;
+  }
+
+  /** Declares the threshold that a real cluster derives from {@code childRowCount}. */
+  private static List<String> addSplitThresholds(
+      List<String> schemaStatements, long childRowCount, int partitionCount) {
+    long threshold = Math.max(500, childRowCount / Math.max(500, partitionCount) / 2);
+    return Lists.transform(
+        schemaStatements,
+        sql ->
+            sql.replaceFirst(
+                "DISTRIBUTED BY \\(\\w+\\)$", "$0 WITH (split_threshold = %d)".formatted(threshold)));
   }
 
   public static InProcessWarehouse createSkewed(
@@ -182,23 +210,35 @@ public final class InProcessWarehouse implements AutoCloseable {
 
   /** Loads lines of CSV without quoting, by table name. An empty field is NULL. */
   public void loadBatch(Map<String, List<String>> linesByTable) {
+    loadFields(
+        Maps.transformValues(
+            linesByTable, lines -> Lists.transform(lines, InProcessWarehouse::splitLine)));
+  }
+
+  private static List<@Nullable String> splitLine(String line) {
+    List<@Nullable String> fields = new ArrayList<>();
+    Splitter.on(',').split(line).forEach(field -> fields.add(Strings.emptyToNull(field)));
+    return fields;
+  }
+
+  private void loadFields(Map<String, List<List<@Nullable String>>> fieldsByTable) {
     Map<Integer, List<List<@Nullable Object>>> rowsByTable = new HashMap<>();
     for (Table table : tables) {
       List<DataType> types = table.getColumnTypes();
       rowsByTable.put(
           table.id(),
           Lists.transform(
-              linesByTable.getOrDefault(table.name().localName(), List.of()),
-              line -> parseRow(types, line)));
+              fieldsByTable.getOrDefault(table.name().localName(), List.of()),
+              fields -> parseRow(types, fields)));
     }
     loadRows(rowsByTable);
   }
 
-  private static List<@Nullable Object> parseRow(List<DataType> types, String line) {
+  private static List<@Nullable Object> parseRow(List<DataType> types, List<@Nullable String> fields) {
     List<@Nullable Object> row = new ArrayList<>();
-    for (String field : Splitter.on(',').split(line)) {
+    for (String field : fields) {
       row.add(
-          field.isEmpty()
+          field == null
               ? null
               : TextFormat.parseValue(types.get(row.size()), field, ZoneOffset.UTC));
     }
@@ -429,6 +469,23 @@ public final class InProcessWarehouse implements AutoCloseable {
       return labelAnswer(
           executeFragments(
               AnswerMode.BEST_EFFORT, fragment -> nodes.runBuckets(fragment, buckets)));
+    }
+
+    /**
+     * Runs on a random {@code percent} of the partitions. Of the others, as many as {@code
+     * cutOffPercent} of all were running at the deadline.
+     */
+    public LabeledAnswer runLateSample(
+        double percent, double cutOffPercent, SplittableRandom random) {
+      BitSet late = drawMissingPartitions(percent, random);
+      List<Integer> partitions = late.stream().boxed().collect(Collectors.toList());
+      Collections.shuffle(partitions, random);
+      BitSet cutOff = new BitSet();
+      partitions.stream()
+          .limit((long) Math.ceil(partitionCount * cutOffPercent / 100))
+          .forEach(cutOff::set);
+      late.andNot(cutOff);
+      return runQuery(Map.of(MissingReason.LATE, late, MissingReason.CUT_OFF, cutOff));
     }
 
     /**
