@@ -10,9 +10,9 @@ public enum MissingReason {
   SAMPLED,
   /** No replica was reachable and current. */
   DOWN,
-  /** It was requested, but no replica was known to have started it by the deadline. */
+  /** It was requested, but its node was too busy or too slow to return it by the deadline. */
   LATE,
-  /** A replica was executing it at the deadline, so its absence may depend on its data. */
+  /** One of its steps used much CPU time, so its absence may depend on its data. */
   CUT_OFF;
 
   /** Returns the counts that are not zero, such as "3 down, 1 late". */

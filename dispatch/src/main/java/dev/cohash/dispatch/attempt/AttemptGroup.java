@@ -149,6 +149,12 @@ public final class AttemptGroup {
         .intersectWith(getPending());
   }
 
+  /** Returns the pending partitions that an attempt last reported as overrunning. */
+  public PartitionSet getOverrunning() {
+    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().overrunning())
+        .intersectWith(getPending());
+  }
+
   /**
    * Returns the required partitions that have been executed, whether or not a result has arrived.
    */

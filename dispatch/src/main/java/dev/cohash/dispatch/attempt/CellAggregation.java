@@ -132,6 +132,7 @@ public final class CellAggregation implements ResultSource {
     }
     return new Progress(
         group.getRunning(),
+        group.getOverrunning(),
         group.getContributing().minus(group.getFinished()),
         group.getFinished(),
         stalled.plus(findSilentPartitions()),

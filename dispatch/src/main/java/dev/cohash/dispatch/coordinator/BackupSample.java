@@ -88,8 +88,8 @@ final class BackupSample {
     return group.getResults();
   }
 
-  PartitionSet getRunning() {
-    return group.getRunning();
+  PartitionSet getOverrunning() {
+    return group.getOverrunning();
   }
 
   Usage getUsage() {

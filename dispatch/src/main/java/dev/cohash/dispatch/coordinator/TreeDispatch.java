@@ -61,7 +61,7 @@ final class TreeDispatch implements Dispatch {
   private PartitionSet requested = PartitionSet.EMPTY;
   private PartitionSet inFlight = PartitionSet.EMPTY;
 
-  /** The partitions that were running when the sample replaced them. */
+  /** The partitions that were overrunning when the sample replaced them. */
   private PartitionSet interrupted = PartitionSet.EMPTY;
 
   private @Nullable BackupSample backup;
@@ -177,19 +177,19 @@ final class TreeDispatch implements Dispatch {
             .intersectWith(unavailable.getPartitions())
             .plus(skipped.intersectWith(sample.getReplaced()))
             .minus(interrupted);
-    PartitionSet running = group.getRunning();
+    PartitionSet overrunning = group.getOverrunning();
     List<PartialResult> results = new ArrayList<>(group.getResults());
     Usage usage = group.getUsage();
     group.closeGroup();
     if (backup != null) {
       if (results.addAll(backup.selectResults(group.getIncluded()))) {
-        running = running.plus(backup.getRunning());
+        overrunning = overrunning.plus(backup.getOverrunning());
       }
       usage = usage.plus(backup.getUsage());
       backup.closeSample();
     }
     PartitionSet included = PartitionSet.collectUnion(results, PartialResult::partitions);
-    PartitionSet cutOff = running.minus(down).plus(interrupted);
+    PartitionSet cutOff = overrunning.minus(down).plus(interrupted);
     Map<MissingReason, PartitionSet> missing =
         Map.of(
             MissingReason.SAMPLED,
@@ -353,7 +353,7 @@ final class TreeDispatch implements Dispatch {
           isEligible.and(index -> !isOnRecoveringNode(index)));
       sample.replacePartitions(
           getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
-      interrupted = group.getRunning().minus(sample.getPartitions());
+      interrupted = group.getOverrunning().minus(sample.getPartitions());
       if (late.intersects(sample.getPartitions())) {
         requestBackup();
       }

@@ -129,10 +129,12 @@ final class LocalAttempt implements ResultSource {
     // A blocked partition counts as requested, although a cancellation may precede its execution.
     int requestedCount =
         executionCount + delayed.plus(awaitingVersion).intersectWith(required).getCount();
+    PartitionSet finished = getPartitions(Subtask::isExecuted);
     return new Progress(
         running,
+        localTask.getOverrunningPartitions().intersectWith(required).minus(finished),
         getPartitions(Subtask::isPartlyRead),
-        getPartitions(Subtask::isExecuted),
+        finished,
         stalled.intersectWith(required),
         unavailable,
         List.of(),

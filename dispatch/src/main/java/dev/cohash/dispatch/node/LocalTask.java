@@ -161,6 +161,10 @@ final class LocalTask {
     scheduler.limitDeadline(job, timeNanos);
   }
 
+  PartitionSet getOverrunningPartitions() {
+    return job.getOverrunningPartitions();
+  }
+
   boolean isStalled() {
     return scheduler.isStalled(job);
   }

@@ -7,6 +7,7 @@ import java.util.List;
  * The state of the undelivered partitions of an attempt. Those in none of the sets are queued.
  *
  * @param running partitions whose execution has started
+ * @param overrunning unfinished partitions whose lateness may depend on their data
  * @param partlyRead running partitions that are bucketed, and so will return at least a part
  * @param finished partitions whose result is being merged or has yet to be sent
  * @param stalled partitions that make no progress, for a reason other than a busy node
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public record Progress(
     PartitionSet running,
+    PartitionSet overrunning,
     PartitionSet partlyRead,
     PartitionSet finished,
     PartitionSet stalled,
@@ -24,6 +26,6 @@ public record Progress(
   /** Returns the progress of an attempt on which nothing runs. */
   public static Progress createIdle(PartitionSet unavailable, Usage usage) {
     PartitionSet none = PartitionSet.EMPTY;
-    return new Progress(none, none, none, none, unavailable, List.of(), usage);
+    return new Progress(none, none, none, none, none, unavailable, List.of(), usage);
   }
 }

@@ -167,6 +167,7 @@ public final class CoreScheduler {
     for (Job job : List.copyOf(jobs)) {
       job.relieveMemory();
       job.checkDeadlines(nowNanos);
+      job.recordOverrunningPartitions(nowNanos);
       for (Worker worker : job.findOverrunningWorkers(nowNanos)) {
         worker.queue.cutOff = worker.queue.cutOff.plus(worker.getPartitions());
         removeWorker(worker);

@@ -6,6 +6,7 @@ import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.scheduler.Priority.Phase;
+import dev.cohash.rpc.cluster.PartitionSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,7 @@ public final class Job {
   private boolean hasClosed;
 
   private long abandonNanos;
+  private volatile PartitionSet overrunningPartitions = PartitionSet.EMPTY;
 
   Job(
       SchedulingPolicy policy,
@@ -77,6 +79,22 @@ public final class Job {
     this.budget = budget;
     this.share = share;
     this.coreCount = coreCount;
+  }
+
+  /**
+   * Returns the partitions of which a step has used more CPU time than a last step may overrun. Any
+   * other partition is late because of its node or its queue, whatever its data.
+   */
+  public PartitionSet getOverrunningPartitions() {
+    return overrunningPartitions;
+  }
+
+  void recordOverrunningPartitions(long nowNanos) {
+    for (Worker worker : workers) {
+      if (worker.exceedsCpuTime(budget.getOverrunNanos(), nowNanos)) {
+        overrunningPartitions = overrunningPartitions.plus(worker.getCurrentPartitions());
+      }
+    }
   }
 
   /** Closes the queues whose results are due. */

@@ -232,6 +232,25 @@ class DispatchScenarioTest {
     assertThat(cluster.getRunningCount()).isZero();
   }
 
+  @Test
+  void reportsAStepWithoutCpuTimeAsLate() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 16, 16).warmUp();
+    cluster.backends[5].stepNanos = _ -> ofSeconds(10).toNanos();
+    cluster.backends[5].isStarved = true;
+    SimulatedQuery query = cluster.runQuery();
+    assertThat(query.getResult().missingPartitions()).containsOnlyKeys(MissingReason.LATE);
+    assertThat(query.getMissing(MissingReason.LATE).stream()).containsExactly(5);
+  }
+
+  @Test
+  void reportsOnlyThePartitionOfTheLongStepAsCutOff() {
+    SimulatedCluster cluster = createCluster(16);
+    cluster.setCapacity(20, 1000);
+    cluster.configureBackends(backend -> backend.costFactor = index -> index == 7 ? 1 << 20 : 1);
+    SimulatedQuery query = cluster.runQuery();
+    assertThat(query.getMissing(MissingReason.CUT_OFF).stream()).containsExactly(7);
+  }
+
   @ParameterizedTest
   @CsvSource({"2000000, 1000", "1000, 950"})
   void startsNoPartitionThatWouldBeCutOff(int partitionRowCount, int minIncludedCount) {

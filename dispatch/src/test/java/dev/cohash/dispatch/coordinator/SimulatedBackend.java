@@ -55,6 +55,9 @@ final class SimulatedBackend implements QueryBackend {
   long partitionRowCount = 1_000;
   boolean isBucketed;
 
+  /** Whether the time of a step is spent waiting for the host's CPU. */
+  boolean isStarved;
+
   /** Results are padded to this size, as if every partition had the same large set of groups. */
   int resultByteCount;
 
@@ -111,6 +114,9 @@ final class SimulatedBackend implements QueryBackend {
     return (worker, replicas) -> {
       SimulatedExecution execution = new SimulatedExecution(task, worker, replicas);
       runningCount++;
+      if (isStarved) {
+        worker.setStepCpuClock(() -> 0);
+      }
       eventLoop.execute(() -> execution.startStep(worker.startUnit()));
       return execution.result.whenComplete((_, _) -> runningCount--);
     };

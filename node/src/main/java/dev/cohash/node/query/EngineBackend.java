@@ -329,9 +329,10 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     public CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas) {
       Supplier<PreparedFragment> plan =
           replicas.size() <= MAX_DEFERRED_PARTITION_COUNT ? deferred : prepared;
-      UnitSource source =
+      ScheduledUnitSource source =
           new ScheduledUnitSource(
               worker, partitionIndex -> getSnapshot(requireNonNull(replicas.get(partitionIndex))));
+      worker.setStepCpuClock(source::getStepCpuNanos);
       return submitComputation(
           memory,
           () ->

@@ -44,7 +44,13 @@ record CoverageSweep(
       List<Double> percents,
       int screeningDrawCount,
       int threadCount) {
-    this(seed, partitionCount, percents, screeningDrawCount, threadCount, InProcessWarehouse.RepeatedQuery::runSample);
+    this(
+        seed,
+        partitionCount,
+        percents,
+        screeningDrawCount,
+        threadCount,
+        InProcessWarehouse.RepeatedQuery::runSample);
   }
 
   static final List<Double> ALL_PERCENTS = List.of(1.0, 5.0, 50.0, 90.0, 99.9);

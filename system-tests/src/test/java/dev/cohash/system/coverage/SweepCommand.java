@@ -113,13 +113,7 @@ final class SweepCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     CoverageSweep sweep =
-        new CoverageSweep(
-            seed,
-            partitionCount,
-            percents,
-            drawCount,
-            threadCount,
-            this::runSample);
+        new CoverageSweep(seed, partitionCount, percents, drawCount, threadCount, this::runSample);
     List<Result> results = new ArrayList<>();
     for (String source : sources) {
       for (Scenario scenario :

@@ -163,7 +163,8 @@ public final class InProcessWarehouse implements AutoCloseable {
         schemaStatements,
         sql ->
             sql.replaceFirst(
-                "DISTRIBUTED BY \\(\\w+\\)$", "$0 WITH (split_threshold = %d)".formatted(threshold)));
+                "DISTRIBUTED BY \\(\\w+\\)$",
+                "$0 WITH (split_threshold = %d)".formatted(threshold)));
   }
 
   public static InProcessWarehouse createSkewed(
@@ -234,7 +235,8 @@ public final class InProcessWarehouse implements AutoCloseable {
     loadRows(rowsByTable);
   }
 
-  private static List<@Nullable Object> parseRow(List<DataType> types, List<@Nullable String> fields) {
+  private static List<@Nullable Object> parseRow(
+      List<DataType> types, List<@Nullable String> fields) {
     List<@Nullable Object> row = new ArrayList<>();
     for (String field : fields) {
       row.add(
