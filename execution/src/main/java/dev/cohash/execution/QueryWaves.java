@@ -75,6 +75,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   private final CompletableFuture<Void> exchangeRequest = new CompletableFuture<>();
   private final CountDownLatch firstWaveEnd = new CountDownLatch(1);
   private volatile @Nullable Execution lastWave;
+  private @Nullable ScheduledQuery<Answer> scheduledQuery;
 
   /** {@code readsPartitions} is false for a query over only replicated tables or constants. */
   public QueryWaves(
@@ -91,13 +92,15 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
         readsPartitions
             ? new ScanSize(
                 state.catalog().partitionCount(),
-                state.manifest().getEntry(0).statistics().countRows())
-            : new ScanSize(0, 0);
+                state.manifest().getEntry(0).statistics().countRows(),
+                state.nodes().size())
+            : new ScanSize(0, 0, 0);
   }
 
   /** Queues the query, and blocks until its best answer is due. Called once. */
   public Answer awaitAnswer() {
     ScheduledQuery<Answer> query = dispatcher.getScheduler().submitQuery(demand, scanSize, this);
+    scheduledQuery = query;
     var _ = exchangeRequest.thenRun(query::startFirstWaveEarly);
     var _ = cancellation.thenAccept(query.getResult()::completeExceptionally);
     try {
@@ -111,6 +114,11 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
       // awaitResult throws the cause.
     }
     return QueryFutures.awaitResult(query.getResult());
+  }
+
+  /** See {@link ScheduledQuery#formatTimeline}. Call it on the thread of {@link #awaitAnswer}. */
+  public String formatTimeline() {
+    return scheduledQuery == null ? "" : scheduledQuery.formatTimeline();
   }
 
   @Override

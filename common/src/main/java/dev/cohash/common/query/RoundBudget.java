@@ -53,7 +53,7 @@ public record RoundBudget(long startNanos, long endNanos) {
    * @param hasHeldResults whether a further round must merge the results
    */
   public long getEarlyEndNanos(boolean hasHeldResults) {
-    return hasHeldResults ? startNanos + getTimeoutNanos() / 3 : endNanos - getTimeoutNanos() / 3;
+    return startNanos + getTimeoutNanos() / (hasHeldResults ? 3 : 4);
   }
 
   /** Returns when the round must end for the final plan to process {@code resultBytes} in time. */

@@ -19,6 +19,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -35,7 +37,8 @@ public final class QueryLog {
       long receiptNanos,
       String user,
       String sql,
-      AtomicReference<@Nullable Long> writtenRowCount) {}
+      AtomicReference<@Nullable Long> writtenRowCount,
+      AtomicReference<@Nullable String> timeline) {}
 
   private final QueryTotals totals;
   private final Metrics metrics;
@@ -50,12 +53,16 @@ public final class QueryLog {
     this.logFile = logFile;
   }
 
-  /** Runs {@code execution}, and records its outcome unless its answer has no label. */
+  /**
+   * Runs {@code execution}, which reports its timeline, and records its outcome unless its answer
+   * has no label.
+   */
   public Answer recordQuery(
-      String user, String sql, long receiptNanos, Supplier<Answer> execution) {
+      String user, String sql, long receiptNanos, Function<Consumer<String>, Answer> execution) {
+    RunningQuery running = startQuery(user, truncateText(sql), receiptNanos);
     return runQuery(
-        startQuery(user, truncateText(sql), receiptNanos),
-        execution,
+        running,
+        () -> execution.apply(running.timeline()::set),
         (query, answer) -> {
           totals.recordAnswer(answer);
           return Optional.ofNullable(answer.label())
@@ -117,7 +124,8 @@ public final class QueryLog {
         createColumn("row_count", DataType.BIGINT),
         createColumn("sqlstate", DataType.TEXT),
         createColumn("detail", DataType.TEXT),
-        createColumn("query", DataType.TEXT));
+        createColumn("query", DataType.TEXT),
+        createColumn("timeline", DataType.TEXT));
   }
 
   public static String truncateText(String text) {
@@ -142,7 +150,8 @@ public final class QueryLog {
         record.rowCount(),
         record.sqlstate(),
         viewer.filterText(record.userName(), record.detail()),
-        viewer.filterText(record.userName(), record.query()));
+        viewer.filterText(record.userName(), record.query()),
+        viewer.filterText(record.userName(), record.timeline()));
   }
 
   private synchronized RunningQuery startQuery(String user, String sql, long receiptNanos) {
@@ -153,6 +162,7 @@ public final class QueryLog {
             receiptNanos,
             user,
             sql,
+            new AtomicReference<>(),
             new AtomicReference<>());
     runningQueries.add(query);
     metrics.setRunningQueryCount(runningQueries.size());

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param state {@code running}, {@code exact}, {@code approximate} or {@code failed}
  * @param detail why the answer is approximate, or the error message
+ * @param timeline the events of the query's waves, once it has ended
  */
 record QueryRecord(
     long queryId,
@@ -25,7 +26,8 @@ record QueryRecord(
     @Nullable Long rowCount,
     @Nullable String sqlstate,
     @Nullable String detail,
-    String query) {
+    String query,
+    @Nullable String timeline) {
 
   static QueryRecord fromRunning(QueryLog.RunningQuery query) {
     return createUnanswered(query, "running", null, null);
@@ -49,7 +51,8 @@ record QueryRecord(
         (long) answer.result().getRowCount(),
         null,
         label.isExact() ? null : label.formatReasons(),
-        query.sql());
+        query.sql(),
+        query.timeline().get());
   }
 
   static QueryRecord fromWrite(QueryLog.RunningQuery query, ClusterState state, long rowCount) {
@@ -66,7 +69,8 @@ record QueryRecord(
         rowCount,
         null,
         null,
-        query.sql());
+        query.sql(),
+        query.timeline().get());
   }
 
   private static QueryRecord createUnanswered(
@@ -86,6 +90,7 @@ record QueryRecord(
         query.writtenRowCount().get(),
         sqlstate,
         detail,
-        query.sql());
+        query.sql(),
+        query.timeline().get());
   }
 }

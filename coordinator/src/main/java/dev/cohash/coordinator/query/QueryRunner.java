@@ -44,7 +44,9 @@ import java.util.Locale;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -221,7 +223,7 @@ public final class QueryRunner {
             "SET cohash.answer_mode = exact, or make the table DISTRIBUTED REPLICATED.");
       }
       return new DisclosureGuard(plan)
-          .runQuery(() -> dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos))
+          .runQuery(() -> dispatchPlan(plan, pinned, AnswerMode.EXACT, 100, deadlineNanos, _ -> {}))
           .rows();
     };
   }
@@ -483,7 +485,8 @@ public final class QueryRunner {
 
   private Answer executePlan(
       QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
-    Supplier<Answer> execution = () -> dispatchPlan(plan, read, mode, samplePercent, deadlineNanos);
+    Function<Consumer<String>, Answer> execution =
+        listener -> dispatchPlan(plan, read, mode, samplePercent, deadlineNanos, listener);
     return plan.readsUserTable()
         ? monitoring
             .getQueryLog()
@@ -491,13 +494,13 @@ public final class QueryRunner {
                 user,
                 statementSql,
                 statementReceiptNanos,
-                () ->
+                listener ->
                     memory.runQuery(
                         () -> estimateResultBytes(plan, read.state(), samplePercent, deadlineNanos),
                         deadlineNanos,
                         this::checkCancellation,
-                        () -> new DisclosureGuard(plan).runQuery(execution)))
-        : execution.get();
+                        () -> new DisclosureGuard(plan).runQuery(() -> execution.apply(listener))))
+        : execution.apply(_ -> {});
   }
 
   private long estimateResultBytes(
@@ -509,7 +512,12 @@ public final class QueryRunner {
   }
 
   private Answer dispatchPlan(
-      QueryPlan plan, StateRead read, AnswerMode mode, double samplePercent, long deadlineNanos) {
+      QueryPlan plan,
+      StateRead read,
+      AnswerMode mode,
+      double samplePercent,
+      long deadlineNanos,
+      Consumer<String> timelineListener) {
     ClusterState state = read.state();
     Catalog catalog = selectReliableCatalog(state, plan);
     VersionStatus versionStatus =
@@ -550,12 +558,21 @@ public final class QueryRunner {
             executorFactory)) {
       runningQuery = waves;
       checkCancellation();
-      return waves.awaitAnswer();
+      try {
+        return waves.awaitAnswer();
+      } finally {
+        timelineListener.accept(
+            "planned in %d ms; %s"
+                .formatted(
+                    TimeUnit.NANOSECONDS.toMillis(
+                        demand.budget().startNanos() - statementReceiptNanos),
+                    waves.formatTimeline()));
+      }
     } catch (DeadlineExceededException e) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "the result could not be completed within the deadline of "
-              + settings.getValue(Setting.DEADLINE),
+          "the result could not be completed within the deadline of %s; %s"
+              .formatted(settings.getValue(Setting.DEADLINE), e.getWaveStates()),
           "Increase cohash.deadline.",
           e);
     } catch (SqlException e) {

@@ -8,9 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -49,45 +47,52 @@ final class PlannedSample {
   }
 
   /**
-   * Draws random blocks of partitions from random nodes in turn, so that a small sample pays the
-   * fixed cost of a fragment on few nodes. Placement is independent of the data, so the sample is
-   * too. The partitions of {@code prefix}, an earlier sample, come first.
+   * Draws random blocks of partitions from random cells in turn, and within a cell from random
+   * nodes in turn. A small sample thus pays the fixed cost of a fragment on few aggregators and few
+   * nodes. Placement is independent of the data, so the sample is too. The partitions of {@code
+   * prefix}, an earlier sample, come first.
    */
   static PlannedSample drawByNode(
-      Placement placement,
+      Topology topology,
       int targetCount,
-      int minNodeCount,
+      int minBlockCount,
       PartitionSet prefix,
       RandomGenerator random) {
-    int[] permutation = IntStream.range(0, placement.partitions().size()).toArray();
-    int blockSize = Math.ceilDiv(targetCount, minNodeCount);
-    orderByNode(Ints.asList(permutation), placement, blockSize, random);
+    int blockSize = Math.ceilDiv(targetCount, minBlockCount);
+    List<int[]> cells = new ArrayList<>();
+    for (Topology.Cell cell : topology.getCells()) {
+      cells.add(orderByNode(cell.partitionsByNode(), blockSize, random));
+    }
+    int[] permutation = interleaveGroups(cells, blockSize, random);
     if (!prefix.isEmpty()) {
       Ints.asList(permutation).sort(Comparator.comparing(index -> !prefix.contains(index)));
     }
     return new PlannedSample(permutation, targetCount);
   }
 
-  private static void orderByNode(
-      List<Integer> partitionIndexes, Placement placement, int blockSize, RandomGenerator random) {
-    Map<Integer, List<Integer>> partitionsByNode = new LinkedHashMap<>();
-    for (int partitionIndex : partitionIndexes) {
-      partitionsByNode
-          .computeIfAbsent(
-              placement.getReplicaNodeIds(partitionIndex).getFirst(), _ -> new ArrayList<>())
-          .add(partitionIndex);
+  private static int[] orderByNode(
+      List<int[]> partitionsByNode, int blockSize, RandomGenerator random) {
+    List<int[]> nodes = new ArrayList<>();
+    for (int[] partitionIndexes : partitionsByNode) {
+      nodes.add(partitionIndexes.clone());
+      Collections.shuffle(Ints.asList(nodes.getLast()), random);
     }
-    List<List<Integer>> nodes = new ArrayList<>(partitionsByNode.values());
-    Collections.shuffle(nodes, random);
-    nodes.forEach(partitions -> Collections.shuffle(partitions, random));
+    return interleaveGroups(nodes, blockSize, random);
+  }
+
+  /** Shuffles {@code groups}, and takes {@code blockSize} elements from each in turn. */
+  private static int[] interleaveGroups(List<int[]> groups, int blockSize, RandomGenerator random) {
+    Collections.shuffle(groups, random);
+    int[] order = new int[groups.stream().mapToInt(group -> group.length).sum()];
     int position = 0;
-    for (int start = 0; position < partitionIndexes.size(); start += blockSize) {
-      for (List<Integer> partitions : nodes) {
-        for (int index = start; index < Math.min(start + blockSize, partitions.size()); index++) {
-          partitionIndexes.set(position++, partitions.get(index));
+    for (int start = 0; position < order.length; start += blockSize) {
+      for (int[] group : groups) {
+        for (int index = start; index < Math.min(start + blockSize, group.length); index++) {
+          order[position++] = group[index];
         }
       }
     }
+    return order;
   }
 
   int getSize() {
@@ -145,7 +150,10 @@ final class PlannedSample {
 
   /** Makes further partitions come from random nodes in turn, {@code blockSize} from each. */
   void reorderRemainder(Placement placement, int blockSize, RandomGenerator random) {
-    orderByNode(getRemainder(), placement, blockSize, random);
+    int[] order =
+        orderByNode(
+            Topology.groupByNode(Ints.toArray(getRemainder()), placement), blockSize, random);
+    System.arraycopy(order, 0, permutation, prefixLength, order.length);
   }
 
   /** Makes further partitions satisfy {@code isDeferred} only after all others were selected. */

@@ -239,9 +239,9 @@ final class QueryRounds {
     PlannedSample drawn =
         sampleSize < maxSampleSize
             ? PlannedSample.drawByNode(
-                state.placement(),
+                context.topology(),
                 sampleSize,
-                waveSample.minNodeCount(),
+                waveSample.minBlockCount(),
                 prefix.getPartitions(),
                 requester.getRandom())
             : PlannedSample.drawUniformly(partitionCount, sampleSize, requester.getRandom());

@@ -1,6 +1,5 @@
 package dev.cohash.dispatch.coordinator;
 
-import com.google.common.primitives.Ints;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.dispatch.attempt.CellAggregation;
 import dev.cohash.dispatch.protocol.Assignment;
@@ -11,6 +10,10 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionSet;
+import dev.cohash.rpc.membership.FailureDetector;
+import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,18 +24,38 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatedDispatch implements Dispatch {
   private static final PartitionSet ONLY_PARTITION = PartitionSet.fromIndexes(0);
 
-  private final CellAggregation aggregation;
+  /** A late response makes the round ping all candidates, so it starts with few. */
+  private static final int FIRST_CANDIDATE_COUNT = 16;
+
+  private final QueryContext query;
+  private final Task task;
+  private final long deadlineNanos;
+  private final Runnable listener;
   private final PartitionSet allPartitions;
 
+  /** In random order. */
+  private final List<NodeInfo> allNodes;
+
+  private List<NodeInfo> candidates;
+  private CellAggregation aggregation;
+
   ReplicatedDispatch(QueryContext query, Task task, long deadlineNanos, Runnable listener) {
+    this.query = query;
+    this.task = task;
+    this.deadlineNanos = deadlineNanos;
+    this.listener = listener;
     allPartitions = PartitionSet.createRange(query.getPartitionCount());
-    List<NodeInfo> nodes =
-        query.state().placement().getNodeIds().stream().map(query.state()::getNode).toList();
-    int[] replicaIndexes = IntStream.range(0, nodes.size()).toArray();
-    Collections.shuffle(Ints.asList(replicaIndexes), query.requester().getRandom());
+    allNodes = new ArrayList<>(query.topology().getPlacedNodes());
+    Collections.shuffle(allNodes, query.requester().getRandom());
+    candidates = allNodes.subList(0, Math.min(allNodes.size(), FIRST_CANDIDATE_COUNT));
+    aggregation = createAggregation();
+  }
+
+  private CellAggregation createAggregation() {
+    int[] replicaIndexes = IntStream.range(0, candidates.size()).toArray();
     List<Integer> avoidedIndexes =
-        IntStream.range(0, nodes.size())
-            .filter(index -> query.health().wasRecentlyDown(nodes.get(index)))
+        IntStream.range(0, candidates.size())
+            .filter(index -> query.health().wasRecentlyDown(candidates.get(index)))
             .boxed()
             .toList();
     Assignment assignment =
@@ -40,8 +63,30 @@ final class ReplicatedDispatch implements Dispatch {
             task,
             deadlineNanos - query.getTimeNanos(),
             new long[] {task.replicatedContentId()},
-            new CellLayout(nodes, new int[][] {replicaIndexes}, new int[0], avoidedIndexes));
-    aggregation = new CellAggregation(query.requester(), ONLY_PARTITION, assignment, listener);
+            new CellLayout(candidates, new int[][] {replicaIndexes}, new int[0], avoidedIndexes));
+    return new CellAggregation(query.requester(), ONLY_PARTITION, assignment, this::handleChange);
+  }
+
+  /** Makes all nodes candidates once none of the first ones can answer. */
+  private void handleChange() {
+    FailureDetector detector = query.requester().getDetector();
+    if (candidates.size() < allNodes.size()
+        && aggregation.getResults().isEmpty()
+        && aggregation.getError() == null
+        && (aggregation.isFinished() || candidates.stream().allMatch(this::isSuspected))) {
+      aggregation.closeSource();
+      candidates = allNodes;
+      candidates.forEach(node -> detector.probePeer(node.getAddress()));
+      aggregation = createAggregation();
+      startDispatch();
+    }
+    listener.run();
+  }
+
+  private boolean isSuspected(NodeInfo node) {
+    Duration timeout = Duration.ofNanos(Math.max(0, deadlineNanos - query.getTimeNanos()) / 3);
+    return query.requester().getDetector().getStatus(node.getAddress(), timeout)
+        == PeerStatus.SUSPECTED;
   }
 
   @Override

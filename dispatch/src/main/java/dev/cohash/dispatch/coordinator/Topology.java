@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -15,6 +16,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,15 +30,18 @@ final class Topology {
    * partition moves between cells, {@code members} ends with its replicas in other cells.
    *
    * @param aggregatorOrder the addresses, in the order in which they are preferred as aggregators
+   * @param partitionsByNode {@code partitions}, grouped by their first replica
    */
   record Cell(
       List<NodeInfo> members,
       List<Address> addresses,
       List<Address> aggregatorOrder,
-      PartitionSet partitions) {}
+      PartitionSet partitions,
+      List<int[]> partitionsByNode) {}
 
   private final Placement placement;
   private final Map<Integer, NodeInfo> nodes;
+  private final List<NodeInfo> placedNodes;
   private final List<Cell> cells = new ArrayList<>();
   private final int[][] replicaIndexes;
   private final Supplier<NodeCovers> covers;
@@ -44,6 +49,7 @@ final class Topology {
   Topology(ClusterState state) {
     placement = state.placement();
     nodes = state.nodes();
+    placedNodes = placement.getNodeIds().stream().map(state::getNode).toList();
     Map<Integer, Integer> cellIndexes = new HashMap<>();
     List<List<Integer>> memberIds = new ArrayList<>();
     for (List<Integer> nodeIds : placement.cells()) {
@@ -70,8 +76,21 @@ final class Topology {
               members,
               addresses,
               orderAggregators(members, aggregatorHosts),
-              PartitionSet.fromBits(partitions.get(cellIndex))));
+              PartitionSet.fromBits(partitions.get(cellIndex)),
+              groupByNode(partitions.get(cellIndex).stream().toArray(), placement)));
     }
+  }
+
+  /** Groups {@code partitionIndexes} by their first replica. */
+  static List<int[]> groupByNode(int[] partitionIndexes, Placement placement) {
+    Map<Integer, List<Integer>> indexesByNodeId = new LinkedHashMap<>();
+    for (int partitionIndex : partitionIndexes) {
+      indexesByNodeId
+          .computeIfAbsent(
+              placement.getReplicaNodeIds(partitionIndex).getFirst(), _ -> new ArrayList<>())
+          .add(partitionIndex);
+    }
+    return indexesByNodeId.values().stream().map(Ints::toArray).toList();
   }
 
   /**
@@ -101,6 +120,10 @@ final class Topology {
 
   NodeCovers getCovers() {
     return covers.get();
+  }
+
+  List<NodeInfo> getPlacedNodes() {
+    return placedNodes;
   }
 
   List<Cell> getCells() {

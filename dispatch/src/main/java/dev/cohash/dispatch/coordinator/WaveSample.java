@@ -9,17 +9,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The partitions and buckets that a wave requests.
  *
- * @param minNodeCount the nodes that a sample is drawn from, at least
+ * @param minBlockCount the cells, or nodes of one cell, that a sample is drawn from, at least
  * @param goal null if it follows from the plan of each fragment
  * @param readsWholePartitions whether the wave is expected to finish each of its partitions
  */
 record WaveSample(
-    double partitionFraction, int minNodeCount, @Nullable Goal goal, boolean readsWholePartitions) {
-  /** One slow node then does not hold most of a sample. */
-  static final int DEFAULT_NODE_COUNT = 4;
+    double partitionFraction,
+    int minBlockCount,
+    @Nullable Goal goal,
+    boolean readsWholePartitions) {
+  /** One slow node or aggregator then does not hold most of a sample. */
+  static final int DEFAULT_BLOCK_COUNT = 4;
 
   WaveSample(double partitionFraction, @Nullable Goal goal, boolean readsWholePartitions) {
-    this(partitionFraction, DEFAULT_NODE_COUNT, goal, readsWholePartitions);
+    this(partitionFraction, DEFAULT_BLOCK_COUNT, goal, readsWholePartitions);
   }
 
   static WaveSample chooseSample(Demand demand, ScanSize scanSize, Wave wave) {
@@ -28,6 +31,7 @@ record WaveSample(
       case Wave.First first
           when !first.hasMargin()
               && !scanSize.isScanBound()
+              && !scanSize.hasManyNodes()
               && demand.maxFraction() > scanSize.getFirstWaveFraction() ->
           new WaveSample(ScanSize.MIN_INCLUDED_FRACTION, 1, Goal.FIRST_WAVE, false);
       case Wave.First _ ->

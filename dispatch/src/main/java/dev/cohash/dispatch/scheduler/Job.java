@@ -20,6 +20,14 @@ public final class Job {
   /** A first sample may use all cores for this long, which bounds the claim of a runaway query. */
   private static final long MAX_SAMPLING_NANOS = Duration.ofMillis(250).toNanos();
 
+  /**
+   * A job of at most this many steps has no cheaper first sample than all of them, since its fixed
+   * cost dominates. It is not interrupted until it has used {@link #MAX_SHORT_JOB_NANOS}.
+   */
+  private static final int MAX_SHORT_JOB_STEP_COUNT = 8;
+
+  private static final long MAX_SHORT_JOB_NANOS = Duration.ofMillis(100).toNanos();
+
   /** Small partitions return those that are finished after this time, and queue the others. */
   private static final long RESULT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -240,6 +248,16 @@ public final class Job {
     }
     int finishedCount = costs.getFinishedStepCount();
     int stepCount = finishedCount + countQueuedSteps() + usedCoreCount;
+    if (stepCount <= MAX_SHORT_JOB_STEP_COUNT
+        && usedNanos < MAX_SHORT_JOB_NANOS
+        && policy.sampleShare() < 1
+        && !policy.goal().isSmallest()
+        && !policy.goal().requiresExact()) {
+      // In order of arrival, an overloaded node would start every job just before its deadline.
+      boolean isOverdue =
+          finishedCount == 0 && workers.isEmpty() && nowNanos - budget.getHalfTimeNanos() > 0;
+      return new Priority(isOverdue ? Phase.REFINING : Phase.SAMPLING, userStatus, 0);
+    }
     if (finishedCount < policy.sampleShare() / policy.goal().maxShare() * stepCount
         && usedNanos < coreCount * MAX_SAMPLING_NANOS) {
       return policy.goal().isSmallest()

@@ -6,7 +6,7 @@ package dev.cohash.dispatch.wave;
  * @param partitionCount 0 if the query reads no partitioned table
  * @param partitionRowCount the rows of a typical partition
  */
-public record ScanSize(int partitionCount, long partitionRowCount) {
+public record ScanSize(int partitionCount, long partitionRowCount, int nodeCount) {
   /** In a smaller partition, the fixed cost of a fragment exceeds that of a few buckets. */
   private static final long MIN_SCAN_BOUND_ROW_COUNT = 1 << 24;
 
@@ -20,6 +20,14 @@ public record ScanSize(int partitionCount, long partitionRowCount) {
   private static final double MIN_PARTITION_COUNT = 8;
 
   private static final double MIN_BUCKET_SHARE = 1.0 / 16;
+
+  /** With more nodes, even the minimum of an answer spans over four, any of which may be slow. */
+  private static final int MAX_FEW_NODE_COUNT = 400;
+
+  /** Returns whether each wave waits for the network and the slowest of many nodes. */
+  public boolean hasManyNodes() {
+    return nodeCount > MAX_FEW_NODE_COUNT;
+  }
 
   /** Returns whether a last wave reads some buckets of every partition, instead of whole nodes. */
   public boolean isScanBound() {

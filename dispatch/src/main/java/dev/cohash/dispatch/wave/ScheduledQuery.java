@@ -32,7 +32,7 @@ public final class ScheduledQuery<T> {
 
   /** The progress of one wave. */
   static final class Run {
-    private State state = State.UNSTARTED;
+    private volatile State state = State.UNSTARTED;
     private long startNanos;
     private boolean isStopped;
     private volatile Activity activity = Activity.COORDINATOR;
@@ -47,12 +47,25 @@ public final class ScheduledQuery<T> {
     boolean isOnNodes() {
       return activity == Activity.NODES;
     }
+
+    boolean isOnCoordinator() {
+      return activity == Activity.COORDINATOR;
+    }
+
+    private String describeState() {
+      return switch (state) {
+        case UNSTARTED -> "had not started";
+        case RUNNING -> "was " + activity.getDescription();
+        case ENDED -> "had failed";
+      };
+    }
   }
 
   final Demand demand;
   final ScanSize scanSize;
   final Run firstWave = new Run();
-  Run lastWave = new Run();
+  volatile Run lastWave = new Run();
+  final Timeline timeline;
 
   /** The time that the first waves of all unanswered competitors would take. */
   long backlogNanos;
@@ -69,6 +82,7 @@ public final class ScheduledQuery<T> {
   private OptionalDouble usefulShare = OptionalDouble.empty();
   private boolean startsWithFirstWave;
   private double lastWaveShare;
+  private boolean hasOverloadedNodes;
   private boolean keepsGroupSample;
   private @Nullable SqlException lastWaveError;
   private volatile @Nullable WaveAnswer<T> keptAnswer;
@@ -93,6 +107,7 @@ public final class ScheduledQuery<T> {
     this.changeListener = changeListener;
     this.answerListener = answerListener;
     budget = demand.budget();
+    timeline = new Timeline(budget.startNanos());
     // The nodes divide their cores among long scans by the useful shares.
     startsWithFirstWave = hasCompetitors && scanSize.isScanBound() && demand.maxFraction() == 1;
   }
@@ -104,7 +119,25 @@ public final class ScheduledQuery<T> {
 
   /** Completes the result with the best finished answer, or else with SQLSTATE 53000. */
   public void expireQuery() {
-    finishQuery(new DeadlineExceededException());
+    finishQuery(createDeadlineError());
+  }
+
+  /** Returns the events of the waves so far, in milliseconds since the query was planned. */
+  public String formatTimeline() {
+    return timeline.formatEvents();
+  }
+
+  private DeadlineExceededException createDeadlineError() {
+    return new DeadlineExceededException(
+        allowsSample()
+            ? "its first wave %s, and its last wave %s"
+                .formatted(firstWave.describeState(), lastWave.describeState())
+            : "its execution " + lastWave.describeState());
+  }
+
+  /** Returns whether much of the last wave was on the nodes after half of its time. */
+  boolean hasOverloadedNodes() {
+    return hasOverloadedNodes;
   }
 
   /** Makes the first wave due at once, unless it has started or the query must be exact. */
@@ -260,11 +293,13 @@ public final class ScheduledQuery<T> {
     if (result.isDone()) {
       return;
     }
+    hasOverloadedNodes |=
+        lastWave.isOnNodes() && nowNanos - lastWave.startNanos > budget.deadlineNanos() - nowNanos;
     if (nowNanos - getEndNanos() >= 0) {
-      finishQuery(lastWaveError == null ? new DeadlineExceededException() : lastWaveError);
-
+      finishQuery(lastWaveError == null ? createDeadlineError() : lastWaveError);
     } else if (isGroupSampleDue(nowNanos)) {
       groupSampleState = State.RUNNING;
+      timeline.recordEvent(nowNanos, "group sample started");
       observeTask(
           runner::startGroupSample,
           (answer, _) -> {
@@ -296,6 +331,7 @@ public final class ScheduledQuery<T> {
     if (!dependsOnLastWave()
         && groupSampleState == State.UNSTARTED
         && (scanSize.isScanBound() || lastWaveShare > scanSize.getFirstWaveFraction())) {
+      timeline.recordEvent(eventLoop.getTimeNanos(), "last stopped");
       lastWave.isStopped = true;
       lastWave = new Run();
       runner.stopLastWave();
@@ -322,9 +358,16 @@ public final class ScheduledQuery<T> {
       Run run, Wave wave, BiConsumer<@Nullable WaveAnswer<T>, @Nullable Throwable> endListener) {
     run.state = State.RUNNING;
     run.startNanos = eventLoop.getTimeNanos();
+    String name = wave instanceof Wave.First ? "first " : "last ";
+    timeline.recordEvent(
+        run.startNanos,
+        wave instanceof Wave.Last last
+            ? "last started on " + Math.round(100 * last.share()) + "%"
+            : "first started");
     Consumer<Activity> activityListener =
         activity -> {
           run.activity = activity;
+          timeline.recordEvent(eventLoop.getTimeNanos(), name + activity.getDescription());
           if (activity == Activity.NONE) {
             eventLoop.execute(changeListener);
           }
@@ -336,6 +379,8 @@ public final class ScheduledQuery<T> {
             return;
           }
           run.state = State.ENDED;
+          timeline.recordEvent(
+              eventLoop.getTimeNanos(), name + (answer == null ? "failed" : "ended"));
           if (answer != null && improvesAnswer(wave, answer)) {
             replaceAnswer(answer);
           }

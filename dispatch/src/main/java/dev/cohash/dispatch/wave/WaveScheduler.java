@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; all state is confined to the event loop. See docs/dispatch.md.
  */
 public final class WaveScheduler {
-  /** The active last waves read at most this many times all data. */
-  private static final int WINDOW_SIZE = 12;
+  private static final int WINDOW_SIZE = LastWaveWindow.MAX_SIZE;
 
   /** Waiting first waves that stop last waves. It exceeds the count at which those start. */
   private static final int PREEMPTION_BACKLOG_COUNT = 3 * WINDOW_SIZE;
@@ -45,6 +45,9 @@ public final class WaveScheduler {
 
   /** More runnable threads would starve the event loop, which then takes busy nodes for down. */
   private static final int FIRST_WAVES_PER_CORE = 4;
+
+  /** At this ratio the active first waves of a coordinator have about 4 tasks on each node. */
+  private static final int NODES_PER_FIRST_WAVE = 8;
 
   /** Twice the expected core time of a first wave. It only decides how early a backlog starts. */
   private static final long FIRST_WAVE_CORE_NANOS = Duration.ofMillis(40).toNanos();
@@ -67,6 +70,7 @@ public final class WaveScheduler {
   private final int coreCount;
   private final AdmissionRule admission;
   private final PlanningQueue planning;
+  private final LastWaveWindow window = new LastWaveWindow();
   private final List<ScheduledQuery<?>> queries = new ArrayList<>();
 
   private EventLoop.@Nullable Timer passTimer;
@@ -183,8 +187,11 @@ public final class WaveScheduler {
   private void runPass() {
     passTimer = null;
     long nowNanos = eventLoop.getTimeNanos();
-    queries.forEach(query -> query.advanceState(nowNanos));
-    queries.removeIf(query -> query.getResult().isDone());
+    for (ScheduledQuery<?> query : queries) {
+      query.timeline.recordLoopDelay(nowNanos - passNanos);
+      query.advanceState(nowNanos);
+    }
+    removeFinishedQueries();
     openCount = queries.size();
     if (nowNanos - overloadNanos > OVERLOAD_EXPIRY_NANOS) {
       meanUsefulShare = 1; // The next burst may be light enough to be exact.
@@ -216,6 +223,19 @@ public final class WaveScheduler {
         .ifPresent(this::schedulePass);
   }
 
+  private void removeFinishedQueries() {
+    for (Iterator<ScheduledQuery<?>> iterator = queries.iterator(); iterator.hasNext(); ) {
+      ScheduledQuery<?> query = iterator.next();
+      if (query.getResult().isDone()) {
+        iterator.remove();
+        if (query.getLastWaveShare() > 0 && !query.isLastWaveUnstarted()) {
+          window.recordWave(query.hasOverloadedNodes(), openCount);
+        }
+      }
+    }
+  }
+
+  /** A first wave occupies the coordinator's cores only while it has no open round. */
   private void startFirstWaves(long nowNanos) {
     List<ScheduledQuery<?>> due =
         queries.stream()
@@ -225,27 +245,31 @@ public final class WaveScheduler {
             .toList();
     RoleLoads loads =
         sumLoads(query -> query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS) ? 1 : 0);
+    RoleLoads coreLoads =
+        sumLoads(
+            query ->
+                query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS)
+                        && query.firstWave.isOnCoordinator()
+                    ? 1
+                    : 0);
+    int maxCoreLoad = FIRST_WAVES_PER_CORE * coreCount;
     RoleLoads backlog = sumLoads(query -> query.isFirstWaveDue(nowNanos) ? 1 : 0);
-    RoleLoads waiting = new RoleLoads();
     boolean hasWaitingWave = false;
     for (ScheduledQuery<?> query : due) {
-      if (loads.hasCapacity(query.demand.user(), 1, FIRST_WAVES_PER_CORE * coreCount)) {
+      int maxLoad = Math.max(maxCoreLoad, query.scanSize.nodeCount() / NODES_PER_FIRST_WAVE);
+      if (loads.hasCapacity(query.demand.user(), 1, maxLoad)
+          && coreLoads.hasCapacity(query.demand.user(), 1, maxCoreLoad)) {
         loads.addLoad(query.demand.user(), 1);
+        coreLoads.addLoad(query.demand.user(), 1);
         query.startFirstWave(
             queries.size() > 2 * WINDOW_SIZE,
             backlog.hasCapacity(query.demand.user(), 0, PREEMPTION_BACKLOG_COUNT),
             this::recordFirstWaveLatency);
       } else {
         hasWaitingWave = true;
-        waiting.addLoad(query.demand.user(), 1);
       }
     }
-    for (ScheduledQuery<?> query : queries) {
-      if (query.lastWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS)
-          && !waiting.hasCapacity(query.demand.user(), 1, PREEMPTION_BACKLOG_COUNT)) {
-        query.preemptLastWave();
-      }
-    }
+    preemptLastWaves(nowNanos, maxCoreLoad + PREEMPTION_BACKLOG_COUNT);
     isCongested = hasWaitingWave;
     isSaturated =
         queries.stream()
@@ -255,6 +279,23 @@ public final class WaveScheduler {
                             && (query.firstWave.isOnNodes() || query.lastWave.isOnNodes()))
                 .count()
             > WINDOW_SIZE;
+  }
+
+  /** Stops the active last waves if {@code maxBacklogCount} first waves are due or active. */
+  private void preemptLastWaves(long nowNanos, int maxBacklogCount) {
+    RoleLoads backlog =
+        sumLoads(
+            query ->
+                query.isFirstWaveDue(nowNanos)
+                        || query.firstWave.isActive(nowNanos, MAX_FIRST_WAVE_AGE_NANOS)
+                    ? 1
+                    : 0);
+    for (ScheduledQuery<?> query : queries) {
+      if (query.lastWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS)
+          && !backlog.hasCapacity(query.demand.user(), 1, maxBacklogCount)) {
+        query.preemptLastWave();
+      }
+    }
   }
 
   private void startLastWaves(long nowNanos) {
@@ -334,14 +375,15 @@ public final class WaveScheduler {
             .thenComparing(orderByCutoff(nowNanos, ScheduledQuery::getLastWaveCutoffNanos));
     for (ScheduledQuery<?> query : ImmutableList.sortedCopyOf(order, due)) {
       String user = query.demand.user();
-      double fairShare = WINDOW_SIZE / competitors.getCompetingLoad(user);
+      double windowSize = window.getSize(query.scanSize);
+      double fairShare = windowSize / competitors.getCompetingLoad(user);
       double neededShare =
           Math.max(query.getUsefulShare(meanUsefulShare), query.scanSize.getMinLastWaveShare());
       double sampleShare = Math.max(neededShare, fairShare);
       double share =
           Math.min(sampleShare > MAX_SAMPLE_SHARE ? 1 : sampleShare, query.demand.maxFraction());
       // The fair shares add up to one window, which the larger waves must not take from them.
-      int maxLoad = neededShare <= fairShare ? 2 * WINDOW_SIZE : WINDOW_SIZE;
+      double maxLoad = neededShare <= fairShare ? 2 * windowSize : windowSize;
       if (share < query.demand.maxFraction() && query.requestFirstWave()) {
         requestPass();
       } else if (loads.hasCapacity(user, MIN_WAVE_LOAD, maxLoad)

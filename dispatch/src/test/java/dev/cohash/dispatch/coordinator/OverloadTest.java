@@ -100,9 +100,9 @@ class OverloadTest {
     for (int sampleIndex = 0; sampleIndex < 160_000 / sampleSize; sampleIndex++) {
       int[] indexes =
           PlannedSample.drawByNode(
-                  cluster.state.placement(),
+                  cluster.health.getTopology(cluster.state),
                   sampleSize,
-                  WaveSample.DEFAULT_NODE_COUNT,
+                  WaveSample.DEFAULT_BLOCK_COUNT,
                   PartitionSet.EMPTY,
                   cluster.simulation.getRandom())
               .getPartitions()
@@ -111,6 +111,24 @@ class OverloadTest {
       Arrays.stream(indexes).forEach(index -> selectionCounts[index]++);
     }
     assertThat(Arrays.stream(selectionCounts)).allMatch(count -> count > 130 && count < 270);
+  }
+
+  @Test
+  void firstWaveOnManyNodesUsesFourCells() {
+    SimulatedCluster large = new SimulatedCluster(1, 2_000, 4_000);
+    Topology topology = large.health.getTopology(large.state);
+    PartitionSet sample =
+        PlannedSample.drawByNode(
+                topology,
+                60,
+                WaveSample.DEFAULT_BLOCK_COUNT,
+                PartitionSet.EMPTY,
+                large.simulation.getRandom())
+            .getPartitions();
+    assertThat(topology.getCells())
+        .map(cell -> cell.partitions().intersectWith(sample).getCount())
+        .filteredOn(count -> count > 0)
+        .containsExactly(15, 15, 15, 15);
   }
 
   @Test

@@ -218,7 +218,7 @@ final class SimulatedCluster {
   }
 
   ScanSize getScanSize() {
-    return new ScanSize(partitionCount, backends[0].partitionRowCount);
+    return new ScanSize(partitionCount, backends[0].partitionRowCount, nodes.length);
   }
 
   /** Occupies the coordinator's next free core for {@link #finalStageTime}. */

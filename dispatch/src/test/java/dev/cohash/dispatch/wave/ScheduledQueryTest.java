@@ -19,7 +19,7 @@ class ScheduledQueryTest {
       new FakeQuery(
           new WaveScheduler(clock, 8),
           new Demand("analyst", 1, false, new QueryBudget(0, 3_200_000_000L)),
-          new ScanSize(4_000, 1_000));
+          new ScanSize(4_000, 1_000, 16));
 
   @Test
   void fastQueryComputesNoEstimate() {
@@ -37,7 +37,10 @@ class ScheduledQueryTest {
     advanceTo(3_199);
     assertThat(query.result).isNotDone();
     advanceTo(3_200);
-    assertThat(query.result.exceptionNow()).isInstanceOf(DeadlineExceededException.class);
+    assertThat(query.result.exceptionNow())
+        .isInstanceOf(DeadlineExceededException.class)
+        .hasMessageEndingWith(
+            "its first wave was on the coordinator, and its last wave was on the coordinator");
   }
 
   @ParameterizedTest

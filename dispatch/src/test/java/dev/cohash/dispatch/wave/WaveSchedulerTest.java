@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WaveSchedulerTest {
   private final Simulation clock = new Simulation(1);
   private final WaveScheduler scheduler = new WaveScheduler(clock, 8);
-  private ScanSize scanSize = new ScanSize(4_000, 1_000);
+  private ScanSize scanSize = new ScanSize(4_000, 1_000, 16);
   private Duration timeout = ofSeconds(3);
   private boolean requiresExact;
 
@@ -144,15 +144,41 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void firstWavesThatWaitForManyNodesOccupyNoCore() {
+    scanSize = new ScanSize(4_000, 1_000, 2_000);
+    List<FakeQuery> burst = submitQueries("analyst", 300);
+    assertThat(burst).filteredOn(query -> query.firstWave != null).hasSize(32);
+    for (int step = 0; step < 12; step++) {
+      burst.forEach(query -> query.activityListener.accept(Activity.NODES));
+      clock.runFor(ofMillis(10));
+    }
+    assertThat(burst).filteredOn(query -> query.firstWave != null).hasSize(250);
+  }
+
+  @Test
+  void windowOnManyNodesFollowsTheirLatency() {
+    scanSize = new ScanSize(4_000, 1_000, 2_000);
+    List<FakeQuery> fast = submitQueries("analyst", 30);
+    assertThat(selectStarted(fast)).hasSize(4);
+    selectStarted(fast).forEach(query -> query.finishLastWave(1));
+    clock.runFor(ofMillis(10));
+    assertThat(selectStarted(fast)).hasSize(4 + 8);
+
+    fast.forEach(query -> query.activityListener.accept(Activity.NODES));
+    clock.runFor(timeout);
+    assertThat(selectStarted(submitQueries("analyst", 30))).hasSize(4);
+  }
+
+  @Test
   void queryWithoutPartitionsNeverWaits() {
     submitQueries("analyst", 2_000);
-    scanSize = new ScanSize(0, 0);
+    scanSize = new ScanSize(0, 0, 0);
     assertThat(selectStarted(submitQueries("analyst", 100))).hasSize(100);
   }
 
   @Test
   void longScanBesideAnotherQueryFirstMeasuresItsUsefulShare() {
-    scanSize = new ScanSize(8, 125_000_000);
+    scanSize = new ScanSize(8, 125_000_000, 4);
     assertThat(submitQueries("analyst", 1).getFirst().firstWave).isNull();
     List<FakeQuery> queries = submitQueries("analyst", 3);
     assertThat(selectStarted(queries)).isEmpty();
