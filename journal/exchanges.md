@@ -127,6 +127,10 @@ On 2,000 real nodes, the join with 5.4 million prices took 4.7 s, of which its t
 | Before | 2000 | 50375 | 199626 |
 | With the first two changes | 200 | 12638 | 60400 |
 
+The scans of a join's two inputs now run concurrently, and are committed together. On 60 nodes in two cells, all on 4 cores of a shared machine, the join of 2 million lines
+with 1.1 million prices took a median of 2.17, 1.83 and 1.53 s with successive scans, and alternately 1.86, 1.58 and 1.07 s with concurrent ones. The nodes kept
+compiling throughout, which explains much of each difference. Opening and committing took 20 to 100 ms each. The first run on cold nodes took 20 s, and lost three nodes for their silence.
+
 ### Faults
 
 `ExchangeSimulationTest` covers the streams. `ShuffleSimulationTest` sends a row per bucket through the production query tree and two chained exchanges, on up to 90 nodes, with kills,
@@ -152,7 +156,7 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 
 1. **Make the first wave cheap for large joins.** For lines joined to lines it can itself miss 3 s. A light exchange assumes a tenth of a core per node, and should consider the load too.
 2. **Estimates across an exchange,** for a join whose build input is complete. Today a late shuffle gives only the first wave's bounds.
-3. **2,000 nodes.** Time the join again, and add an exchange to the warm-up of a node. Run the two inputs of a join concurrently, and merge the counting pilot with the key sample.
+3. **2,000 nodes.** Time the join again, and add an exchange to the warm-up of a node. Merge the counting pilot with the key sample.
 4. **The scattered and cached broadcast, and filters on join keys.** Neither is started. A broadcast into ranges is also sent and indexed once per range.
 5. **Delete the range merge.** It still runs `best_effort` groupings, because its group sample has no replacement, and exact ones of under 3.2 million groups. `SplitRowSampler` likewise remains as the estimate of a window over split keys.
 6. Close an exchange after its last consumer, and do not hedge a producer that only waits for credit: a fifth of the producers were hedged on saturated cores.

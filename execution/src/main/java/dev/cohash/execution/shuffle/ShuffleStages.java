@@ -2,6 +2,8 @@ package dev.cohash.execution.shuffle;
 
 import static dev.cohash.common.query.QueryFutures.awaitResult;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -34,17 +37,22 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the stages of one {@link Shuffle}, one at a time. Each counts every bucket once, or fails
- * with SQLSTATE 53000.
+ * Runs the stages of one {@link Shuffle}. Each counts every bucket once, or fails with SQLSTATE
+ * 53000. The scans that write to exchanges run concurrently, until a stage reads a range.
  */
 final class ShuffleStages implements ShuffleBackend {
   private static final int MIN_SAMPLE_SIZE = 4;
   private static final int SAMPLE_DIVISOR = 32;
 
+  /** Each of {@code receipts} blocks until one part has written all its rows. */
+  private record OpenExchange(long exchangeId, List<Supplier<List<Batch>>> receipts) {}
+
   private final ShuffleContext context;
   private final Shuffle shuffle;
   private final List<Long> exchangeIds = new ArrayList<>();
+  private final List<OpenExchange> uncommittedExchanges = new ArrayList<>();
   private final List<RoundResult> rounds = new ArrayList<>();
+  private final StringJoiner stepTimes = new StringJoiner(", ");
 
   /** A part that runs several times must read the same broadcast rows each time. */
   private final Map<PlanNode, Batch> coordinatorResults = new HashMap<>();
@@ -58,6 +66,11 @@ final class ShuffleStages implements ShuffleBackend {
 
   List<RoundResult> getRounds() {
     return rounds;
+  }
+
+  /** Returns how long the coordinator has waited for each step so far. */
+  String formatStepTimes() {
+    return stepTimes.toString();
   }
 
   /** Runs the rounds of {@code plan}, a distributed one, and returns its final stage. */
@@ -82,16 +95,28 @@ final class ShuffleStages implements ShuffleBackend {
       List<Part> parts, ExchangeSink.Partitioning partitioning, int rangeCount) {
     List<DataType> types =
         parts.getFirst().plan().getOutputs().stream().map(Variable::type).toList();
-    long exchangeId = awaitStep(shuffle.openExchange(types, rangeCount));
+    long exchangeId = awaitStep("open", shuffle.openExchange(types, rangeCount));
     ExchangeSink sink = new ExchangeSink(exchangeId, partitioning);
-    awaitStep(shuffle.commitExchange(exchangeId, runParts(parts, sink)));
+    uncommittedExchanges.add(new OpenExchange(exchangeId, startParts(parts, sink)));
     exchangeIds.add(exchangeId);
     return exchangeIds.size() - 1;
   }
 
+  /** Waits for all producers, and returns the ids of the exchanges that {@code fragment} reads. */
+  private List<Long> commitInputs(PartFragment fragment) {
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    for (OpenExchange exchange : uncommittedExchanges) {
+      commits.add(shuffle.commitExchange(exchange.exchangeId(), awaitParts(exchange.receipts())));
+    }
+    uncommittedExchanges.clear();
+    commits.forEach(commit -> awaitStep("commit", commit));
+    return fragment.getExchangeIndexes().stream().map(exchangeIds::get).toList();
+  }
+
   @Override
   public PlanNode collectRows(List<Part> parts) {
-    return concatenateResults(parts.getFirst().plan().getOutputs(), runParts(parts, null));
+    return concatenateResults(
+        parts.getFirst().plan().getOutputs(), awaitParts(startParts(parts, null)));
   }
 
   @Override
@@ -101,10 +126,11 @@ final class ShuffleStages implements ShuffleBackend {
       PartFragment fragment = createFragment(part, null);
       pages.addAll(
           awaitStep(
+              "ranges",
               shuffle.holdRanges(
                   IntStream.range(0, ((Part.Ranges) part.site()).rangeCount()).boxed().toList(),
                   fragment::getFragment,
-                  fragment.getExchangeIndexes().stream().map(exchangeIds::get).toList())));
+                  commitInputs(fragment))));
     }
     resultStream = new ResultStream(pages, context.execution());
     return new PlanNode.Input(0, parts.getFirst().plan().getOutputs());
@@ -130,12 +156,13 @@ final class ShuffleStages implements ShuffleBackend {
     IntFunction<Part> sampled =
         executionCount -> new Part(part.site(), sampler.createPlan(part.plan(), executionCount));
     return switch (part.site()) {
-      case Part.Coordinator _ -> sampler.weightResults(runPart(sampled.apply(1), null), 1);
+      case Part.Coordinator _ -> sampler.weightResults(startPart(sampled.apply(1), null).get(), 1);
       case Part.Partitions _ -> {
         int partitionCount = context.catalog().partitionCount();
         int sampleSize = getSampleSize(partitionCount);
         FragmentResult result =
             awaitStep(
+                "sample",
                 shuffle.runSample(
                     createFragment(sampled.apply(sampleSize), null).getFragment(),
                     (double) sampleSize / partitionCount,
@@ -160,50 +187,62 @@ final class ShuffleStages implements ShuffleBackend {
     return Math.min(count, Math.max(MIN_SAMPLE_SIZE, count / SAMPLE_DIVISOR));
   }
 
-  private List<Batch> runParts(List<Part> parts, @Nullable ExchangeSink sink) {
-    return parts.stream().flatMap(part -> runPart(part, sink).stream()).toList();
+  private List<Supplier<List<Batch>>> startParts(List<Part> parts, @Nullable ExchangeSink sink) {
+    return parts.stream().map(part -> startPart(part, sink)).toList();
   }
 
-  /** Returns the rows of {@code part}, or the receipts of {@code sink} if that is not null. */
-  private List<Batch> runPart(Part part, @Nullable ExchangeSink sink) {
+  private static List<Batch> awaitParts(List<Supplier<List<Batch>>> results) {
+    return results.stream().flatMap(result -> result.get().stream()).toList();
+  }
+
+  /**
+   * The result, which is called once, waits for the rows of {@code part}, or for the receipts of
+   * {@code sink} if that is not null.
+   */
+  private Supplier<List<Batch>> startPart(Part part, @Nullable ExchangeSink sink) {
     return switch (part.site()) {
-      case Part.Coordinator _ when sink == null -> List.of(executeOnCoordinator(part.plan()));
+      case Part.Coordinator _ when sink == null ->
+          Suppliers.ofInstance(List.of(executeOnCoordinator(part.plan())));
       case Part.Coordinator site ->
-          runProducer(new Part(site, new PlanNode.Broadcast(part.plan())), sink);
-      case Part.Partitions _ -> runProducer(part, sink);
+          startProducer(new Part(site, new PlanNode.Broadcast(part.plan())), sink);
+      case Part.Partitions _ -> startProducer(part, sink);
       case Part.Ranges(int rangeCount, _) ->
-          consumeRanges(
-              createFragment(part, sink), IntStream.range(0, rangeCount).boxed().toList());
+          Suppliers.ofInstance(
+              consumeRanges(
+                  createFragment(part, sink), IntStream.range(0, rangeCount).boxed().toList()));
     };
   }
 
-  /** Runs {@code part} in all partitions, or if it reads none, on one node. */
-  private List<Batch> runProducer(Part part, @Nullable ExchangeSink sink) {
+  /** Starts {@code part} in all partitions, or if it reads none, on one node. */
+  private Supplier<List<Batch>> startProducer(Part part, @Nullable ExchangeSink sink) {
     Fragment fragment = createFragment(part, sink).getFragment();
     long startNanos = System.nanoTime();
-    FragmentResult result = awaitStep(shuffle.runProducer(fragment, context.deadlineNanos()));
-    int partitionCount = context.catalog().partitionCount();
-    int completeCount = result.getCompletePartitions().cardinality();
-    if (completeCount < partitionCount) {
-      throw new ResultLostException(
-          "only %d of %d partitions were read completely".formatted(completeCount, partitionCount));
-    }
-    recordRound(
-        part.site() instanceof Part.Partitions,
-        result,
-        Duration.ofNanos(System.nanoTime() - startNanos),
-        sink == null ? countRows(result.partialResults()) : 0);
-    return result.partialResults();
+    CompletableFuture<FragmentResult> scan = shuffle.runProducer(fragment, context.deadlineNanos());
+    CompletableFuture<Long> endNanos = scan.thenApply(_ -> System.nanoTime());
+    return () -> {
+      Duration elapsedTime = Duration.ofNanos(awaitStep("scan", endNanos) - startNanos);
+      FragmentResult result = scan.join();
+      int partitionCount = context.catalog().partitionCount();
+      int completeCount = result.getCompletePartitions().cardinality();
+      if (completeCount < partitionCount) {
+        throw new ResultLostException(
+            "only %d of %d partitions were read completely"
+                .formatted(completeCount, partitionCount));
+      }
+      recordRound(
+          part.site() instanceof Part.Partitions,
+          result,
+          elapsedTime,
+          sink == null ? countRows(result.partialResults()) : 0);
+      return result.partialResults();
+    };
   }
 
   private List<Batch> consumeRanges(PartFragment fragment, List<Integer> rangeIndexes) {
+    List<Long> inputIds = commitInputs(fragment);
     long startNanos = System.nanoTime();
     List<Batch> results =
-        awaitStep(
-            shuffle.consumeRanges(
-                rangeIndexes,
-                fragment::getFragment,
-                fragment.getExchangeIndexes().stream().map(exchangeIds::get).toList()));
+        awaitStep("ranges", shuffle.consumeRanges(rangeIndexes, fragment::getFragment, inputIds));
     recordRound(
         false,
         new FragmentResult(List.of(), List.of(), Map.of(), rangeIndexes.size(), 0),
@@ -212,15 +251,20 @@ final class ShuffleStages implements ShuffleBackend {
     return results;
   }
 
-  private <T> T awaitStep(CompletableFuture<T> step) {
-    return awaitResult(
-        step.orTimeout(context.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
-            .exceptionallyCompose(
-                error ->
-                    CompletableFuture.failedFuture(
-                        error instanceof TimeoutException
-                            ? ShuffleContext.createTimeoutError("a stage was still running")
-                            : error)));
+  private <T> T awaitStep(String name, CompletableFuture<T> step) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      return awaitResult(
+          step.orTimeout(context.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
+              .exceptionallyCompose(
+                  error ->
+                      CompletableFuture.failedFuture(
+                          error instanceof TimeoutException
+                              ? ShuffleContext.createTimeoutError("a stage was still running")
+                              : error)));
+    } finally {
+      stepTimes.add("%s %d ms".formatted(name, stopwatch.elapsed().toMillis()));
+    }
   }
 
   private PartFragment createFragment(Part part, @Nullable ExchangeSink sink) {

@@ -50,6 +50,7 @@ public final class ShuffledQuery {
   private static final Logger LOG = LoggerFactory.getLogger(ShuffledQuery.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Duration MIN_LOGGED_TIME = Duration.ofSeconds(1);
 
   private final ShuffleContext context;
   private final ShuffleRunner runner;
@@ -185,8 +186,10 @@ public final class ShuffledQuery {
 
   /** Runs the exchanges, and returns the rest of the query. */
   private Supplier<Answer> runAttempt(ShufflePlan plan, long endNanos) {
-    try (Shuffle shuffle = runner.openShuffle()) {
-      ShuffleStages stages = new ShuffleStages(context.withDeadline(endNanos), shuffle);
+    long startNanos = System.nanoTime();
+    Shuffle shuffle = runner.openShuffle();
+    ShuffleStages stages = new ShuffleStages(context.withDeadline(endNanos), shuffle);
+    try (shuffle) {
       PlanNode finalPlan = ShufflePlanner.shuffleOperators(plan, stages);
       ResultStream stream = stages.findResultStream();
       if (stream == null) {
@@ -196,6 +199,15 @@ public final class ShuffledQuery {
           requireNonNull(spooledAnswers)
               .createAnswer(stream.openPlan(finalPlan), stages.getRounds());
       return () -> answer;
+    } finally {
+      Duration elapsedTime = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (elapsedTime.compareTo(MIN_LOGGED_TIME) >= 0) {
+        LOG.info(
+            "A shuffle took {} ms, from {} ms before the deadline: {}",
+            elapsedTime.toMillis(),
+            Duration.ofNanos(context.deadlineNanos() - startNanos).toMillis(),
+            stages.formatStepTimes());
+      }
     }
   }
 
