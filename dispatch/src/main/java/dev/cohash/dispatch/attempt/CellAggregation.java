@@ -186,6 +186,9 @@ public final class CellAggregation implements ResultSource {
         liveAttempts.add(attempt);
         PartitionSet partitions = attempt.getPartitions().minus(attempt.getProgress().stalled());
         progressing.add(partitions);
+        if (hasStragglers && isQueued(attempt)) {
+          requester.getBackloggedNodes().recordBacklog(attempt.getPeer(), eventLoop.getTimeNanos());
+        }
         if (status == PeerStatus.RESPONSIVE) {
           // A partition that runs and progresses is large, and would be no faster elsewhere.
           onSchedule.add(
@@ -208,6 +211,14 @@ public final class CellAggregation implements ResultSource {
     hedgePartitions(late, true);
     assignPartitions(unassigned);
     hedgeReplicatedRound();
+  }
+
+  /** Returns whether its peer reports no work on the partitions, and no reason for that. */
+  private static boolean isQueued(Attempt attempt) {
+    Progress progress = attempt.getProgress();
+    return !attempt
+        .getPartitions()
+        .intersects(progress.running().plus(progress.finished()).plus(progress.stalled()));
   }
 
   /** No other attempt shows how long such a round should take, so a second node races the first. */
@@ -405,7 +416,10 @@ public final class CellAggregation implements ResultSource {
   /** Returns a lower number for a better member, and the maximum for one that must not be asked. */
   private int rankMember(Address member) {
     return switch (group.getPeerStatus(member)) {
-      case RESPONSIVE -> 0;
+      case RESPONSIVE ->
+          requester.getBackloggedNodes().hasBacklog(member, eventLoop.getTimeNanos())
+              ? COLD_RANK
+              : 0;
       case LATE -> LATE_RANK;
       case SUSPECTED -> {
         detector.probePeer(member);

@@ -17,6 +17,7 @@ public final class Requester {
   private final FailureDetector detector;
   private final RandomGenerator random;
   private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final BackloggedNodes backloggedNodes = new BackloggedNodes();
   private final Map<Long, Consumer<Report>> reportHandlers = new HashMap<>();
   private final Map<Long, Consumer<RangeResponse>> rangeHandlers = new HashMap<>();
 
@@ -46,6 +47,10 @@ public final class Requester {
 
   HedgeBudget getHedgeBudget() {
     return hedgeBudget;
+  }
+
+  BackloggedNodes getBackloggedNodes() {
+    return backloggedNodes;
   }
 
   void addReportHandler(long attemptId, Consumer<Report> handler) {

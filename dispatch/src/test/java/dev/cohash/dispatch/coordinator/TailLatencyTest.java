@@ -43,6 +43,22 @@ class TailLatencyTest {
     assertThat(query.getIncludedCount()).isEqualTo(4_000);
   }
 
+  /** Three nodes complete 16 queries a second, and the others 40. */
+  @Test
+  void movesLoadFromBackloggedNodesToTheOtherReplicas() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 40, 80, 1);
+    cluster.setCapacity(40, 200_000);
+    cluster.warmUp();
+    List.of(3, 17, 29).forEach(nodeId -> cluster.backends[nodeId].stepNanos = _ -> 31_250_000L);
+    List<SimulatedQuery> queries =
+        cluster.scheduleQueries(
+            28, ofSeconds(20), _ -> "analyst", SimulatedCluster.PARTITIONED_FRAGMENT);
+    cluster.simulation.runFor(ofSeconds(23));
+
+    assertThat(queries).allMatch(query -> query.getIncludedCount() == 80);
+    assertThat(cluster.getExecutionCount()).isLessThan((int) (1.05 * 80 * queries.size()));
+  }
+
   @Test
   void givesARestartedNodeItsLoadGradually() {
     SimulatedCluster cluster = new SimulatedCluster(1, 16, 4_000).warmUp();
