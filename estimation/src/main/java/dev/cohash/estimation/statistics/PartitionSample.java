@@ -173,6 +173,12 @@ public final class PartitionSample {
     return cutOffSummary;
   }
 
+  /** Returns the sum of a quantity over the largest family of each cut-off partition. */
+  Range sumCutOffFamilies(BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
+    return listMissingFamilies(cutOff, rangeOfRows, Set.of()).stream()
+        .reduce(Range.ZERO, Range::addRange);
+  }
+
   PartitionSummary getTypicalSummary() {
     return source.getProfile().getTypicalSummary(source.getRowCovariate());
   }

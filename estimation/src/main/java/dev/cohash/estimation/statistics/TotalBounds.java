@@ -43,15 +43,10 @@ final class TotalBounds {
     this.sample = sample;
     this.rangeOfRows = rangeOfRows;
     hardRange = sample.getHardRange(rangeOfRows);
-    boolean hasCutOff = sample.getCutOffCount() > 0;
     cutOffRange =
-        hasCutOff ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL) : Range.ZERO;
+        sample.getCutOffCount() > 0 ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL) : Range.ZERO;
     Range cutOffContributions =
-        hasCutOff && sample.representsCutOffPartitions()
-            ? rangeOfRows
-                .apply(sample.getCutOffSummary(), Extent.ROOT_KEY)
-                .scaleRange(sample.getCutOffCount())
-            : Range.ZERO;
+        sample.representsCutOffPartitions() ? sample.sumCutOffFamilies(rangeOfRows) : Range.ZERO;
     unrepresentedRange =
         sample.sumMissingOutliers(rangeOfRows, sizes).addRange(cutOffContributions);
     missingStratum =
