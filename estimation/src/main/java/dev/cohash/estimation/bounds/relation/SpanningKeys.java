@@ -78,7 +78,8 @@ public record SpanningKeys(
         && isListedKey(aggregate.input(), List.of(key));
   }
 
-  private boolean isListedKey(PlanNode rows, List<Variable> keys) {
+  /** Returns whether {@code keys} include the root key of {@code rows}, and have few values. */
+  public boolean isListedKey(PlanNode rows, List<Variable> keys) {
     return Double.isFinite(maxGroupCounts.applyAsDouble(rows, keys))
         && properties.getProperties(rows).getPartitionKeys().stream()
             .anyMatch(key -> !Collections.disjoint(key.columns().getFirst(), keys));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.DoubleStream;
+import org.apache.commons.statistics.distribution.BinomialDistribution;
 
 /** The values of the functions of a Window in the unseen rows of its materialized input. */
 public record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, BoundingContext context) {
@@ -65,8 +66,8 @@ public record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, Boundi
             .mapToDouble(call -> findUpperLimit(call.output(), predicate))
             .min()
             .orElse(Double.POSITIVE_INFINITY);
-    double maxCount = maxRowNumber * context.getMaxGroupCount(window.input(), window.partitionBy());
-    if (!Double.isFinite(maxCount)) {
+    double partitionCount = context.getMaxGroupCount(window.input(), window.partitionBy());
+    if (!Double.isFinite(maxRowNumber * partitionCount)) {
       return input;
     }
     return input
@@ -78,8 +79,32 @@ public record UnseenWindowRows(PlanNode.Window window, BoundedPlan input, Boundi
                     rows ->
                         rows.replaceFrequency(
                             UnseenRows.Frequency.createLimited(
-                                Math.min(maxCount, rows.frequency().maxCount()))))
+                                Math.min(
+                                    maxRowNumber
+                                        * limitAffectedPartitions(
+                                            partitionCount, maxRowNumber, rows.frequency()),
+                                    rows.frequency().maxCount()))))
                 .toList());
+  }
+
+  /**
+   * Returns an upper confidence limit of the window partitions that lack one of their first {@code
+   * rowCount} rows. The rows of different root keys are hashed independently, so that is binomial.
+   * With any other window partitions, one root key may hold the first rows of all.
+   */
+  private double limitAffectedPartitions(
+      double partitionCount, double rowCount, UnseenRows.Frequency frequency) {
+    double probability = rowCount * frequency.ratio() / (1 + frequency.ratio());
+    if (!frequency.isSample()
+        || !(probability < 1)
+        || window.orderBy().stream().anyMatch(key -> input.isUncertain(key.variable()))
+        || !context.getSpanningKeys().isListedKey(window.input(), window.partitionBy())) {
+      return partitionCount;
+    }
+    int limit =
+        BinomialDistribution.of((int) partitionCount, probability)
+            .inverseSurvivalProbability(context.getUnseenErrorRate() / 2);
+    return Math.min(partitionCount, Math.max(1, limit) + frequency.outlierCount());
   }
 
   /** Returns a power of two above which {@code variable} fails {@code predicate}, or infinity. */
