@@ -17,6 +17,7 @@ import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,56 @@ record GroupCandidates(
 
   /** Returns the keys of the candidates, and any other output that their source determines. */
   Optional<PlanNode> findCandidates() {
+    return findCandidates(_ -> Optional.empty());
+  }
+
+  /**
+   * Returns the candidates that can change a seen row of the result, if the only reader of the
+   * groups aggregates them by each key that cannot be listed. Any other value of such a key forms a
+   * further row of the result.
+   *
+   * @param seenGroups starts with the keys of the seen groups
+   */
+  Optional<PlanNode> findCandidatesOfSeenRows(Batch seenGroups, BoundingContext context) {
+    List<Variable> outerKeys = findOuterKeys(scope.query());
+    PlanNode seenKeys =
+        new PlanNode.Values(
+            aggregate.keys(),
+            seenGroups.selectColumns(IntStream.range(0, aggregate.keys().size()).boxed().toList()));
+    return Collections.disjoint(outerKeys, aggregate.keys())
+        ? Optional.empty()
+        : findCandidates(
+            keys ->
+                Optional.of(keys)
+                    .filter(outerKeys::containsAll)
+                    .filter(aggregate.keys()::containsAll)
+                    .map(_ -> context.executePlan(new PlanNode.Aggregate(seenKeys, keys, List.of())))
+                    .map(rows -> new PlanNode.Values(keys, rows)));
+  }
+
+  /** Returns the keys of the Aggregate whose rows {@code node} lists, if it reads these groups. */
+  private List<Variable> findOuterKeys(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project _, PlanNode.Filter _, PlanNode.Sort _ ->
+          findOuterKeys(node.getInputs().getFirst());
+      case PlanNode.Aggregate outer when passesEachGroup(outer.input()) -> outer.keys();
+      default -> List.of();
+    };
+  }
+
+  /** Returns whether each group gives {@code node} rows that no other of the groups affects. */
+  private boolean passesEachGroup(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project _, PlanNode.Filter _ -> passesEachGroup(node.getInputs().getFirst());
+      case PlanNode.Join join ->
+          join.type() == JoinType.INNER && join.getInputs().stream().anyMatch(this::passesEachGroup);
+      default -> node.equals(aggregate);
+    };
+  }
+
+  /** {@code otherValues} returns the combinations of the given outputs, which have no domain. */
+  private Optional<PlanNode> findCandidates(
+      Function<List<Variable>, Optional<PlanNode.Values>> otherValues) {
     if (aggregate.keys().isEmpty()) {
       return Optional.empty();
     }
@@ -68,7 +120,10 @@ record GroupCandidates(
     PlanNode product = null;
     long candidateCount = 1;
     for (Map.Entry<Set<Variable>, List<Assignment>> entry : outputsByDomain.entrySet()) {
-      PlanNode.Values values = listValues(entry.getKey(), entry.getValue()).orElse(null);
+      PlanNode.Values values =
+          listValues(entry.getKey(), entry.getValue())
+              .or(() -> otherValues.apply(entry.getValue().stream().map(Assignment::output).toList()))
+              .orElse(null);
       candidateCount *= values == null ? 0 : values.rows().rowCount();
       if (values == null || candidateCount > MAX_CANDIDATE_COUNT) {
         return Optional.empty();

@@ -201,9 +201,9 @@ public final class GroupGather implements GatherTask {
       return interpretSelection(new PercentileSelector.Selection(mergedRows, false));
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
-    Supplier<Optional<PlanNode>> candidates =
-        Suppliers.memoize(
-            new GroupCandidates(aggregate, source, scope, replicatedQueries)::findCandidates);
+    GroupCandidates domains =
+        new GroupCandidates(aggregate, source, scope, replicatedQueries);
+    Supplier<Optional<PlanNode>> candidates = Suppliers.memoize(domains::findCandidates);
     return new Source() {
       @Override
       public BoundedPlan boundRows(BoundingContext context) {
@@ -240,6 +240,9 @@ public final class GroupGather implements GatherTask {
             new UnseenRowEstimator(sample, context)
                 .describeGroups(aggregate, smoothExpressions, estimator);
         UnseenRows.Frequency frequency = unseen.frequency().limitCount(maxCount);
+        if (names == null && !context.requiresHardBounds()) {
+          frequency = frequency.limitCount(countRelevantGroups(seenRows, context));
+        }
         double weight =
             isOnlyCounted() ? measureSupport(context).estimateGroupWeight().orElse(1) : 1;
         return groups
@@ -295,11 +298,17 @@ public final class GroupGather implements GatherTask {
       private GroupErrors limitUnseenGroups(GroupErrors errors, BoundingContext context) {
         return errors.unseenGroupCount() == 0
             ? errors
-            : candidates
-                .get()
-                .map(all -> findUnseenNames(all, errors.certainColumns().rows(), context))
-                .map(names -> errors.limitUnseenGroups(names.rows().rowCount()))
-                .orElse(errors);
+            : errors.limitUnseenGroups(
+                countRelevantGroups(errors.certainColumns().rows(), context));
+      }
+
+      // The most unseen groups that can change a seen row of the result.
+      private double countRelevantGroups(Batch seen, BoundingContext context) {
+        return candidates
+            .get()
+            .or(() -> domains.findCandidatesOfSeenRows(seen, context))
+            .map(all -> (double) findUnseenNames(all, seen, context).rows().rowCount())
+            .orElse(Double.POSITIVE_INFINITY);
       }
     };
   }
