@@ -84,6 +84,23 @@ public record AnswerBuilder(
         medianError);
   }
 
+  /** Returns an approximate answer that has only its label, in a possibly missing row of NULLs. */
+  public Answer createEmptyAnswer(AnswerLabel roundsLabel, List<RoundStatistics> rounds) {
+    AnswerColumns columns = new AnswerColumns(plan.root().getOutputs(), shape.findBoundedOutputs());
+    columns.appendNullRow();
+    AnswerLabel label = roundsLabel.flagMissingGroups();
+    return new Answer(
+        shape.getDescriptions(),
+        ResultRows.fromBatch(assembleRows(label, columns.getRowCount(), columns::buildColumn)),
+        label,
+        new AnswerLayout(
+            AnswerShape.classifyColumns(plan),
+            mode == AnswerMode.EXPLICIT ? columns.getStatuses() : List.of()),
+        rounds,
+        Double.POSITIVE_INFINITY,
+        Double.POSITIVE_INFINITY);
+  }
+
   /** Returns the exact answer whose values, the outputs of the plan, are {@code pages}. */
   public Answer spoolAnswer(
       Iterator<Batch> pages,

@@ -9,6 +9,7 @@ import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -128,5 +129,14 @@ public record AnswerShape(List<AnswerShape.Column> columns, boolean allowsApprox
 
   private static boolean hasColumn(List<Column> columns, String name) {
     return columns.stream().anyMatch(column -> column.description().name().equals(name));
+  }
+
+  /** Returns the indexes of the outputs that have a column for an end of their interval. */
+  BitSet findBoundedOutputs() {
+    BitSet indexes = new BitSet();
+    columns.stream()
+        .filter(column -> column.role() == ColumnRole.LOW || column.role() == ColumnRole.HIGH)
+        .forEach(column -> indexes.set(column.outputIndex()));
+    return indexes;
   }
 }

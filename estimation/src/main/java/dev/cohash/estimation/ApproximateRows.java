@@ -49,7 +49,7 @@ final class ApproximateRows {
   /** The outputs that are NULL in a possibly missing row, so that a client's totals exclude it. */
   private final BitSet measures = new BitSet();
 
-  private final BitSet outputsWithInterval = new BitSet();
+  private final BitSet outputsWithInterval;
   private final AnswerColumns columns;
   private boolean hasPossiblyMissingRow;
   private double relativeError;
@@ -90,11 +90,7 @@ final class ApproximateRows {
           plan.columns().get(index).dependsOnAggregate()
               && !groupKeys.contains(outputs.get(index)));
     }
-    for (AnswerShape.Column column : shape.columns()) {
-      if (column.role() == ColumnRole.LOW || column.role() == ColumnRole.HIGH) {
-        outputsWithInterval.set(column.outputIndex());
-      }
-    }
+    outputsWithInterval = shape.findBoundedOutputs();
     columns = new AnswerColumns(outputs, outputsWithInterval);
   }
 

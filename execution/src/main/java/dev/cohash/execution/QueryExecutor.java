@@ -45,6 +45,8 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import dev.cohash.common.format.TypeLimits;
 
 /** Runs planned queries and labels their answers. */
 public final class QueryExecutor {
@@ -194,8 +196,26 @@ public final class QueryExecutor {
         return createAnswer(stage, rounds, false);
       } catch (ResultLostException _) {
         // The next pass reads the replacement. Closing the query ends this loop with an error.
+      } catch (SqlException error) {
+        return answerWithoutBounds(
+            error, Stream.concat(earlierRounds.stream(), stages.get().getRounds().stream()).toList());
       }
     }
+  }
+
+  /**
+   * Bounds are doubles, so they may overflow where the exact query does not. Throws {@code error}
+   * unless it is such an overflow, after {@code rounds} that lack data.
+   */
+  private Answer answerWithoutBounds(SqlException error, List<RoundResult> rounds) {
+    if (!TypeLimits.isDoubleRangeError(error)
+        || !plan.readsUserTable()
+        || createLabel(rounds).isExact()) {
+      throw error;
+    }
+    return createBuilder()
+        .createEmptyAnswer(
+            createLabel(rounds), rounds.stream().map(RoundResult::toStatistics).toList());
   }
 
   /**
@@ -208,11 +228,15 @@ public final class QueryExecutor {
       return Optional.empty();
     }
     StageScheduler sampling = currentScheduler.get().createSamplingScheduler(maxSampleBytes, false);
-    StageEstimator stage = sampling.runRounds();
-    List<RoundResult> rounds = sampling.getRounds();
-    return rounds.stream().anyMatch(round -> round.isGroupSample() && round.rowCount() > 0)
-        ? Optional.of(createAnswer(stage, rounds, false))
-        : Optional.empty();
+    try {
+      StageEstimator stage = sampling.runRounds();
+      List<RoundResult> rounds = sampling.getRounds();
+      return rounds.stream().anyMatch(round -> round.isGroupSample() && round.rowCount() > 0)
+          ? Optional.of(createAnswer(stage, rounds, false))
+          : Optional.empty();
+    } catch (SqlException error) {
+      return Optional.of(answerWithoutBounds(error, sampling.getRounds()));
+    }
   }
 
   /**
@@ -233,6 +257,8 @@ public final class QueryExecutor {
       }
     } catch (ResultLostException _) {
       // computeAnswer reads the replacement.
+    } catch (SqlException error) {
+      return answerWithoutBounds(error, sampling.getRounds());
     }
     return computeAnswer();
   }

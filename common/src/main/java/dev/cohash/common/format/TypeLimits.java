@@ -66,6 +66,12 @@ public final class TypeLimits {
         "value \"%s\" is out of range for type %s".formatted(value, type));
   }
 
+  /** Returns whether {@code error} reports a value that a double cannot hold. */
+  public static boolean isDoubleRangeError(SqlException error) {
+    return error.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
+        && String.valueOf(error.getMessage()).contains(DataType.DOUBLE.toString());
+  }
+
   static Object fitValue(DataType type, Object value) {
     boolean isInRange =
         switch (value) {

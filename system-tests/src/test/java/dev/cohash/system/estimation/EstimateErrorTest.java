@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,7 +56,16 @@ final class EstimateErrorTest {
         "SELECT 100 / (id - 100) FROM (SELECT id + 100 AS id FROM products) p WHERE NOT EXISTS (SELECT 1 FROM sales WHERE sales.id = p.id)",
         "SELECT (SELECT id FROM sales WHERE product = p.id AND id < 50) FROM products p",
         "SELECT product, sum(id * 1e200), avg(id * -1e200) FROM sales GROUP BY 1",
-        "SELECT id % 3, sum(huge), sum(tiny) FROM readings GROUP BY 1"
+        "SELECT id % 3, sum(huge), sum(tiny) FROM readings GROUP BY 1",
+        "SELECT sum(id * 1e900) FROM sales",
+        "SELECT product, avg(id * -1e900), max(id * 1e900) FROM sales GROUP BY 1",
+        "SELECT product, sum(id * 1e-900) * 2 FROM sales GROUP BY 1",
+        "SELECT product, count(*) * 1e900 FROM sales GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY id * 1e900) FROM sales",
+        "SELECT id, sum(id * 1e900) OVER (ORDER BY id) FROM sales",
+        "SELECT product FROM sales GROUP BY 1 HAVING sum(id * 1e900) > 1e903",
+        "SELECT stddev(total) FROM (SELECT sum(id * 1e900) AS total FROM sales GROUP BY product) g",
+        "SELECT count(*) FROM sales WHERE id * 1e900 > (SELECT avg(id * 1e900) FROM sales)"
       })
   void answersAQueryThatSucceedsExactly(String sql) {
     InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
@@ -67,11 +77,25 @@ final class EstimateErrorTest {
     }
   }
 
+  @Test
+  void claimsNothingAboutAValueBeyondTheRangeOfADouble() {
+    ResultTable answer =
+        warehouse
+            .prepareQuery("SELECT coalesce(sum(id * 1e900), 0) AS total FROM sales")
+            .runSample(50, new SplittableRandom(1))
+            .table();
+    assertThat(answer.rows()).hasSize(1);
+    assertThat(answer.rows().getFirst().subList(0, 6))
+        .containsExactly(null, null, null, "approximate", "possibly_missing", "t");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
         "22012 | SELECT count(*), 100 / product FROM sales GROUP BY product",
+        "22003 | SELECT sum((id * 1e900)::float8) FROM sales",
+        "22003 | SELECT count(*), product * 2000000000 FROM sales GROUP BY product",
         "21000 | SELECT (SELECT id FROM sales WHERE product = p.id) FROM products p"
       })
   void raisesAnErrorThatTheSeenRowsProve(String sqlState, String sql) {
