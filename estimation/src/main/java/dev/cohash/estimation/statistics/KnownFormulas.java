@@ -52,7 +52,7 @@ final class KnownFormulas {
     }
     Comoment comoment = findComoment(quotient.left());
     if (comoment == null) {
-      return Range.UNBOUNDED;
+      return findShareRange(quotient.left(), quotient.right());
     }
     if (isDeviationProduct(quotient.right(), comoment)) {
       return new Range(-1, 1);
@@ -65,6 +65,21 @@ final class KnownFormulas {
     Range second = getValueRange(comoment.second());
     double limit = (first.high() - first.low()) * (second.high() - second.low()) / 2;
     return new Range(comoment.first().equals(comoment.second()) ? 0 : -limit, limit);
+  }
+
+  /** Bounds a count of some rows, or a constant multiple of it, over the count of all rows. */
+  private Range findShareRange(Expression dividend, Expression divisor) {
+    Operands product = findOperands(dividend, ScalarFunction.MULTIPLY);
+    if (product != null && stripWrappers(product.left()) instanceof Literal(_, Number factor)) {
+      return findShareRange(product.right(), divisor).scaleRange(factor.doubleValue());
+    }
+    AggregateCall whole = findCall(divisor, AggregateFunction.COUNT);
+    return findCall(dividend, AggregateFunction.COUNT) != null
+            && whole != null
+            && whole.arguments().isEmpty()
+            && whole.filter() == null
+        ? new Range(0, 1)
+        : Range.UNBOUNDED;
   }
 
   /** Returns the parts of {@code expression} that are n times a sum of squared deviations. */
