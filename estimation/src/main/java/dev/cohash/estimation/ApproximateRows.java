@@ -7,7 +7,6 @@ import static dev.cohash.common.plan.Expressions.createNull;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.ImmutableDoubleArray;
 import dev.cohash.common.plan.Assignment;
-import dev.cohash.common.plan.ColumnRole;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.QueryPlan;

@@ -6,6 +6,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.Hints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -46,7 +47,6 @@ import java.util.OptionalDouble;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import dev.cohash.common.format.TypeLimits;
 
 /** Runs planned queries and labels their answers. */
 public final class QueryExecutor {
@@ -198,7 +198,8 @@ public final class QueryExecutor {
         // The next pass reads the replacement. Closing the query ends this loop with an error.
       } catch (SqlException error) {
         return answerWithoutBounds(
-            error, Stream.concat(earlierRounds.stream(), stages.get().getRounds().stream()).toList());
+            error,
+            Stream.concat(earlierRounds.stream(), stages.get().getRounds().stream()).toList());
       }
     }
   }

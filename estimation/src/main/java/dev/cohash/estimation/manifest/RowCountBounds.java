@@ -34,14 +34,14 @@ import java.util.function.ToDoubleFunction;
 /**
  * Upper bounds of the row counts of a per-partition plan.
  *
- * @param broadcastMatches bounds the matches of a left row in a join whose right input is a
- *     Broadcast
+ * @param measuredMatches bounds the matches of a left row in a join whose right input is not
+ *     partitioned
  */
 record RowCountBounds(
     Catalog catalog,
     Manifest manifest,
     PropertyDeriver properties,
-    ToDoubleFunction<PlanNode.Join> broadcastMatches) {
+    ToDoubleFunction<PlanNode.Join> measuredMatches) {
 
   double getMaxRowCount(PlanNode node, PartitionSummary summary, Extent extent) {
     return switch (node) {
@@ -317,9 +317,12 @@ record RowCountBounds(
     List<Variable> keys =
         join.keys().stream().map(isLeft ? JoinKey::left : JoinKey::right).toList();
     if (input instanceof PlanNode.Broadcast && !isLeft) {
-      return broadcastMatches.applyAsDouble(join);
+      return measuredMatches.applyAsDouble(join);
     }
-    return getMaxRowsPerKey(input, keys, summary, getMatchExtent(input, keys));
+    double count = getMaxRowsPerKey(input, keys, summary, getMatchExtent(input, keys));
+    return isLeft || isPartitioned(input)
+        ? count
+        : Math.min(count, measuredMatches.applyAsDouble(join));
   }
 
   /** See {@link RowSource#getMaxRowsPerKey}. */

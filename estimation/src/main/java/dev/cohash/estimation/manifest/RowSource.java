@@ -55,26 +55,42 @@ public final class RowSource {
    */
   public RowSource(
       PlanNode plan, Catalog catalog, Manifest manifest, Map<Expression, Range> broadcastRanges) {
-    this(plan, catalog, manifest, broadcastRanges, _ -> Double.POSITIVE_INFINITY);
+    this(
+        plan,
+        new PlanFacts(plan),
+        new RowCountBounds(
+            catalog,
+            manifest,
+            new PropertyDeriver(catalog, manifest),
+            _ -> Double.POSITIVE_INFINITY),
+        broadcastRanges);
   }
 
-  /** {@code broadcastMatches} bounds the matches of a left row in a join with a Broadcast. */
-  public RowSource(
+  private RowSource(
       PlanNode plan,
-      Catalog catalog,
-      Manifest manifest,
-      Map<Expression, Range> broadcastRanges,
-      ToDoubleFunction<PlanNode.Join> broadcastMatches) {
+      PlanFacts facts,
+      RowCountBounds rowCounts,
+      Map<Expression, Range> broadcastRanges) {
     this.plan = plan;
-    this.catalog = catalog;
-    this.manifest = manifest;
+    this.catalog = rowCounts.catalog();
+    this.manifest = rowCounts.manifest();
     this.profile = ManifestProfile.getProfile(manifest);
-    this.facts = new PlanFacts(plan);
-    this.rowCounts =
-        new RowCountBounds(
-            catalog, manifest, new PropertyDeriver(catalog, manifest), broadcastMatches);
+    this.facts = facts;
+    this.rowCounts = rowCounts;
     this.broadcastRanges = broadcastRanges;
     this.sums = new SumBounds(this, facts, rowCounts);
+  }
+
+  /**
+   * Returns a source with tighter bounds. {@code measuredMatches} bounds the matches of a left row
+   * in a join whose right input is not partitioned.
+   */
+  public RowSource limitMatches(ToDoubleFunction<PlanNode.Join> measuredMatches) {
+    return new RowSource(
+        plan,
+        facts,
+        new RowCountBounds(catalog, manifest, rowCounts.properties(), measuredMatches),
+        broadcastRanges);
   }
 
   public Catalog getCatalog() {

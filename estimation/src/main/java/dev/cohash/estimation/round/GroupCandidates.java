@@ -72,7 +72,8 @@ record GroupCandidates(
                 Optional.of(keys)
                     .filter(outerKeys::containsAll)
                     .filter(aggregate.keys()::containsAll)
-                    .map(_ -> context.executePlan(new PlanNode.Aggregate(seenKeys, keys, List.of())))
+                    .map(
+                        _ -> context.executePlan(new PlanNode.Aggregate(seenKeys, keys, List.of())))
                     .map(rows -> new PlanNode.Values(keys, rows)));
   }
 
@@ -91,7 +92,8 @@ record GroupCandidates(
     return switch (node) {
       case PlanNode.Project _, PlanNode.Filter _ -> passesEachGroup(node.getInputs().getFirst());
       case PlanNode.Join join ->
-          join.type() == JoinType.INNER && join.getInputs().stream().anyMatch(this::passesEachGroup);
+          join.type() == JoinType.INNER
+              && join.getInputs().stream().anyMatch(this::passesEachGroup);
       default -> node.equals(aggregate);
     };
   }
@@ -122,7 +124,9 @@ record GroupCandidates(
     for (Map.Entry<Set<Variable>, List<Assignment>> entry : outputsByDomain.entrySet()) {
       PlanNode.Values values =
           listValues(entry.getKey(), entry.getValue())
-              .or(() -> otherValues.apply(entry.getValue().stream().map(Assignment::output).toList()))
+              .or(
+                  () ->
+                      otherValues.apply(entry.getValue().stream().map(Assignment::output).toList()))
               .orElse(null);
       candidateCount *= values == null ? 0 : values.rows().rowCount();
       if (values == null || candidateCount > MAX_CANDIDATE_COUNT) {

@@ -69,7 +69,6 @@ public final class GroupGather implements GatherTask {
   private final NodePlan plan;
   private final GroupFilter filter;
   private final RowSource source;
-  private final Supplier<RowSource> measuredSource;
 
   /** Null unless an earlier round made the input rows uncertain. */
   private final @Nullable AggregateBounder bounder;
@@ -98,8 +97,6 @@ public final class GroupGather implements GatherTask {
     this.aggregate = aggregate;
     this.scope = scope;
     source = plan.createSource(site, scope);
-    measuredSource =
-        () -> plan.inputs().isEmpty() ? source : plan.createMeasuredSource(site, scope);
     bounder =
         plan.rows().isCertain()
             ? null
@@ -195,14 +192,17 @@ public final class GroupGather implements GatherTask {
         result.getCompletePartitions().cardinality() < scope.catalog().partitionCount();
     PartitionSample sample =
         design != null && isMissingPartitions
-            ? new PartitionSample(measuredSource.get(), result, design.outliers(), design.stratum())
+            ? new PartitionSample(
+                plan.measureMatches(source, scope, replicatedQueries),
+                result,
+                design.outliers(),
+                design.stratum())
             : null;
     if (design == null || sample == null || sample.isComplete()) {
       return interpretSelection(new PercentileSelector.Selection(mergedRows, false));
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
-    GroupCandidates domains =
-        new GroupCandidates(aggregate, source, scope, replicatedQueries);
+    GroupCandidates domains = new GroupCandidates(aggregate, source, scope, replicatedQueries);
     Supplier<Optional<PlanNode>> candidates = Suppliers.memoize(domains::findCandidates);
     return new Source() {
       @Override

@@ -2,9 +2,15 @@ package dev.cohash.estimation.round;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.common.stage.GatherExchange;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
@@ -17,6 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * The input of a Gather, with its Broadcast nodes replaced by the results of earlier rounds.
@@ -63,13 +72,41 @@ public record NodePlan(
     return new RowSource(site.gather().input(), scope.catalog(), scope.manifest(), ranges);
   }
 
-  /** Returns a source with tighter bounds, which may cost a pass over each broadcast. */
-  RowSource createMeasuredSource(GatherExchange site, QueryScope scope) {
-    return new RowSource(
-        site.gather().input(),
-        scope.catalog(),
-        scope.manifest(),
-        ranges,
-        join -> requireNonNull(broadcasts.get(join.right())).getMaxMatches(join));
+  /**
+   * Returns {@code source} with tighter bounds. They may cost a pass over each broadcast, and one
+   * of {@code replicatedQueries} for each join to replicated rows that are not unique in its keys.
+   */
+  RowSource measureMatches(
+      RowSource source, QueryScope scope, Function<PlanNode, Optional<Batch>> replicatedQueries) {
+    Map<PlanNode.Join, Double> replicatedMatches = new ConcurrentHashMap<>();
+    return source.limitMatches(
+        join ->
+            join.right() instanceof PlanNode.Broadcast
+                ? requireNonNull(broadcasts.get(join.right())).getMaxMatches(join)
+                : replicatedMatches.computeIfAbsent(
+                    join, _ -> countReplicatedMatches(join, scope, replicatedQueries)));
+  }
+
+  /** Returns the most right rows, at least 1, that agree on the keys of {@code join}. */
+  private static double countReplicatedMatches(
+      PlanNode.Join join, QueryScope scope, Function<PlanNode, Optional<Batch>> replicatedQueries) {
+    if (Plans.containsMatch(join.right(), PlanNode.Broadcast.class::isInstance)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    Variable count = scope.variables().createVariable("row_count", DataType.BIGINT);
+    PlanNode groups =
+        new PlanNode.Aggregate(
+            join.right(),
+            join.keys().stream().map(JoinKey::right).distinct().toList(),
+            List.of(AggregateCall.createCall(count, AggregateFunction.COUNT)));
+    Variable maxCount = scope.variables().createVariable("max_row_count", DataType.BIGINT);
+    return replicatedQueries
+        .apply(
+            new PlanNode.Aggregate(
+                groups,
+                List.of(),
+                List.of(AggregateCall.createCall(maxCount, AggregateFunction.MAX, count))))
+        .map(rows -> rows.getValue(0, 0) instanceof Long value ? Math.max(1.0, (double) value) : 1)
+        .orElse(Double.POSITIVE_INFINITY);
   }
 }

@@ -66,7 +66,8 @@ public final class RowGather implements GatherTask {
             && result.getCompletePartitions().cardinality() == scope.catalog().partitionCount())) {
       return complete;
     }
-    RowSource source = plan.createMeasuredSource(site, scope);
+    RowSource source =
+        plan.measureMatches(plan.createSource(site, scope), scope, replicatedQueries);
     List<Variable> outputs = site.gather().getOutputs();
     PartitionSample sample = new PartitionSample(source, result, source.findOutliers(outputs));
     if (isSampled) {

@@ -44,7 +44,9 @@ final class TotalBounds {
     this.rangeOfRows = rangeOfRows;
     hardRange = sample.getHardRange(rangeOfRows);
     cutOffRange =
-        sample.getCutOffCount() > 0 ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL) : Range.ZERO;
+        sample.getCutOffCount() > 0
+            ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL)
+            : Range.ZERO;
     Range cutOffContributions =
         sample.representsCutOffPartitions() ? sample.sumCutOffFamilies(rangeOfRows) : Range.ZERO;
     unrepresentedRange =
