@@ -13,5 +13,7 @@
   The id now has a hash of the largest file. A directory that lacks that file cannot contain the load, so only the others are searched, and an incomplete search stops. The smallest hash would often be that of an empty part file.
   Storing a hash of each file in the Raft state would remove the search, but costs about 40 bytes a file on every coordinator; it was not built.
 - **A moved directory whose table gained a partition column** had another hash of values. The id now also has their number, and hashes of different numbers prove no difference.
-- **Limit.** A directory in which a loaded file was edited or removed is loaded whole as a new batch, and so is a renamed one.
+- **An extended directory that moved within one command's root**, as from `current/day` to `archive/day`, was loaded whole if new files took its old path. Loads from the command's own paths were never searched. They now are, unless that path still has the largest file.
+- **A directory that retained its largest file but had another edited or removed** was loaded whole, although the id proves that this file is loaded. Without `--upsert` that can only repeat its rows, so the loader now stops.
+- **Limit.** A directory whose largest file was edited or removed is loaded whole as a new batch, and so is a renamed one.
 - **Tests.** `FileLoaderTest`, `ResumePlannerTest`.

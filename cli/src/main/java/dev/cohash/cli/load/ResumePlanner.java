@@ -3,7 +3,6 @@ package dev.cohash.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
@@ -119,8 +118,7 @@ final class ResumePlanner {
 
   private final SetMultimap<String, CommittedId> idsByAnchor = LinkedHashMultimap.create();
 
-  /** Those of this command's directories. */
-  private final Set<String> locations = new HashSet<>();
+  private final SetMultimap<String, Directory> directoriesByLocation = LinkedHashMultimap.create();
 
   /** In the order of their commits. */
   private final SetMultimap<String, CommittedId> idsByLocation = LinkedHashMultimap.create();
@@ -288,17 +286,15 @@ final class ResumePlanner {
   }
 
   /**
-   * Returns the files with which the directory was loaded, or none if it provably contains the
-   * files of no earlier load in full.
+   * Returns the files with which the directory was loaded, or none if it has the largest file
+   * of no earlier load.
    *
    * @throws SqlException if it cannot be determined which files were added
    */
   private Set<BatchFiles.TableFile> findLoadedFiles(Directory directory) {
     BatchFiles batch = directory.batch();
     DirectoryBatchId id = directory.id().get();
-    Set<String> anchors =
-        batch.files().stream().map(this::getAnchor).collect(toCollection(HashSet::new));
-    anchors.add("");
+    Set<String> anchors = listAnchors(batch);
     List<Set<BatchFiles.TableFile>> subsets = new ArrayList<>(findOwnSubsets(batch, id, anchors));
     subsets.addAll(findMovedSubsets(directory, anchors));
     // Subsets may differ in their choice among identical files, so each content counts as often as
@@ -324,46 +320,67 @@ final class ResumePlanner {
       BatchFiles batch, DirectoryBatchId id, Set<String> anchors) {
     List<DirectoryBatchId> loadedIds =
         listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
-    if (loadedIds.stream().map(DirectoryBatchId::anchor).noneMatch(anchors::contains)) {
+    Set<String> retainedAnchors =
+        Sets.intersection(
+            anchors, loadedIds.stream().map(DirectoryBatchId::anchor).collect(toSet()));
+    if (retainedAnchors.isEmpty()) {
       return List.of();
     }
     SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
-    boolean isReplaced = result.subsets().isEmpty() && isConclusive(result, batch, loadedIds);
+    // Only an id without an anchor leaves open whether the directory still has a loaded file.
+    boolean isReplaced =
+        retainedAnchors.equals(Set.of(""))
+            && result.subsets().isEmpty()
+            && isConclusive(result, batch, loadedIds);
     if (!isReplaced && !result.subsets().containsKey(loadedIds.getLast().oidFingerprint())) {
       throw createUnknownChangeError(batch);
     }
     return result.subsets().values();
   }
 
-  /** As {@link #findOwnSubsets}, for loads under its name from paths outside this command. */
+  /** As {@link #findOwnSubsets}, for loads under its name from other paths. */
   private Collection<Set<BatchFiles.TableFile>> findMovedSubsets(
       Directory directory, Set<String> anchors) {
     BatchFiles batch = directory.batch();
+    List<CommittedId> duplicateIds = listMatchingIds(directory.id().get());
     List<DirectoryBatchId> loadedIds =
         anchors.stream()
             .flatMap(anchor -> idsByAnchor.get(anchor).stream())
             .filter(
                 committed ->
-                    !locations.contains(committed.id().location())
+                    !duplicateIds.contains(committed)
                         && committed.hasName(batch.name())
                         && sharesTable(committed.id(), directory.id().get())
                         && committed.mayHavePartitionValues(directory.partitionPrefix().get()))
             .map(CommittedId::id)
+            .filter(id -> !isAtOriginalPath(id))
             .toList();
     if (loadedIds.isEmpty()) {
       return List.of();
     }
     SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
     // An id without an anchor shares only its name, as unrelated directories often do.
-    List<DirectoryBatchId> unmatchedIds =
-        loadedIds.stream()
-            .filter(
-                id -> !id.anchor().isEmpty() && !result.subsets().containsKey(id.oidFingerprint()))
-            .toList();
-    if (!unmatchedIds.isEmpty() && !isConclusive(result, batch, unmatchedIds)) {
+    if (loadedIds.stream()
+        .anyMatch(
+            id -> !id.anchor().isEmpty() && !result.subsets().containsKey(id.oidFingerprint()))) {
       throw createUnknownChangeError(batch);
     }
     return result.subsets().values();
+  }
+
+  /**
+   * Returns whether this command has a directory at the path of {@code id} that retains its anchor.
+   * Otherwise the files may have moved, even if others have replaced them.
+   */
+  private boolean isAtOriginalPath(DirectoryBatchId id) {
+    return directoriesByLocation.get(id.location()).stream()
+        .anyMatch(directory -> listAnchors(directory.batch()).contains(id.anchor()));
+  }
+
+  /** Returns the anchors that earlier loads of the files may have, including the empty one. */
+  private Set<String> listAnchors(BatchFiles batch) {
+    return Stream.concat(Stream.of(""), batch.files().stream().map(this::getAnchor))
+        .collect(toSet());
   }
 
   /**
@@ -454,7 +471,7 @@ final class ResumePlanner {
             Suppliers.memoize(() -> computeId(batch)),
             Suppliers.memoize(() -> computePartitionPrefix(batch)));
     directories.put(batch, directory);
-    locations.add(DirectoryBatchId.hashText(getRawPath(batch)));
+    directoriesByLocation.put(DirectoryBatchId.hashText(getRawPath(batch)), directory);
     return directory;
   }
 
@@ -477,7 +494,7 @@ final class ResumePlanner {
   }
 
   private String getAnchor(BatchFiles.TableFile file) {
-    return requireNonNull(contentHashes.get(file)).substring(0, DirectoryBatchId.ANCHOR_CHARS);
+    return contentHashes.computeIfAbsent(file, ResumePlanner::hashFile).substring(0, DirectoryBatchId.ANCHOR_CHARS);
   }
 
   private static String getRawPath(BatchFiles batch) {

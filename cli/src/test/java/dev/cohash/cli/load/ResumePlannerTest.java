@@ -19,6 +19,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResumePlannerTest {
   @TempDir Path directory;
@@ -225,6 +227,45 @@ class ResumePlannerTest {
     moveDirectory("second");
     writeFiles(1, 2);
     assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("1.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void stopsIfTheLargestFileRemainsBesideAChangedOne(boolean isMoved, boolean isDeleted)
+      throws IOException {
+    selectDirectory("first");
+    writeFiles(9, 11);
+    commitDirectory(null);
+    if (isMoved) {
+      moveDirectory("second");
+    }
+    Files.writeString(directory.resolve("9.csv"), "note\n9\nappended");
+    if (isDeleted) {
+      Files.delete(directory.resolve("9.csv"));
+    }
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
+    assertThat(commitDirectory(DuplicateAction.LOAD)).contains("10.csv");
+  }
+
+  @Test
+  void findsAddedFilesOfAMovedDirectoryWhosePathIsReused() throws IOException {
+    selectDirectory("current");
+    writeFiles(0, 1);
+    commitDirectory(null);
+    moveDirectory("archive");
+    writeFiles(1, 2);
+    selectDirectory("current");
+    writeFiles(2, 3);
+    List<BatchFiles> batches = BatchFiles.resolveArguments(List.of("notes=" + rootDirectory), null);
+    ResumePlanner planner =
+        new ResumePlanner(
+            createCatalog(versionsByBatchId), batches, DuplicateAction.SKIP, false, _ -> List.of());
+
+    assertThat(batches)
+        .flatMap(batch -> planner.planBatch(batch).remainingFiles().files())
+        .map(file -> file.path().getFileName().toString())
+        .containsExactly("1.csv", "2.csv");
   }
 
   private void selectDirectory(String parentName) throws IOException {
