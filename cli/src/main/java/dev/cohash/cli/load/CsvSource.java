@@ -28,12 +28,14 @@ final class CsvSource implements RowSource {
   private final BufferedReader reader;
   private final FileHeader.Match match;
   private final String nullString;
+  private final char escape;
   private final LongConsumer positionListener;
 
   CsvSource(
       Path path, boolean gzipped, Table table, FileOptions options, LongConsumer positionListener)
       throws IOException {
     this.nullString = options.nullString;
+    this.escape = options.hasBackslashEscapes ? '\\' : '"';
     this.positionListener = positionListener;
     input = new CountingInputStream(Files.newInputStream(path));
     try {
@@ -93,6 +95,7 @@ final class CsvSource implements RowSource {
         header,
         layout,
         nullString,
+        escape,
         page -> {
           for (int rowIndex = 0; rowIndex < page.lineNumbers().length; rowIndex++) {
             for (int fieldIndex = 0; fieldIndex < fields.length; fieldIndex++) {

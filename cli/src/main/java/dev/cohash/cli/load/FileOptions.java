@@ -64,6 +64,11 @@ final class FileOptions {
       description = "CSV files have no header, but the table's columns in order, between commas.")
   boolean noHeader;
 
+  @Option(
+      names = "--backslash-escapes",
+      description = "Inside the quotes of a CSV field, \\\" is a quote and \\\\ a backslash.")
+  boolean hasBackslashEscapes;
+
   enum EmptyRowAction {
     SKIP,
     LOAD

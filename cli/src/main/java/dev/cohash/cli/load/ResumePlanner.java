@@ -286,8 +286,8 @@ final class ResumePlanner {
   }
 
   /**
-   * Returns the files with which the directory was loaded, or none if it has the largest file
-   * of no earlier load.
+   * Returns the files with which the directory was loaded, or none if it has the largest file of no
+   * earlier load.
    *
    * @throws SqlException if it cannot be determined which files were added
    */
@@ -494,7 +494,9 @@ final class ResumePlanner {
   }
 
   private String getAnchor(BatchFiles.TableFile file) {
-    return contentHashes.computeIfAbsent(file, ResumePlanner::hashFile).substring(0, DirectoryBatchId.ANCHOR_CHARS);
+    return contentHashes
+        .computeIfAbsent(file, ResumePlanner::hashFile)
+        .substring(0, DirectoryBatchId.ANCHOR_CHARS);
   }
 
   private static String getRawPath(BatchFiles batch) {

@@ -107,6 +107,7 @@ public final class CopyParser {
   /**
    * Splits a CSV file, which has a field for each column of {@code layout} and no end marker.
    *
+   * @param escape precedes a quote, or itself, inside quotes; the quote if the file has no other
    * @param errorListener receives the error of each record with another field count, in line order
    *     with the pages; parsing continues if it returns
    */
@@ -115,6 +116,7 @@ public final class CopyParser {
       FileHeader header,
       Table layout,
       String nullString,
+      char escape,
       Consumer<FieldPage> pageConsumer,
       Consumer<SqlException> errorListener)
       throws IOException {
@@ -128,7 +130,7 @@ public final class CopyParser {
             header.delimiter(),
             nullString,
             '"',
-            '"',
+            escape,
             Set.of(),
             Set.of());
     new CsvSplitter(options, CsvSplitter.Dialect.SPREADSHEET, header, records, 1)

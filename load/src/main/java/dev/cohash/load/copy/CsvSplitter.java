@@ -38,6 +38,7 @@ final class CsvSplitter {
   /** Whether the previous character ended a quoted section. */
   private boolean isAfterQuotes;
 
+  private boolean isAfterEscape;
   private boolean isAfterCarriageReturn;
   private long lineNumber;
   private long recordLineNumber;
@@ -68,12 +69,14 @@ final class CsvSplitter {
     char[] buffer = new char[1 << 14];
     char delimiter = header.delimiter();
     char quote = options.quote();
+    char escape = options.escape();
     for (int length; (length = reader.read(buffer)) >= 0; ) {
       int textStart = 0;
       for (int index = 0; index < length; index++) {
         char character = buffer[index];
         if (character == delimiter
             || character == quote
+            || character == escape
             || character == '\n'
             || character == '\r') {
           appendText(buffer, textStart, index);
@@ -95,12 +98,28 @@ final class CsvSplitter {
     checkLineBreak();
   }
 
-  /** Handles a delimiter, quote or line break, and returns false if it is part of the value. */
+  /**
+   * Handles a delimiter, quote, escape or line break, and returns false if it is part of the value.
+   */
   private boolean readSyntaxCharacter(char character) {
+    if (isAfterEscape) {
+      if (character != options.quote() && character != options.escape()) {
+        throw createEscapeError();
+      }
+      isAfterEscape = false;
+      return false;
+    }
     boolean followsQuotes = isAfterQuotes;
     isAfterQuotes = false;
     if (character == options.quote()) {
       return readQuote(followsQuotes);
+    }
+    if (character == options.escape()) {
+      if (!isInQuotes) {
+        checkUnquotedText();
+      }
+      isAfterEscape = isInQuotes;
+      return isInQuotes;
     }
     if (character == header.delimiter()) {
       if (!isInQuotes) {
@@ -144,6 +163,9 @@ final class CsvSplitter {
 
   private void appendText(char[] buffer, int start, int end) {
     if (start < end) {
+      if (isAfterEscape) {
+        throw createEscapeError();
+      }
       if (isFieldQuoted && !isInQuotes && !isBlank(buffer, start, end)) {
         checkUnquotedText();
       }
@@ -238,10 +260,22 @@ final class CsvSplitter {
     return true;
   }
 
+  /** Writers disagree on other sequences: {@code \n} may be two characters or a line break. */
+  private SqlException createEscapeError() {
+    return new SqlException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "malformed CSV in the record at line %d: the escape character %s precedes neither a quote nor itself"
+            .formatted(recordLineNumber, options.escape()),
+        "Inside quotes, write that character twice.");
+  }
+
   private SqlException createFormatError(String problem) {
     return new SqlException(
         SqlState.BAD_COPY_FILE_FORMAT,
         "malformed CSV in the record at line %d: %s".formatted(recordLineNumber, problem),
-        "Put quotes around a value that contains a quote, and write the inner one twice.");
+        "Put quotes around a value that contains a quote, and write the inner one twice."
+            + (dialect == Dialect.SPREADSHEET && options.escape() == options.quote()
+                ? " If the file has \\\" for it, pass --backslash-escapes."
+                : ""));
   }
 }

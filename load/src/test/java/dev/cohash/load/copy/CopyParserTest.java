@@ -396,6 +396,7 @@ class CopyParserTest {
         new FileHeader(0, ','),
         TABLE,
         "",
+        '"',
         page ->
             IntStream.range(0, page.lineNumbers().length)
                 .forEach(index -> names.add(page.getField(index, 1))),

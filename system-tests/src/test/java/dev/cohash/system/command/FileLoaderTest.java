@@ -114,6 +114,7 @@ class FileLoaderTest {
         arguments("id,price\n1,1.234\n", "would round the value to 1.23"),
         arguments("id,price\n1.23457E+11,1\n", "the exponent hides the last digits"),
         arguments("id,price\n1,N/A\n", "--null"),
+        arguments("id,name\n1,\"a\\\"b\"\n", "--backslash-escapes"),
         arguments("id,day\n1,01/02/2024\n", "--date-order"),
         arguments("id,day\n1,45323\n", "spreadsheet's day number"),
         arguments("id,day\n1,2024-02-01 18:00\n", "would lose the time of day"),
@@ -279,6 +280,37 @@ class FileLoaderTest {
     execute(connection, "DROP TABLE prices; CREATE TABLE prices (id text, price numeric(8,2))");
 
     assertLoaded(loadText("id,price\n" + rows, ""));
+  }
+
+  @Test
+  void readsBackslashEscapesOnlyInsideQuotes() throws Exception {
+    // One of the escapes spans two buffers of the parser.
+    String longValue = "\\\"x".repeat(20_000);
+    String text =
+        """
+        id,name
+        1,"5\\" pipe, \\"long\\""
+        2,"C:\\\\"
+        3,C:\\dir\\
+        4,""
+        5,"\\"\nb"
+        6,"%s"
+        """
+            .formatted(longValue);
+    assertLoaded(loadText(text, "--backslash-escapes"));
+
+    assertThat(queryColumn(connection, "SELECT name FROM prices ORDER BY id"))
+        .containsExactly(
+            "5\" pipe, \"long\"", "C:\\", "C:\\dir\\", "", "\"\nb", "\"x".repeat(20_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"a\\nb\"", "\"a\\,b\"", "\"a\\\nb\"", "\"a\\\"", "\"a\"\\", "\"a\\"})
+  void refusesOtherBackslashEscapes(String field) throws Exception {
+    CommandResult result = loadText("id,name\n1," + field, "--backslash-escapes");
+
+    assertThat(result.errorOutput()).contains("malformed CSV in the record at line 2");
+    assertThat(listRows()).isEmpty();
   }
 
   @Test
