@@ -2,6 +2,7 @@
 
 import argparse
 import logging
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +16,7 @@ from local_cluster import LocalCluster
 from partitionable_cluster import PartitionableCluster, enter_network_namespace
 from probes import run_probes
 from recorder import Recorder, Workload
+from repair_injector import REPAIR_GRACE_SECONDS, RepairInjector
 from timeline import Tolerances, parse_faults
 
 
@@ -49,10 +51,15 @@ def check_local_cluster(arguments):
     cluster = create_cluster(arguments, "cluster", PartitionableCluster if arguments.cut_links else LocalCluster)
     old_cluster = arguments.upgrade_from and LocalCluster(arguments.upgrade_from, arguments.directory / "cluster")
     start_options = ("--nodes", arguments.nodes, "--partitions", arguments.partitions)
+    if arguments.repair_faults:
+        start_options += ("--repair-grace-period", REPAIR_GRACE_SECONDS)
     with open(arguments.history, "x", encoding="utf-8") as history_file, open(arguments.timeline, "x") as timeline_file:
         with (old_cluster or cluster).run_processes(*start_options):
             recorder = Recorder(cluster.get_endpoints(), get_workload(arguments), HistoryWriter(history_file))
-            injector = FaultInjector(cluster, Random(arguments.seed), timeline_file)
+            if arguments.repair_faults:
+                injector = RepairInjector(cluster, Random(arguments.seed), timeline_file, recorder.record_placement)
+            else:
+                injector = FaultInjector(cluster, Random(arguments.seed), timeline_file)
             recorder.load_initial_data(declares_cascades=not old_cluster)
             if old_cluster:
                 old_cluster.run_command("stop")
@@ -63,8 +70,18 @@ def check_local_cluster(arguments):
                 injection = executor.submit(injector.inject_faults, arguments.duration, arguments.aim_at_commits)
                 recorder.run_workload()
                 injection.result()
+            audit_replicas(cluster, recorder)
         record_restores(recorder, arguments)
     return print_verdicts(probe_verdicts) & judge_history(arguments)
+
+
+def audit_replicas(cluster: LocalCluster, recorder: Recorder) -> None:
+    for process_id, process in cluster.get_processes().items():
+        if process["role"] == "node":
+            cluster.wait_until_ready()
+            cluster.send_signal([process_id], signal.SIGSTOP)
+            recorder.audit_other_replicas(process_id)
+            cluster.send_signal([process_id], signal.SIGCONT)
 
 
 def record_restores(recorder, arguments):
@@ -108,6 +125,7 @@ def get_workload(arguments):
         arguments.shipments,
         arguments.recovery_timeout,
         arguments.backup_directory,
+        arguments.schema_changes,
     )
 
 
@@ -129,6 +147,7 @@ def add_workload_options(parser):
     parser.add_argument("--query-rate", type=float, default=8, help="queries per second")
     parser.add_argument("--batch-rate", type=float, default=1, help="batches per second")
     parser.add_argument("--shipments", type=int, default=15000, help="initial rows; keys are split only above 10,000")
+    parser.add_argument("--schema-changes", action="store_true", help="also create, alter and drop tables")
     parser.add_argument(
         "--recovery-timeout",
         type=float,
@@ -183,6 +202,7 @@ def parse_arguments():
     local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
     variants = local.add_mutually_exclusive_group()
     variants.add_argument("--cut-links", action="store_true", help="also partition the network; needs root and nft")
+    variants.add_argument("--repair-faults", action="store_true", help="damage and fill disks, and replace nodes")
     variants.add_argument(
         "--upgrade-from", type=Path, help="the executable of storage format 1, which loads the initial data"
     )

@@ -32,6 +32,10 @@ class FaultInjector:
 
     def __init__(self, cluster, random, timeline_file):
         self._cluster, self._random, self._timeline_file = cluster, random, timeline_file
+        self._read_membership()
+
+    def _read_membership(self) -> None:
+        cluster = self._cluster
         self._nodes = [name for name in cluster.get_processes() if name.startswith("node")]
         self._coordinators = [name for name in cluster.get_processes() if name.startswith("coordinator")]
         self._data_directories = {name: cluster.get_data_directory(name) for name in cluster.get_processes()}

@@ -51,6 +51,7 @@ def judge_promises(history, faults, tolerances):
         _judge_recovery(history, exact_answers),
         judge_backups.judge_backups(history, commit_log, timeline),
         judge_backups.judge_restores(history, commit_log, restored_tables),
+        *([judge_loads.judge_schema_changes(history["schema"])] if history["schema"] else []),
     ]
 
 
@@ -81,6 +82,9 @@ def _judge_recovery(history, exact_answers):
             audit = audits.get((f"coordinator-{index}", name))
             failure = judge_answers.find_exact_failure(audit) if audit else "no exact answer"
             verdict.add_check(failure and f"{name} on coordinator-{index}: {failure}")
+    for query in history["query"]:
+        if "paused_node" in query:
+            verdict.add_check(query["error"] and f"without {query['paused_node']}: {query['error']}", query)
     verdict.figures.append(
         f"split keys {history['placement'][0]['split_keys']} before and {history['placement'][-1]['split_keys']} after"
     )

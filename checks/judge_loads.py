@@ -4,7 +4,7 @@ import re
 
 from commit_log import is_acknowledged
 from history import get_sqlstate
-from load_client import RETRYABLE_FAILURES, UNKNOWN_OUTCOMES
+from load_client import DISK_FAILURES, RETRYABLE_FAILURES, UNKNOWN_OUTCOMES
 from model import TryBatch
 from verdict import Verdict
 
@@ -138,5 +138,14 @@ def judge_load_errors(history, commit_log, timeline):
         reads_rows = any(operation["action"] != "insert" for operation in commit_log.batches[attempt["batch_id"]])
         is_conflict = sqlstate == "40001" and reads_rows
         is_excused = sqlstate in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES and (is_conflict or not is_healthy)
+        is_excused |= sqlstate in DISK_FAILURES and timeline.has_disk_fault(attempt["started_at"], attempt["ended_at"])
         verdict.add_check(not is_excused and f"{attempt['error']} with {availability}", attempt)
+    return verdict
+
+
+def judge_schema_changes(steps: list[dict]) -> Verdict:
+    verdict = Verdict("P4 schema", "an acknowledged schema change is visible through every coordinator")
+    for step in steps:
+        outcome = f"{step['sql']} gave {step['error'] or step['actual']!r}, not {step['expected']!r}"
+        verdict.add_check(step["actual"] != step["expected"] and outcome, step)
     return verdict

@@ -12,6 +12,7 @@ RETRY_DELAY_SECONDS = 0.5
 UNKNOWN_OUTCOMES = {"08007", CONNECTION_FAILURE}
 # The query of a DELETE, an UPDATE or an increment must be exact, and so can fail with 53000.
 RETRYABLE_FAILURES = {"40001", "57P03", "53000"}
+DISK_FAILURES = {"53100", "58030"}
 
 
 class LoadClient:
@@ -26,7 +27,7 @@ class LoadClient:
             if sqlstate is None:
                 return True
             may_have_committed |= sqlstate in UNKNOWN_OUTCOMES
-            is_retryable = sqlstate in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES
+            is_retryable = sqlstate in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES | DISK_FAILURES
             if not is_retryable or not (retry_failures or may_have_committed):
                 return False
             time.sleep(RETRY_DELAY_SECONDS)

@@ -219,7 +219,9 @@ TEMPLATES = {
 
 # Each reads a whole table, after the faults.
 AUDIT_TEMPLATES = {
-    f"audit_{name}": Template(f"SELECT * FROM {{prefix}}{name}", len(table.columns), lambda _: [])
+    f"audit_{name}": Template(
+        f"SELECT {', '.join(table.columns)} FROM {{prefix}}{name}", len(table.columns), lambda _: []
+    )
     for name, table in TABLES.items()
 }
 ALL_TEMPLATES = TEMPLATES | AUDIT_TEMPLATES

@@ -16,12 +16,14 @@ from load_client import LoadClient
 from queries import AUDIT_TEMPLATES, TEMPLATES
 from query_client import QueryClient
 from schema import TABLES, get_create_statement
+from schema_client import SchemaClient
 
 # Batches that arrive while this many are unresolved are skipped, which bounds the backlog of an outage.
 MAXIMUM_PENDING_BATCHES = 24
 MAXIMUM_THREAD_COUNT = 1000
 PLACEMENT_INTERVAL_SECONDS = 10
 BACKUP_INTERVAL_SECONDS = 15
+MAXIMUM_SCHEMA_PAUSE_SECONDS = 4
 MINIMUM_STALL_SECONDS = 0.1
 
 
@@ -34,6 +36,7 @@ class Workload:
     shipment_count: int
     recovery_timeout_seconds: float
     backup_directory: str | None
+    changes_schema: bool
 
 
 class Recorder:
@@ -63,7 +66,7 @@ class Recorder:
         if not self._loads.load_batch(self._register_batch(operations), operations, Random(0)):
             raise RuntimeError("the initial batch failed; its error is the last event of the history")
         self._generator.acknowledge_batch(operations)
-        self._record_placement(self._endpoints[0])
+        self.record_placement(self._endpoints[0])
 
     def warm_up_cluster(self):
         """A JVM's first execution of each query loads its classes."""
@@ -80,6 +83,8 @@ class Recorder:
             ]
             if self._workload.backup_directory:
                 schedulers.append(self._executor.submit(self._write_backups))
+            if self._workload.changes_schema:
+                schedulers.append(self._executor.submit(self._change_schema))
             _join_futures(schedulers)
             _join_futures(self._query_futures)
             logging.info("The workload has ended; waiting for recovery.")
@@ -92,6 +97,10 @@ class Recorder:
         self._history.write_event("recovery", recovered=recovered, unresolved_batch_count=unresolved_count)
         for coordinator_index in range(len(self._endpoints)):
             self._audit_coordinator(coordinator_index)
+
+    def audit_other_replicas(self, paused_node: str) -> None:
+        """Reads every table while `paused_node` is paused, so that its partners' replicas are compared."""
+        self._audit_tables(self._endpoints, 0, partial(self._history.write_event, "query", paused_node=paused_node))
 
     def record_restore(self, endpoint, index_file):
         """Restores a backup into the new cluster at `endpoint`, and records all that this then has."""
@@ -114,6 +123,15 @@ class Recorder:
             if time.time() + BACKUP_INTERVAL_SECONDS > end_time or self._stop_event.wait(BACKUP_INTERVAL_SECONDS):
                 return
             self.backups.write_backup(coordinator_index)
+
+    def _change_schema(self) -> None:
+        random = Random(f"{self._workload.seed} schema")
+        client = SchemaClient(self._endpoints, self._prefix, self._history, random)
+        end_time = time.time() + self._workload.duration_seconds
+        for round_index in itertools.count():
+            client.run_round(round_index)
+            if time.time() > end_time or self._stop_event.wait(random.uniform(0, MAXIMUM_SCHEMA_PAUSE_SECONDS)):
+                return
 
     def _submit_query(self, random):
         name = random.choice(list(TEMPLATES))
@@ -184,11 +202,11 @@ class Recorder:
             if self._stop_event.wait(PLACEMENT_INTERVAL_SECONDS):
                 return
             try:
-                self._record_placement(endpoint)
+                self.record_placement(endpoint)
             except (OSError, SqlError) as error:
                 logging.info("No placement from %s:%d: %r", endpoint.host, endpoint.sql_port, error)
 
-    def _record_placement(self, endpoint):
+    def record_placement(self, endpoint):
         with Connection(endpoint, 10) as connection:
             partitions = connection.execute_simple("SELECT node_ids, count(*) FROM cohash.partitions GROUP BY 1").rows
             split_keys = connection.execute_simple(

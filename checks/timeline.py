@@ -10,7 +10,7 @@ from dataclasses import dataclass
 # The processes certainly do nothing from START to END.
 STOPPING_KINDS = {"kill", "pause", "power_loss", "wipe", "destroy"}
 # The processes may or may not respond in time.
-DEGRADING_KINDS = {"starting", "slow_disk", "slow_network"}
+DEGRADING_KINDS = {"starting", "slow_disk", "slow_network", "full_disk", "damaged_disk"}
 # No request between PROCESSES and PEERS gets its response. PEERS defaults to all other servers; the client is cut
 # off only if it is named, as `client`.
 PARTITION_KINDS = {"partition", "one_way_partition"}
@@ -91,6 +91,15 @@ class Timeline:
             maximum_count,
             len(self._nodes - suspect),
             len(self._nodes - unreachable),
+        )
+
+    def has_disk_fault(self, start: float, end: float) -> bool:
+        """Returns whether some disk may have been full or damaged at some time in the period."""
+        margin = self.tolerances.clock_margin_seconds
+        return any(
+            fault.start - margin <= end and start <= fault.end + self.tolerances.recovery_seconds + margin
+            for fault in self._faults
+            if fault.kind in ("full_disk", "damaged_disk")
         )
 
     def get_stall_seconds(self, start, end):

@@ -70,6 +70,11 @@ final class ClusterCommand {
               description =
                   "Limits the heap of each process. A coordinator gets at least 1024. Default: 8192")
           @Nullable Integer maxHeapMib,
+      @Option(
+              names = "--repair-grace-period",
+              paramLabel = "SECONDS",
+              description = "How long a node may be down before its replicas are rebuilt. Default: 600")
+          @Nullable Integer repairGraceSeconds,
       @Option(names = "--fault-injection", description = "Lets the benchmark delay replicas.")
           boolean faultInjection)
       throws IOException {
@@ -83,7 +88,7 @@ final class ClusterCommand {
             chooseCount(
                 "--replication-factor", replicationFactor, base.replicationFactor(), exists),
             faultInjection,
-            base.repairGraceSeconds(),
+            repairGraceSeconds == null ? base.repairGraceSeconds() : repairGraceSeconds,
             zoneCount == null ? base.zoneCount() : zoneCount,
             maxHeapMib == null ? base.maxHeapMib() : maxHeapMib);
     LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
