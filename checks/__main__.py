@@ -19,11 +19,14 @@ from recorder import Recorder, Workload
 from repair_injector import REPAIR_GRACE_SECONDS, RepairInjector
 from timeline import Tolerances, parse_faults
 
+ZONE_COUNT = 3
+
 
 def record_history(arguments):
     with open(arguments.history, "x", encoding="utf-8") as history_file:
         recorder = Recorder(get_endpoints(arguments), get_workload(arguments), HistoryWriter(history_file))
         recorder.load_initial_data()
+        recorder.create_views()
         recorder.warm_up_cluster()
         logging.info("The initial data is loaded; faults may start.")
         recorder.run_workload()
@@ -51,6 +54,8 @@ def check_local_cluster(arguments):
     cluster = create_cluster(arguments, "cluster", PartitionableCluster if arguments.cut_links else LocalCluster)
     old_cluster = arguments.upgrade_from and LocalCluster(arguments.upgrade_from, arguments.directory / "cluster")
     start_options = ("--nodes", arguments.nodes, "--partitions", arguments.partitions)
+    if arguments.zones:
+        start_options += ("--zones", ZONE_COUNT)
     if arguments.repair_faults:
         start_options += ("--repair-grace-period", REPAIR_GRACE_SECONDS)
     with open(arguments.history, "x", encoding="utf-8") as history_file, open(arguments.timeline, "x") as timeline_file:
@@ -64,6 +69,7 @@ def check_local_cluster(arguments):
             if old_cluster:
                 old_cluster.run_command("stop")
                 injector.interrupt_conversion()
+            recorder.create_views()
             recorder.warm_up_cluster()
             probe_verdicts = run_probes(cluster.get_endpoints())
             with ThreadPoolExecutor() as executor:
@@ -76,12 +82,13 @@ def check_local_cluster(arguments):
 
 
 def audit_replicas(cluster: LocalCluster, recorder: Recorder) -> None:
-    for process_id, process in cluster.get_processes().items():
-        if process["role"] == "node":
+    """Pauses the nodes of each zone in turn, or without zones each node, and reads every table from the others."""
+    for process_ids in cluster.get_zones() or [[process_id] for process_id in cluster.get_processes()]:
+        if node_ids := [process_id for process_id in process_ids if process_id.startswith("node")]:
             cluster.wait_until_ready()
-            cluster.send_signal([process_id], signal.SIGSTOP)
-            recorder.audit_other_replicas(process_id)
-            cluster.send_signal([process_id], signal.SIGCONT)
+            cluster.send_signal(node_ids, signal.SIGSTOP)
+            recorder.audit_other_replicas(node_ids)
+            cluster.send_signal(node_ids, signal.SIGCONT)
 
 
 def record_restores(recorder, arguments):
@@ -96,7 +103,11 @@ def record_restores(recorder, arguments):
 
 def create_cluster(arguments, directory_name, cluster_class=LocalCluster):
     properties = {"minBucketedRowCount": arguments.bucket_rows, "minSplitBytes": arguments.split_bytes}
-    java_options = [f"-Dcohash.{name}={value}" for name, value in properties.items() if value]
+    if arguments.force_exchanges:
+        properties["minShuffleRows"] = 0
+    if arguments.force_node_writes:
+        properties["minNodeWriteRowCount"] = 0
+    java_options = [f"-Dcohash.{name}={value}" for name, value in properties.items() if value is not None]
     return cluster_class(arguments.cohash, arguments.directory / directory_name, java_options)
 
 
@@ -125,7 +136,6 @@ def get_workload(arguments):
         arguments.shipments,
         arguments.recovery_timeout,
         arguments.backup_directory,
-        arguments.schema_changes,
     )
 
 
@@ -147,7 +157,6 @@ def add_workload_options(parser):
     parser.add_argument("--query-rate", type=float, default=8, help="queries per second")
     parser.add_argument("--batch-rate", type=float, default=1, help="batches per second")
     parser.add_argument("--shipments", type=int, default=15000, help="initial rows; keys are split only above 10,000")
-    parser.add_argument("--schema-changes", action="store_true", help="also create, alter and drop tables")
     parser.add_argument(
         "--recovery-timeout",
         type=float,
@@ -199,6 +208,9 @@ def parse_arguments():
     local.add_argument("--partitions", type=int, default=400, help="partitions")
     local.add_argument("--bucket-rows", type=int, help="put partitions of this many rows in bucket order")
     local.add_argument("--split-bytes", type=int, help="merge groupings of this many bytes by hash ranges")
+    local.add_argument("--force-exchanges", action="store_true", help="use exchanges for inputs of any size")
+    local.add_argument("--force-node-writes", action="store_true", help="run writes of any size on the nodes")
+    local.add_argument("--zones", action="store_true", help="use three zones, and also wipe, pause and cut off one")
     local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
     variants = local.add_mutually_exclusive_group()
     variants.add_argument("--cut-links", action="store_true", help="also partition the network; needs root and nft")

@@ -8,14 +8,16 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from client import Connection
-from partitionable_cluster import PartitionableCluster, get_zone
+from partitionable_cluster import PartitionableCluster, get_segment
 
 # A new file of this name in a node's directory shows that a batch has reached the step (docs/storage-format.md).
 COMMIT_STEP_FILES = {"staging": "staged/*", "staged": "staged/*.deltas", "applying": "data/*.data"}
 COMMIT_STEP_TIMEOUT_SECONDS = 10
 CONVERSION_TIMEOUT_SECONDS = 120
+# Long enough that requests start and end between the failover and the end of the fault.
+ZONE_OUTAGE_SECONDS = 30
 # Each coordinator with a minority or a majority of the nodes, and nodes alone.
-CUT_OFF_ZONES = ({0}, {1, 3}, {2, 3, 4}, {4})
+CUT_OFF_SEGMENTS = ({0}, {1, 3}, {2, 3, 4, 5}, {4})
 
 
 @dataclass(frozen=True)
@@ -127,20 +129,41 @@ class FaultInjector:
             (self._restore_process, choose_coordinators(1)),
         ]
         if isinstance(self._cluster, PartitionableCluster):
-            sides = [[name for name in self._data_directories if get_zone(name) in zones] for zones in CUT_OFF_ZONES]
+            sides = [
+                [name for name in self._data_directories if get_segment(name) in segments]
+                for segments in CUT_OFF_SEGMENTS
+            ]
             scenarios += [(self._cut_off_processes, side) for side in sides if side]
         self._random.shuffle(scenarios)
+        if zones := self._cluster.get_zones():  # The last scenarios run first.
+            if isinstance(self._cluster, PartitionableCluster):
+                scenarios.append((self._cut_off_zone, self._random.choice(zones)))
+            scenarios.insert(self._random.randrange(len(scenarios)), (self._pause_zone, self._random.choice(zones)))
+            scenarios.append((self._wipe_zone, self._random.choice(zones)))
         return [Scenario(*scenario) for scenario in scenarios]
 
-    def _pause_processes(self, process_ids):
-        started_at = self._stop_processes(process_ids, signal.SIGSTOP)
+    def _wipe_zone(self, process_ids: list[str]) -> None:
+        killed_at = self._stop_processes(process_ids, signal.SIGKILL, ZONE_OUTAGE_SECONDS)
+        for process_id in process_ids:
+            shutil.rmtree(self._data_directories[process_id])
+        self._write_fault(killed_at, "wipe", process_ids)
+        self._start_processes(process_ids)
+
+    def _pause_zone(self, process_ids: list[str]) -> None:
+        self._pause_processes(process_ids, ZONE_OUTAGE_SECONDS)
+
+    def _cut_off_zone(self, process_ids: list[str]) -> None:
+        self._cut_off_processes(process_ids, ZONE_OUTAGE_SECONDS)
+
+    def _pause_processes(self, process_ids, outage_seconds=None):
+        started_at = self._stop_processes(process_ids, signal.SIGSTOP, outage_seconds)
         self._write_fault(started_at, "pause", process_ids)
         self._cluster.send_signal(process_ids, signal.SIGCONT)
 
-    def _cut_off_processes(self, process_ids):
-        with self._cluster.cut_links(set(map(get_zone, process_ids))):
+    def _cut_off_processes(self, process_ids, outage_seconds=None):
+        with self._cluster.cut_links(set(map(get_segment, process_ids))):
             started_at = time.time()
-            time.sleep(self._random.uniform(3, 10))
+            time.sleep(outage_seconds or self._random.uniform(3, 10))
             self._write_fault(started_at, "partition", process_ids)
 
     def _kill_processes(self, process_ids):
@@ -189,11 +212,11 @@ class FaultInjector:
         self._write_fault(killed_at, "wipe", process_ids)
         self._start_processes(process_ids)
 
-    def _stop_processes(self, process_ids, signal_number):
-        """Sends the signal and lets the workload run for some seconds. Returns the time of the signal."""
+    def _stop_processes(self, process_ids, signal_number, outage_seconds=None):
+        """Sends the signal, and waits for `outage_seconds` or a random time. Returns the time of the signal."""
         signalled_at = time.time()
         self._cluster.send_signal(process_ids, signal_number)
-        time.sleep(self._random.uniform(3, 10))
+        time.sleep(outage_seconds or self._random.uniform(3, 10))
         return signalled_at
 
     def _start_processes(self, process_ids):

@@ -4,9 +4,12 @@ header      prefix, coordinator_count, and the workload's parameters
 batch       batch_id, operations
 load        one attempt at a batch: batch_id, intent, coordinator, started_at, commit_sent_at, ended_at, notices, error
 query       template, parameters, settings, protocol, coordinator, connected_at, sent_at, ended_at, and either
-            columns, rows and notices, or error. An audit of the other replicas has the paused_node.
-schema      one step of the schema changes, retries included: sql, started_at, ended_at, expected, actual, error
-placement   time, replica_groups (pairs of node names and their partition count), split_keys
+            columns, rows and notices, or error. An audit of the other replicas has the paused_nodes.
+schema      one change of the schema or of privileges, or its check, with retries: sql,
+            started_at, ended_at, expected, actual, error
+placement   time, replica_groups (pairs of node names and their partition count), split_keys, and the zones of
+            the processes that have one
+snapshot    one CREATE TABLE AS: coordinator, started_at, ended_at, and either the digest of the table, or error
 stall       started_at, ended_at of a period in which the recorder itself did not run
 versions    coordinator, and the load version of each committed batch id
 backup      coordinator, started_at, ended_at, and either version and index_file, or error

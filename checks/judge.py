@@ -4,6 +4,7 @@ import judge_answers
 import judge_availability
 import judge_backups
 import judge_loads
+import judge_zones
 from answer import Answer, get_expected_columns
 from commit_log import CommitLog
 from history import parse_label
@@ -23,6 +24,9 @@ def judge_promises(history, faults, tolerances):
     key_checks = judge_loads.get_key_checks(history, commit_log)
     requests = [request for answer in answers for request in (answer.result_request, answer.groups_request)]
     requests += [request for _, key_requests in key_checks for request in key_requests]
+    requests += [
+        request for event in history["snapshot"] for request in judge_loads.get_snapshot_requests(event, commit_log)
+    ]
     restored_tables = [Answer(query) for query in history["restored"] if not query["error"]]
     requests += [answer.result_request for answer in restored_tables]
     results = run_requests(commit_log.batches, commit_log.versions, requests)
@@ -45,13 +49,17 @@ def judge_promises(history, faults, tolerances):
         judge_loads.judge_batch_ids(commit_log),
         judge_loads.judge_keys(key_checks, results),
         judge_loads.judge_versions(answers, commit_log),
+        judge_loads.judge_snapshots(history["snapshot"], commit_log, timeline, results),
+        judge_loads.judge_schema_changes(history["schema"]),
         judge_answers.judge_missing_groups(approximate_answers),
         judge_loads.judge_load_errors(history, commit_log, timeline),
+        judge_availability.judge_exact_refusals(queries, timeline, commit_log),
         judge_availability.judge_exact_rate(queries, timeline, commit_log),
         _judge_recovery(history, exact_answers),
         judge_backups.judge_backups(history, commit_log, timeline),
         judge_backups.judge_restores(history, commit_log, restored_tables),
-        *([judge_loads.judge_schema_changes(history["schema"])] if history["schema"] else []),
+        judge_zones.judge_placement(history["placement"]),
+        judge_zones.judge_zone_loss(history, commit_log, faults, tolerances),
     ]
 
 
@@ -83,8 +91,8 @@ def _judge_recovery(history, exact_answers):
             failure = judge_answers.find_exact_failure(audit) if audit else "no exact answer"
             verdict.add_check(failure and f"{name} on coordinator-{index}: {failure}")
     for query in history["query"]:
-        if "paused_node" in query:
-            verdict.add_check(query["error"] and f"without {query['paused_node']}: {query['error']}", query)
+        if "paused_nodes" in query:
+            verdict.add_check(query["error"] and f"without {query['paused_nodes']}: {query['error']}", query)
     verdict.figures.append(
         f"split keys {history['placement'][0]['split_keys']} before and {history['placement'][-1]['split_keys']} after"
     )

@@ -5,14 +5,19 @@ import re
 from collections import defaultdict
 
 from client import CONNECTION_FAILURE
+from commit_log import CommitLog
 from history import get_deadline_seconds, get_sqlstate, parse_label
 from judge_answers import find_rate_failure
+from queries import ALL_TEMPLATES
+from timeline import Timeline
 from verdict import Verdict
 
 # Under a shorter deadline even a healthy partition may not respond, so `judge_short_deadlines` applies.
 MINIMUM_ANSWER_DEADLINE_SECONDS = 1
 # docs/dispatch.md: a round with too few partitions lasts until 9/10 of the time before the session's abort.
 MINIMUM_REFUSAL_DEADLINE_SHARE = 0.85
+# Under a shorter deadline, a failover or overload may cost an exact query its answer.
+MINIMUM_EXACT_DEADLINE_SECONDS = 20
 REQUIRED_SHORT_ANSWER_RATE = 0.75
 REQUIRED_EXACT_RATE = 0.99
 # How many versions before the latest one `cohash.load_version` can name.
@@ -92,11 +97,29 @@ def _find_needless_refusal(query, timeline):
     return None
 
 
+def judge_exact_refusals(queries: list[dict], timeline: Timeline, commit_log: CommitLog) -> Verdict:
+    verdict = Verdict("exact answered", "with a long deadline, an exact query needs one replica of each partition")
+    for query in queries:
+        if _requires_exact_answer(query) and get_deadline_seconds(query) >= MINIMUM_EXACT_DEADLINE_SECONDS:
+            availability = get_query_availability(query, timeline, commit_log)
+            if (
+                availability.are_all_coordinators_healthy
+                and availability.minimum_partition_count == timeline.partition_count
+                and not _is_pinned_version_unavailable(query, availability, commit_log)
+            ):
+                verdict.add_check(query["error"] and str(query["error"]), query)
+    return verdict
+
+
+def _requires_exact_answer(query: dict) -> bool:
+    return query["settings"].get("cohash.answer_mode") == "exact" or ALL_TEMPLATES[query["template"]].hides_rows
+
+
 def _is_answerable(query, availability, timeline, commit_log):
     return (
         availability.is_coordinator_healthy
         and availability.minimum_partition_count >= get_minimum_count(timeline)
-        and query["settings"].get("cohash.answer_mode") != "exact"
+        and not _requires_exact_answer(query)
         and not _is_pinned_version_unavailable(query, availability, commit_log)
     )
 

@@ -2,10 +2,11 @@
 
 import re
 
-from commit_log import is_acknowledged
+from commit_log import CommitLog, is_acknowledged
 from history import get_sqlstate
 from load_client import DISK_FAILURES, RETRYABLE_FAILURES, UNKNOWN_OUTCOMES
-from model import TryBatch
+from model import Evaluate, TryBatch
+from timeline import Timeline
 from verdict import Verdict
 
 KEY_VIOLATIONS = {"23503", "23505"}
@@ -132,19 +133,50 @@ def judge_load_errors(history, commit_log, timeline):
             verdict.add_check(None)
             continue
         verdict.counts[f"errors {sqlstate}"] += 1
-        availability = timeline.get_availability(attempt["coordinator"], attempt["started_at"], attempt["ended_at"])
-        is_healthy = availability.are_all_coordinators_healthy and availability.minimum_node_count >= 2
-        is_healthy &= availability.minimum_partition_count == timeline.partition_count
-        reads_rows = any(operation["action"] != "insert" for operation in commit_log.batches[attempt["batch_id"]])
-        is_conflict = sqlstate == "40001" and reads_rows
-        is_excused = sqlstate in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES and (is_conflict or not is_healthy)
-        is_excused |= sqlstate in DISK_FAILURES and timeline.has_disk_fault(attempt["started_at"], attempt["ended_at"])
-        verdict.add_check(not is_excused and f"{attempt['error']} with {availability}", attempt)
+        verdict.add_check(not is_conflict(attempt, commit_log) and _find_write_failure(attempt, timeline), attempt)
+    return verdict
+
+
+def is_conflict(attempt: dict, commit_log: CommitLog) -> bool:
+    """Returns whether a concurrent batch may explain the error of `attempt`."""
+    reads_rows = any(operation["action"] != "insert" for operation in commit_log.batches[attempt["batch_id"]])
+    return get_sqlstate(attempt) == "40001" and reads_rows
+
+
+def _find_write_failure(event: dict, timeline: Timeline) -> str | None:
+    """Returns a description of the error of `event`, unless a fault explains it."""
+    sqlstate = get_sqlstate(event)
+    availability = timeline.get_availability(event["coordinator"], event["started_at"], event["ended_at"])
+    is_healthy = availability.are_all_coordinators_healthy and availability.minimum_node_count >= 2
+    is_healthy &= availability.minimum_partition_count == timeline.partition_count
+    is_excused = sqlstate in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES and not is_healthy
+    is_excused |= sqlstate in DISK_FAILURES and timeline.has_disk_fault(event["started_at"], event["ended_at"])
+    return None if is_excused else f"{event['error']} with {availability}"
+
+
+def get_snapshot_requests(snapshot: dict, commit_log: CommitLog) -> list[Evaluate]:
+    """Returns a request for the digest at each version that the statement may have read."""
+    if snapshot["error"]:
+        return []
+    versions = commit_log.get_possible_versions(snapshot["started_at"], snapshot["ended_at"])
+    return [Evaluate(version, "snapshot_digest", ()) for version in versions]
+
+
+def judge_snapshots(snapshots: list[dict], commit_log: CommitLog, timeline: Timeline, results: dict) -> Verdict:
+    verdict = Verdict("P4 snapshot", "CREATE TABLE AS stores one version, with every acknowledged batch")
+    for snapshot in snapshots:
+        if snapshot["error"]:
+            verdict.counts[f"errors {get_sqlstate(snapshot)}"] += 1
+            verdict.add_check(_find_write_failure(snapshot, timeline), snapshot)
+        else:
+            digests = [results[request][0] for request in get_snapshot_requests(snapshot, commit_log)]
+            digest = tuple(map(int, snapshot["digest"]))
+            verdict.add_check(digest not in digests and f"the digest {digest} is not one of {digests}", snapshot)
     return verdict
 
 
 def judge_schema_changes(steps: list[dict]) -> Verdict:
-    verdict = Verdict("P4 schema", "an acknowledged schema change is visible through every coordinator")
+    verdict = Verdict("P4 schema", "an acknowledged change of the schema or a grant applies on every coordinator")
     for step in steps:
         outcome = f"{step['sql']} gave {step['error'] or step['actual']!r}, not {step['expected']!r}"
         verdict.add_check(step["actual"] != step["expected"] and outcome, step)

@@ -64,6 +64,8 @@ class LoadClient:
 
     def _encode_operation(self, operation, random):
         """Returns a statement and its COPY data. Each attempt sends the rows in another order."""
+        if "sql" in operation:
+            return operation["sql"].format(prefix=self._prefix), ""
         if "predicate" in operation:
             return get_search_statement(operation, self._prefix), ""
         table, action = self._prefix + operation["table"], operation["action"]

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import time
+from collections import defaultdict
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -16,8 +17,9 @@ COMMAND_TIMEOUT_SECONDS = 300
 class LocalCluster:
     def __init__(self, executable, directory, java_options=()):
         self._executable, self._directory = executable, directory
-        all_options = " ".join([os.environ.get("COHASH_JAVA_OPTIONS", ""), *java_options])
-        self._environment = os.environ | {"COHASH_JAVA_OPTIONS": all_options}
+        # The servers inherit this variable from the launcher.
+        all_options = " ".join([os.environ.get("JAVA_TOOL_OPTIONS", ""), *java_options]).strip()
+        self._environment = os.environ | ({"JAVA_TOOL_OPTIONS": all_options} if all_options else {})
 
     @contextlib.contextmanager
     def run_processes(self, *start_options):
@@ -56,6 +58,14 @@ class LocalCluster:
             process["id"]: process
             for process in json.loads((self._directory / "cluster.json").read_text())["processes"]
         }
+
+    def get_zones(self) -> list[list[str]]:
+        """Returns the process ids of each zone."""
+        zones = defaultdict(list)
+        for process_id, process in self.get_processes().items():
+            if process.get("zone"):
+                zones[process["zone"]].append(process_id)
+        return list(zones.values())
 
     def get_endpoints(self):
         coordinators = [process for process in self.get_processes().values() if process["role"] == "coordinator"]

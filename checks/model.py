@@ -9,7 +9,7 @@ from functools import partial
 from statistics import median_low
 
 from queries import ALL_TEMPLATES, bind_parameters
-from schema import TABLES, get_conflict_clause, get_create_statement, get_search_statement
+from schema import TABLES, VIEWS, get_conflict_clause, get_create_statement, get_search_statement
 
 _SQLSTATES = {sqlite3.SQLITE_CONSTRAINT_PRIMARYKEY: "23505", sqlite3.SQLITE_CONSTRAINT_FOREIGNKEY: "23503"}
 
@@ -49,6 +49,10 @@ class Model:
             self._database.execute(get_create_statement(name, "", for_sqlite=True))
         self._database.execute("CREATE INDEX shipments_by_shipper ON shipments (shipper_code, ship_date)")
         self._database.execute("CREATE INDEX shipments_by_date ON shipments (ship_date, lane_id, shipper_code)")
+        self._database.execute("CREATE INDEX invoices_by_account ON invoices (account_id)")
+        self._database.execute("CREATE INDEX invoices_by_amount ON invoices (amount, lane_id)")
+        for name, query in VIEWS.items():
+            self._database.execute(f"CREATE VIEW {name} AS {query.format(prefix='')}")
 
     def run_query(self, sql):
         return self._database.execute(sql).fetchall()
@@ -57,10 +61,7 @@ class Model:
         """Returns the SQLSTATEs of the batch's key violations."""
         sqlstates = set()
         self._database.execute("BEGIN")
-        # Cohash checks foreign keys at COMMIT and SQLite at once, so parents are written first.
-        for operation in sorted(
-            self._batches[batch_id], key=lambda item: (item["action"] != "delete", list(TABLES).index(item["table"]))
-        ):
+        for operation in sorted(self._batches[batch_id], key=_get_operation_rank):
             try:
                 self._apply_operation(operation)
             except sqlite3.IntegrityError as error:
@@ -69,13 +70,22 @@ class Model:
         return sqlstates
 
     def _apply_operation(self, operation):
-        name = operation["table"]
-        if "predicate" in operation:
+        if "sql" in operation:
+            for sql in operation["oracle_sql"] or [operation["sql"]]:
+                self._database.execute(sql.format(prefix=""))
+        elif "predicate" in operation:
             self._database.execute(get_search_statement(operation, ""))
         else:
+            name = operation["table"]
             placeholders = ", ".join("?" * len(TABLES[name].columns))
             statement = f"INSERT INTO {name} VALUES ({placeholders}){get_conflict_clause(operation, '')}"
             self._database.executemany(statement, operation["rows"])
+
+
+def _get_operation_rank(operation: dict) -> tuple[bool, int]:
+    """Cohash checks foreign keys at COMMIT and SQLite at once, so parents are written first. SQL keeps its order."""
+    table_index = list(TABLES).index(operation["table"]) if "table" in operation else -1
+    return operation["action"] != "delete", table_index
 
 
 def run_requests(batches, versions, requests):

@@ -1,6 +1,6 @@
 """A local cluster whose links can be cut. Needs root, `unshare`, `ip`, `ss` and `nft`.
 
-Each process belongs to one zone and runs under its group id, by which nft marks the connections that it opens.
+Each process is in one network segment and runs under its group id, by which nft marks the connections that it opens.
 """
 
 import contextlib
@@ -11,7 +11,8 @@ import sys
 
 from local_cluster import LocalCluster
 
-ZONE_COUNT = 5
+# A multiple of the zone count, so that each zone is a union of segments.
+SEGMENT_COUNT = 6
 FIRST_GROUP_ID = 5000
 
 
@@ -22,8 +23,8 @@ def enter_network_namespace():
         os.execvp("unshare", ["unshare", "--net", "sh", "-c", script, "sh", sys.executable, *sys.argv])
 
 
-def get_zone(process_id):
-    return int(process_id.rpartition("-")[2]) % ZONE_COUNT
+def get_segment(process_id):
+    return int(process_id.rpartition("-")[2]) % SEGMENT_COUNT
 
 
 class PartitionableCluster(LocalCluster):
@@ -35,7 +36,7 @@ class PartitionableCluster(LocalCluster):
             "add chain inet faults drops { type filter hook input priority 0; }",
             *(
                 f"add rule inet faults marks ct state new meta skgid {group_id} ct mark set {group_id}"
-                for group_id in range(FIRST_GROUP_ID, FIRST_GROUP_ID + ZONE_COUNT)
+                for group_id in range(FIRST_GROUP_ID, FIRST_GROUP_ID + SEGMENT_COUNT)
             ),
         )
         with super().run_processes(*start_options):
@@ -45,18 +46,18 @@ class PartitionableCluster(LocalCluster):
             yield self
 
     def start_processes(self, process_ids):
-        for zone in sorted(set(map(get_zone, process_ids))):
-            member_ids = [process_id for process_id in process_ids if get_zone(process_id) == zone]
-            self.run_command("start-process", *member_ids, group_id=FIRST_GROUP_ID + zone)
+        for segment in sorted(set(map(get_segment, process_ids))):
+            member_ids = [process_id for process_id in process_ids if get_segment(process_id) == segment]
+            self.run_command("start-process", *member_ids, group_id=FIRST_GROUP_ID + segment)
 
     @contextlib.contextmanager
-    def cut_links(self, zones):
-        """Drops all packets between the processes of `zones` and the other servers. Clients reach both sides."""
-        other_zones = set(range(ZONE_COUNT)) - zones
+    def cut_links(self, segments):
+        """Drops all packets between the processes of `segments` and the other servers. Clients reach both sides."""
+        other_segments = set(range(SEGMENT_COUNT)) - segments
         rules = []
-        for source_zones, target_zones in ((zones, other_zones), (other_zones, zones)):
-            marks = ",".join(str(FIRST_GROUP_ID + zone) for zone in source_zones)
-            ports = ",".join(self._list_listening_ports(target_zones))
+        for source_segments, target_segments in ((segments, other_segments), (other_segments, segments)):
+            marks = ",".join(str(FIRST_GROUP_ID + segment) for segment in source_segments)
+            ports = ",".join(self._list_listening_ports(target_segments))
             rules += [
                 f"add rule inet faults drops ct mark {{{marks}}} ct direction {direction} tcp {field} {{{ports}}} drop"
                 for direction, field in (("original", "dport"), ("reply", "sport"))
@@ -67,8 +68,8 @@ class PartitionableCluster(LocalCluster):
         finally:
             _run_nft("flush chain inet faults drops")
 
-    def _list_listening_ports(self, zones):
-        pids = {process["pid"] for name, process in self.get_processes().items() if get_zone(name) in zones}
+    def _list_listening_ports(self, segments):
+        pids = {process["pid"] for name, process in self.get_processes().items() if get_segment(name) in segments}
         sockets = subprocess.check_output(["ss", "--listening", "--tcp", "--numeric", "--processes"], text=True)
         return {port for port, pid in re.findall(r":(\d+) .*?pid=(\d+)", sockets) if int(pid) in pids}
 

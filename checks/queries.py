@@ -20,6 +20,7 @@ class Template:
 
     `selection` is the HAVING clause; without it and `limit`, the query returns the true value of every group.
     `has_proven_groups` is false if a row's existence depends on an estimate even without them.
+    The reader role runs a query with `is_restricted`. Over a view that `hides_rows`, its answer must be exact.
     """
 
     sql: str
@@ -29,6 +30,9 @@ class Template:
     order: str = ""
     limit: int | None = None
     has_proven_groups: bool = True
+    is_restricted: bool = False
+    hides_rows: bool = False
+    can_pin_version: bool = True
 
     def get_sql(self, prefix, select_rows=True, for_sqlite=False):
         sort_keys = [self.order] if self.order else []
@@ -38,7 +42,7 @@ class Template:
             for text, replacement in _SQLITE_REPLACEMENTS.items():
                 sql = sql.replace(text, replacement)
         clauses = [
-            sql.format(prefix=prefix),
+            sql.format(prefix=prefix, schema="" if for_sqlite else f"{prefix}private."),
             self.selection if select_rows else "",
             f"ORDER BY {', '.join(sort_keys)}" if sort_keys else "",
             f"LIMIT {self.limit}" if self.limit and select_rows else "",
@@ -64,6 +68,10 @@ def _create_dates(random, maximum_day_count=180):
 
 def _create_weight(random):
     return [random.randint(1, 3000)]
+
+
+def _create_lane_limit(random):
+    return [random.randint(10, LANE_COUNT)]
 
 
 def _create_shipper_range(random):
@@ -215,6 +223,81 @@ TEMPLATES = {
         1,
         _create_dates,
     ),
+    # The next five use exchanges if their inputs exceed `cohash.minShuffleRows`.
+    "billed_parcels": Template(
+        """SELECT tier, count(*) AS pair_count, sum(charge) AS revenue
+           FROM {prefix}parcels JOIN {prefix}invoices ON amount = weight_grams JOIN {prefix}accounts USING (account_id)
+           WHERE weight_grams >= $1 GROUP BY tier""",
+        1,
+        _create_weight,
+    ),
+    "unbilled_shipments": Template(
+        f"""SELECT count(*) AS shipment_count FROM {{prefix}}shipments s WHERE {_IN_PERIOD} AND NOT EXISTS
+              (SELECT 1 FROM {{prefix}}invoices i WHERE i.amount = s.shipment_id % 5000 AND i.lane_id < s.lane_id)""",
+        0,
+        _create_dates,
+    ),
+    "unposted_weights": Template(
+        """SELECT count(*) AS weight_count FROM (SELECT weight_grams FROM {prefix}parcels WHERE weight_grams >= $1
+                                                 EXCEPT SELECT amount FROM {prefix}postings) weights""",
+        0,
+        _create_weight,
+    ),
+    "distinct_weights": Template(
+        """SELECT handling, count(DISTINCT weight_grams) AS weight_count FROM {prefix}parcels
+           WHERE weight_grams >= $1 GROUP BY handling""",
+        1,
+        _create_weight,
+    ),
+    "ranked_invoices": Template(
+        """SELECT sum(ordinal * lane_id) AS weighted_rank
+           FROM (SELECT lane_id, row_number() OVER (ORDER BY amount, invoice_id) AS ordinal
+                 FROM {prefix}invoices WHERE lane_id < $1) ranked""",
+        0,
+        _create_lane_limit,
+    ),
+    # Batches replace this table, which ends its earlier versions.
+    "statement_totals": Template(
+        "SELECT count(*) AS statement_count, sum(total) AS grand_total FROM {prefix}statements WHERE lane_id < $1",
+        0,
+        _create_lane_limit,
+        can_pin_version=False,
+    ),
+    "invoiced_lanes": Template(
+        "SELECT lane_id, sum(amount) AS revenue FROM {schema}invoice_amounts WHERE lane_id < $1 GROUP BY lane_id",
+        1,
+        _create_lane_limit,
+        is_restricted=True,
+        can_pin_version=False,
+    ),
+    "visible_tiers": Template(
+        "SELECT tier, sum(amount) AS revenue FROM {schema}visible_invoices WHERE lane_id < $1 GROUP BY tier",
+        1,
+        _create_lane_limit,
+        is_restricted=True,
+        hides_rows=True,
+        can_pin_version=False,
+    ),
+}
+
+SNAPSHOT_SOURCE = f"""SELECT s.shipper_code, weight_grams, s.lane_id, credit, dispatch_count
+    FROM {_PARCELS} JOIN {{prefix}}lanes l ON l.lane_id = s.lane_id
+    LEFT JOIN {{prefix}}shippers c ON c.shipper_code = s.shipper_code"""
+# A table or a subquery follows.
+SNAPSHOT_DIGEST = "SELECT count(*), sum(weight_grams * (lane_id + 1)), sum(credit), sum(dispatch_count) FROM"
+
+# Each is only run exactly, and depends on every row of its tables.
+DIGEST_TEMPLATES = {
+    "snapshot_digest": Template(f"{SNAPSHOT_DIGEST} ({SNAPSHOT_SOURCE}) source", 0, lambda _: []),
+    "ledger_digest": Template(
+        """SELECT 1 AS table_index, count(*) AS row_count, sum(account_id % 997 * balance) AS digest
+           FROM {prefix}accounts
+           UNION ALL SELECT 2, count(*), sum(coalesce(account_id, 5) % 997 * amount + invoice_id) FROM {prefix}invoices
+           UNION ALL SELECT 3, count(*), sum(coalesce(account_id, 5) % 997 * amount + invoice_id) FROM {prefix}postings
+           UNION ALL SELECT 4, count(*), sum(coalesce(account_id, 5) % 997 * total) FROM {prefix}statements""",
+        1,
+        lambda _: [],
+    ),
 }
 
 # Each reads a whole table, after the faults.
@@ -224,4 +307,4 @@ AUDIT_TEMPLATES = {
     )
     for name, table in TABLES.items()
 }
-ALL_TEMPLATES = TEMPLATES | AUDIT_TEMPLATES
+ALL_TEMPLATES = TEMPLATES | DIGEST_TEMPLATES | AUDIT_TEMPLATES

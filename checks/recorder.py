@@ -2,28 +2,37 @@
 
 import itertools
 import logging
+import secrets
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from dataclasses import dataclass
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, replace
 from functools import partial
 from random import Random
 
 from backup_client import BackupClient, restore_backup
 from batches import BatchGenerator, create_write
 from client import Connection, SqlError
+from ledger import LedgerGenerator
 from load_client import LoadClient
 from queries import AUDIT_TEMPLATES, TEMPLATES
 from query_client import QueryClient
-from schema import TABLES, get_create_statement
+from schema import TABLES, get_create_statement, get_reader_role, get_view_statements
 from schema_client import SchemaClient
+from snapshot_client import record_snapshot
 
 # Batches that arrive while this many are unresolved are skipped, which bounds the backlog of an outage.
 MAXIMUM_PENDING_BATCHES = 24
 MAXIMUM_THREAD_COUNT = 1000
 PLACEMENT_INTERVAL_SECONDS = 10
 BACKUP_INTERVAL_SECONDS = 15
-MAXIMUM_SCHEMA_PAUSE_SECONDS = 4
+# The longest pause between two rounds of each sequential workload.
+MAXIMUM_SCHEMA_PAUSE_SECONDS = 8
+MAXIMUM_LEDGER_PAUSE_SECONDS = 3
+MAXIMUM_SNAPSHOT_PAUSE_SECONDS = 20
+# Long enough for a query to outlast most faults.
+LONG_DEADLINE = "20000ms"
 MINIMUM_STALL_SECONDS = 0.1
 
 
@@ -36,7 +45,6 @@ class Workload:
     shipment_count: int
     recovery_timeout_seconds: float
     backup_directory: str | None
-    changes_schema: bool
 
 
 class Recorder:
@@ -47,6 +55,10 @@ class Recorder:
         self._generator = BatchGenerator(Random(f"{workload.seed} data"), workload.shipment_count)
         self._loads = LoadClient(endpoints, self._prefix, history, self._stop_event)
         self._queries = QueryClient(endpoints, self._prefix, partial(history.write_event, "query"))
+        self._ledger = LedgerGenerator(Random(f"{workload.seed} ledger"), workload.shipment_count)
+        reader = {"user": get_reader_role(self._prefix), "password": secrets.token_hex(16)}
+        self._reader_endpoints = [replace(endpoint, **reader) for endpoint in endpoints]
+        self._reader_queries = QueryClient(self._reader_endpoints, self._prefix, partial(history.write_event, "query"))
         self.backups = BackupClient(endpoints, workload.backup_directory, history)
         self._executor = ThreadPoolExecutor(MAXIMUM_THREAD_COUNT)
         self._batch_indexes = itertools.count()
@@ -62,17 +74,24 @@ class Recorder:
             for name in TABLES:
                 sql = get_create_statement(name, self._prefix)
                 connection.execute_simple(sql if declares_cascades else sql.replace(" ON DELETE CASCADE", ""))
-        operations = self._generator.create_initial_batch()
+        operations = self._generator.create_initial_batch() + self._ledger.create_initial_operations()
         if not self._loads.load_batch(self._register_batch(operations), operations, Random(0)):
             raise RuntimeError("the initial batch failed; its error is the last event of the history")
         self._generator.acknowledge_batch(operations)
+
+    def create_views(self) -> None:
+        """Requires a healthy cluster of this release. Also records the first placement."""
+        with Connection(self._endpoints[0], 60) as connection:
+            for sql in get_view_statements(self._prefix, self._reader_endpoints[0].password):
+                connection.execute_simple(sql)
         self.record_placement(self._endpoints[0])
 
     def warm_up_cluster(self):
         """A JVM's first execution of each query loads its classes."""
         for coordinator_index, name in itertools.product(range(len(self._endpoints)), TEMPLATES):
             parameters = TEMPLATES[name].create_parameters(Random(0))
-            self._queries.run_query(coordinator_index, "simple", name, parameters, {"cohash.deadline": "60000ms"})
+            settings = {"cohash.deadline": "60000ms"}
+            self._get_query_client(name).run_query(coordinator_index, "simple", name, parameters, settings)
 
     def run_workload(self):
         monitors = [self._executor.submit(task) for task in (self._monitor_stalls, self._monitor_placement)]
@@ -80,11 +99,12 @@ class Recorder:
             schedulers = [
                 self._executor.submit(self._schedule_arrivals, self._submit_query, self._workload.queries_per_second),
                 self._executor.submit(self._schedule_arrivals, self._submit_batches, self._workload.batches_per_second),
+                self._executor.submit(self._change_schema),
+                self._executor.submit(self._write_ledger),
+                self._executor.submit(self._record_snapshots),
             ]
             if self._workload.backup_directory:
                 schedulers.append(self._executor.submit(self._write_backups))
-            if self._workload.changes_schema:
-                schedulers.append(self._executor.submit(self._change_schema))
             _join_futures(schedulers)
             _join_futures(self._query_futures)
             logging.info("The workload has ended; waiting for recovery.")
@@ -98,9 +118,9 @@ class Recorder:
         for coordinator_index in range(len(self._endpoints)):
             self._audit_coordinator(coordinator_index)
 
-    def audit_other_replicas(self, paused_node: str) -> None:
-        """Reads every table while `paused_node` is paused, so that its partners' replicas are compared."""
-        self._audit_tables(self._endpoints, 0, partial(self._history.write_event, "query", paused_node=paused_node))
+    def audit_other_replicas(self, paused_nodes: list[str]) -> None:
+        """Reads every table while `paused_nodes` are paused, so that their partners' replicas are compared."""
+        self._audit_tables(self._endpoints, 0, partial(self._history.write_event, "query", paused_nodes=paused_nodes))
 
     def record_restore(self, endpoint, index_file):
         """Restores a backup into the new cluster at `endpoint`, and records all that this then has."""
@@ -126,16 +146,39 @@ class Recorder:
 
     def _change_schema(self) -> None:
         random = Random(f"{self._workload.seed} schema")
-        client = SchemaClient(self._endpoints, self._prefix, self._history, random)
+        client = SchemaClient(self._endpoints, self._reader_endpoints, self._prefix, self._history, random)
+        for round_index in self._schedule_rounds(random, MAXIMUM_SCHEMA_PAUSE_SECONDS):
+            client.run_round(round_index)
+
+    def _record_snapshots(self) -> None:
+        random = Random(f"{self._workload.seed} snapshots")
+        for round_index in self._schedule_rounds(random, MAXIMUM_SNAPSHOT_PAUSE_SECONDS):
+            record_snapshot(self._endpoints, self._prefix, self._history, random, round_index)
+
+    def _write_ledger(self) -> None:
+        """Reads a digest after each round, because a later round may delete a wrong row."""
+        random = Random(f"{self._workload.seed} ledger rounds")
+        settings = {"cohash.deadline": LONG_DEADLINE, "cohash.answer_mode": "exact"}
+        timeout_seconds = self._workload.duration_seconds + self._workload.recovery_timeout_seconds
+        for _ in self._schedule_rounds(random, MAXIMUM_LEDGER_PAUSE_SECONDS):
+            futures = [self._submit_batch(operations, random) for operations in self._ledger.create_batches()]
+            wait(futures, timeout_seconds)  # It times out only after the last round.
+            self._queries.run_query(random.randrange(len(self._endpoints)), "simple", "ledger_digest", [], settings)
+
+    def _schedule_rounds(self, random: Random, maximum_pause_seconds: float) -> Iterator[int]:
+        """Yields round indexes, with a random pause after each round, until the end of the workload."""
         end_time = time.time() + self._workload.duration_seconds
         for round_index in itertools.count():
-            client.run_round(round_index)
-            if time.time() > end_time or self._stop_event.wait(random.uniform(0, MAXIMUM_SCHEMA_PAUSE_SECONDS)):
+            yield round_index
+            if self._stop_event.wait(random.uniform(0, maximum_pause_seconds)) or time.time() > end_time:
                 return
+
+    def _get_query_client(self, template: str) -> QueryClient:
+        return self._reader_queries if TEMPLATES[template].is_restricted else self._queries
 
     def _submit_query(self, random):
         name = random.choice(list(TEMPLATES))
-        deadlines = ["400ms"] if TEMPLATES[name].is_slow() else ["3000ms"] * 8 + ["1000ms", "200ms"]
+        deadlines = ["400ms"] if TEMPLATES[name].is_slow() else ["3000ms"] * 8 + ["1000ms", "200ms", LONG_DEADLINE]
         settings = {"cohash.deadline": random.choice(deadlines)}
         mode_draw = random.random()
         if mode_draw < 0.35:
@@ -144,7 +187,7 @@ class Recorder:
             settings["cohash.answer_mode"] = "exact"
         elif mode_draw < 0.5:
             settings["cohash.max_error"] = "20%"
-        if random.random() < 0.1 and self._queries.latest_version > 8:
+        if random.random() < 0.1 and self._queries.latest_version > 8 and TEMPLATES[name].can_pin_version:
             settings["cohash.load_version"] = str(self._queries.latest_version - random.randrange(6))
         arguments = (
             random.choice(["simple", "extended", "http"]),
@@ -153,13 +196,19 @@ class Recorder:
             settings,
         )
         coordinator_index = random.randrange(len(self._endpoints))
-        self._query_futures.append(self._executor.submit(self._queries.run_query, coordinator_index, *arguments))
+        run_query = self._get_query_client(name).run_query
+        self._query_futures.append(self._executor.submit(run_query, coordinator_index, *arguments))
 
     def _submit_batches(self, random):
         if sum(not future.done() for future in self._batch_futures) < MAXIMUM_PENDING_BATCHES:
             for operations in self._generator.create_batches():
-                arguments = (self._register_batch(operations), operations, Random(random.random()))
-                self._batch_futures.append(self._executor.submit(self._run_batch, *arguments))
+                self._submit_batch(operations, random)
+
+    def _submit_batch(self, operations: list[dict], random: Random) -> Future:
+        batch_id = self._register_batch(operations)
+        future = self._executor.submit(self._run_batch, batch_id, operations, Random(random.random()))
+        self._batch_futures.append(future)
+        return future
 
     def _register_batch(self, operations):
         batch_id = f"{self._prefix}{next(self._batch_indexes)}"
@@ -212,11 +261,17 @@ class Recorder:
             split_keys = connection.execute_simple(
                 f"SELECT key FROM cohash.split_keys WHERE table_name = '{self._prefix}shippers'"
             ).rows
+            zones = {
+                f"{role}-{process_id}": zone
+                for role in ("node", "coordinator")
+                for process_id, zone in connection.execute_simple(f"SELECT {role}_id, zone FROM cohash.{role}s").rows
+                if zone
+            }
         groups = [
             [[f"node-{node_id}" for node_id in ids.strip("{}").split(",")], int(count)] for ids, count in partitions
         ]
         self._history.write_event(
-            "placement", time=time.time(), replica_groups=groups, split_keys=[row[0] for row in split_keys]
+            "placement", time=time.time(), replica_groups=groups, split_keys=[row[0] for row in split_keys], zones=zones
         )
 
     def _wait_until_replicated(self, deadline):

@@ -1,4 +1,4 @@
-"""The freight schema: shippers, their shipments and those shipments' parcels, and replicated lanes."""
+"""The freight schema: shippers, their shipments and those shipments' parcels, replicated lanes, and a ledger."""
 
 from dataclasses import dataclass
 
@@ -39,13 +39,63 @@ TABLES = {
         "handling text, weight_grams integer, charge numeric(10,2)",
         "COLOCATE WITH {prefix}shipments (shipment_id)",
     ),
+    "accounts": Table(
+        ("account_id", "tier", "balance"),
+        ("account_id",),
+        "account_id bigint, tier text, balance bigint",
+        "DISTRIBUTED BY (account_id)",
+    ),
+    "invoices": Table(
+        ("invoice_id", "account_id", "lane_id", "amount"),
+        ("invoice_id",),
+        "invoice_id bigint, account_id bigint REFERENCES {prefix}accounts (account_id) ON DELETE CASCADE, "
+        "lane_id integer, amount bigint",
+        "COLOCATE WITH {prefix}accounts (account_id)",
+    ),
+    "postings": Table(
+        ("account_id", "invoice_id", "amount"),
+        (),
+        "account_id bigint, invoice_id bigint, amount bigint",
+        "DISTRIBUTED BY (account_id)",
+    ),
+    "statements": Table(
+        ("account_id", "lane_id", "total"),
+        (),
+        "account_id bigint, lane_id integer, total bigint",
+        "DISTRIBUTED BY (account_id)",
+    ),
 }
+
+# These are in the schema `{prefix}private`. The reader role can read them, but not their tables.
+VIEWS = {
+    "invoice_amounts": "SELECT lane_id, amount FROM {prefix}invoices",
+    "visible_invoices": "SELECT tier, lane_id, amount FROM {prefix}invoices JOIN {prefix}accounts USING (account_id) "
+    "WHERE tier <> 'secret'",
+}
+
+
+def get_reader_role(prefix: str) -> str:
+    return f"{prefix}reader"
+
+
+def get_view_statements(prefix: str, password: str) -> list[str]:
+    """Returns the statements that create the views, and the reader role with its privileges."""
+    role, schema = get_reader_role(prefix), f"{prefix}private"
+    return [
+        f"CREATE ROLE {role} PASSWORD '{password}' IN ROLE analysts",
+        f"REVOKE SELECT ON {prefix}accounts, {prefix}invoices FROM PUBLIC",
+        f"CREATE SCHEMA {schema}",
+        *(f"CREATE VIEW {schema}.{name} AS {query.format(prefix=prefix)}" for name, query in VIEWS.items()),
+        f"GRANT USAGE ON SCHEMA {schema} TO {role}",
+        f"GRANT SELECT ON ALL TABLES IN SCHEMA {schema} TO {role}",
+    ]
 
 
 def get_create_statement(name, prefix, for_sqlite=False):
     table = TABLES[name]
-    statement = f"CREATE TABLE {prefix}{name} ({table.definition}, PRIMARY KEY ({', '.join(table.key_columns)})) "
-    return (statement + ("WITHOUT ROWID" if for_sqlite else table.distribution)).format(prefix=prefix)
+    primary_key = f", PRIMARY KEY ({', '.join(table.key_columns)})" if table.key_columns else ""
+    storage = ("WITHOUT ROWID" if primary_key else "") if for_sqlite else table.distribution
+    return f"CREATE TABLE {prefix}{name} ({table.definition}{primary_key}) {storage}".format(prefix=prefix)
 
 
 def get_conflict_clause(operation, prefix):

@@ -1,4 +1,4 @@
-"""Changes the schema while batches load, and records each step.
+"""Changes the schema and the privileges while batches load, and records each step.
 
 Each step goes to a random coordinator, and so also checks that the acknowledged one before it is visible everywhere.
 """
@@ -14,21 +14,32 @@ STEP_TIMEOUT_SECONDS = 180
 # A coordinator uses its last known catalog only after it has waited this long for a quorum.
 QUORUM_WAIT_SECONDS = 10
 UNDEFINED_TABLE = "42P01"
+INSUFFICIENT_PRIVILEGE = "42501"
 DISTRIBUTIONS = ("DISTRIBUTED REPLICATED", "DISTRIBUTED BY (id)", "COLOCATE WITH {prefix}shippers (shipper_code)")
 # After the initial batch, none writes these with COPY, which must supply every column.
 ALTERED_TABLES = ("lanes", "shippers")
 
 
 class SchemaClient:
-    def __init__(self, endpoints: list[Endpoint], prefix: str, history: HistoryWriter, random: Random) -> None:
+    def __init__(
+        self,
+        endpoints: list[Endpoint],
+        reader_endpoints: list[Endpoint],
+        prefix: str,
+        history: HistoryWriter,
+        random: Random,
+    ) -> None:
+        self._reader_endpoints = reader_endpoints
         self._endpoints, self._prefix, self._history, self._random = endpoints, prefix, history, random
         # A statement whose outcome is unknown may take effect later, even after a later statement.
         self._has_unknown_outcome = False
 
     def run_round(self, round_index: int) -> None:
-        """Takes one table from creation to deletion, and adds a column to a table that is being loaded."""
+        """Takes a schema and its table from creation to deletion, and adds a column to a table that is being loaded."""
         self._has_unknown_outcome = False
-        table = f"{self._prefix}scratch_{round_index}"
+        schema = f"{self._prefix}scratch_{round_index}"
+        table = f"{schema}.items"
+        self._run_step(f"CREATE SCHEMA IF NOT EXISTS {schema}")
         distribution = self._random.choice(DISTRIBUTIONS).format(prefix=self._prefix)
         self._run_step(f"CREATE TABLE IF NOT EXISTS {table} (id bigint PRIMARY KEY, shipper_code text) {distribution}")
         self._run_step(f"INSERT INTO {table} SELECT generate_series(1, 50) ON CONFLICT DO NOTHING")
@@ -39,19 +50,36 @@ class SchemaClient:
         )
         query = f"SELECT concat_ws(' ', count(*), sum(id), sum(added)) FROM {table}"
         self._run_step(query, "60 1830 40")
-        self._run_step(f"DROP TABLE IF EXISTS {table}")
+        self._check_privileges(schema, table)
+        self._run_step(f"DROP SCHEMA IF EXISTS {schema} CASCADE")
         if not self._has_unknown_outcome:
             self._run_step(query, UNDEFINED_TABLE)
         altered_table = self._prefix + self._random.choice(ALTERED_TABLES)
         self._run_step(f"ALTER TABLE {altered_table} ADD COLUMN IF NOT EXISTS added_{round_index} text")
 
-    def _run_step(self, sql: str, expected: str = "") -> None:
+    def _check_privileges(self, schema: str, table: str) -> None:
+        """Grants the reader role a view of some rows of `table`, redefines the view, and revokes it."""
+        role, view = self._reader_endpoints[0].user, f"{schema}.visible_items"
+        query = f"SELECT sum(id) FROM {view}"
+        self._run_step(f"CREATE OR REPLACE VIEW {view} AS SELECT id FROM {table} WHERE added = 2")
+        self._run_step(query, INSUFFICIENT_PRIVILEGE, self._reader_endpoints)
+        self._run_step(f"GRANT USAGE ON SCHEMA {schema} TO {role}; GRANT SELECT ON {view} TO {role}")
+        self._run_step(query, "1010", self._reader_endpoints)
+        self._run_step(f"SELECT sum(id) FROM {table}", INSUFFICIENT_PRIVILEGE, self._reader_endpoints)
+        self._run_step(f"CREATE OR REPLACE VIEW {view} AS SELECT id FROM {table} WHERE id <= 10")
+        if not self._has_unknown_outcome:
+            self._run_step(query, "55", self._reader_endpoints)
+        self._run_step(f"REVOKE SELECT ON {view} FROM {role}")
+        if not self._has_unknown_outcome:
+            self._run_step(query, INSUFFICIENT_PRIVILEGE, self._reader_endpoints)
+
+    def _run_step(self, sql: str, expected: str = "", endpoints: list[Endpoint] | None = None) -> None:
         """`expected` is a query's first value, an SQLSTATE, or empty for a statement's success."""
         started_at = time.time()
         while True:
             attempt_started_at, error = time.time(), None
             try:
-                actual = self._read_value(sql)
+                actual = self._read_value(self._random.choice(endpoints or self._endpoints), sql)
             except (OSError, SqlError) as exception:
                 error = describe_error(exception)
                 actual = error["sqlstate"]
@@ -65,8 +93,8 @@ class SchemaClient:
         outcome = {"expected": expected, "actual": actual, "error": error}
         self._history.write_event("schema", sql=sql, started_at=started_at, ended_at=time.time(), **outcome)
 
-    def _read_value(self, sql: str) -> str:
-        with Connection(self._random.choice(self._endpoints), TIMEOUT_SECONDS) as connection:
+    def _read_value(self, endpoint: Endpoint, sql: str) -> str:
+        with Connection(endpoint, TIMEOUT_SECONDS) as connection:
             connection.execute_simple("SET cohash.answer_mode = exact; SET cohash.deadline = '20s'")
             rows = connection.execute_simple(sql).rows
         return rows[0][0] if rows else ""
