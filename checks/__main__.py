@@ -73,7 +73,9 @@ def check_local_cluster(arguments):
             recorder.warm_up_cluster()
             probe_verdicts = run_probes(cluster.get_endpoints())
             with ThreadPoolExecutor() as executor:
-                injection = executor.submit(injector.inject_faults, arguments.duration, arguments.aim_at_commits)
+                injection = executor.submit(
+                    injector.inject_faults, arguments.duration, arguments.aim_at_commits, arguments.faults
+                )
                 recorder.run_workload()
                 injection.result()
             audit_replicas(cluster, recorder)
@@ -211,6 +213,7 @@ def parse_arguments():
     local.add_argument("--force-exchanges", action="store_true", help="use exchanges for inputs of any size")
     local.add_argument("--force-node-writes", action="store_true", help="run writes of any size on the nodes")
     local.add_argument("--zones", action="store_true", help="use three zones, and also wipe, pause and cut off one")
+    local.add_argument("--faults", nargs="+", help="only the faults of these logged names; not with --repair-faults")
     local.add_argument("--aim-at-commits", action="store_true", help="start each fault at a step of a commit")
     variants = local.add_mutually_exclusive_group()
     variants.add_argument("--cut-links", action="store_true", help="also partition the network; needs root and nft")
@@ -220,7 +223,10 @@ def parse_arguments():
     )
     add_workload_options(local)
     add_tolerance_options(local, clock_margin=0.2, recovery_time=5)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if getattr(arguments, "faults", None) and arguments.repair_faults:
+        parser.error("--faults cannot be combined with --repair-faults")
+    return arguments
 
 
 if __name__ == "__main__":

@@ -28,6 +28,16 @@ class Scenario:
     process_ids: list
     commit_step: str | None = None
 
+    def get_name(self) -> str:
+        return self.inject_fault.__name__.lstrip("_")
+
+
+def _select_scenarios(scenarios: list[Scenario], fault_names: list[str] | None) -> list[Scenario]:
+    known_names = {scenario.get_name() for scenario in scenarios}
+    if unknown_names := set(fault_names or ()) - known_names:
+        raise ValueError(f"--faults has {sorted(unknown_names)}, but this run offers only {sorted(known_names)}")
+    return [scenario for scenario in scenarios if not fault_names or scenario.get_name() in fault_names]
+
 
 class FaultInjector:
     """Runs one fault scenario at a time. None destroys more copies than Cohash promises to survive."""
@@ -45,16 +55,17 @@ class FaultInjector:
             rows = connection.execute_simple("SELECT DISTINCT node_ids FROM cohash.partitions ORDER BY 1").rows
         self._replica_groups = [[f"node-{node_id}" for node_id in row[0].strip("{}").split(",")] for row in rows]
 
-    def inject_faults(self, duration_seconds, aims_at_commits):
+    def inject_faults(self, duration_seconds, aims_at_commits, fault_names=None):
+        """With `fault_names`, runs only the scenarios of those names."""
         end_time = time.time() + duration_seconds
         create_scenarios = self._create_commit_scenarios if aims_at_commits else self._create_scenarios
         scenarios = []
         while time.time() + 15 < end_time:
             time.sleep(self._random.uniform(6, 12))
-            scenarios = scenarios or create_scenarios()
+            scenarios = scenarios or _select_scenarios(create_scenarios(), fault_names)
             scenario = scenarios.pop()
-            name = scenario.inject_fault.__name__.lstrip("_")
-            logging.info("%s at step %s: %s", name, scenario.commit_step or "any", " ".join(scenario.process_ids))
+            step = scenario.commit_step or "any"
+            logging.info("%s at step %s: %s", scenario.get_name(), step, " ".join(scenario.process_ids))
             if scenario.commit_step:
                 self._wait_for_commit_step(scenario.process_ids[0], scenario.commit_step)
             scenario.inject_fault(scenario.process_ids)
@@ -96,7 +107,7 @@ class FaultInjector:
                 Scenario(self._pause_processes, replicas[:1], step),
                 Scenario(self._kill_processes, replicas, step),
                 Scenario(self._kill_processes, replicas[:1] + self._coordinators, step),
-                Scenario(self._wipe_process, replicas[:1], step),
+                Scenario(self._wipe_node, replicas[:1], step),
                 Scenario(self._wipe_during_pause, replicas[:1] + self._coordinators, step),
             ]
         self._random.shuffle(scenarios)
@@ -123,8 +134,8 @@ class FaultInjector:
         scenarios += [
             (self._pause_processes, self._nodes),
             (self._kill_processes, self._nodes + self._coordinators),
-            (self._wipe_process, choose_replica_group()),
-            (self._wipe_process, choose_coordinators(1)),
+            (self._wipe_node, choose_replica_group()),
+            (self._wipe_coordinator, choose_coordinators(1)),
             (self._restore_process, choose_nodes(1)),
             (self._restore_process, choose_coordinators(1)),
         ]
@@ -170,6 +181,9 @@ class FaultInjector:
         self._write_fault(self._stop_processes(process_ids, signal.SIGKILL), "kill", process_ids)
         self._start_processes(process_ids)
 
+    def _wipe_node(self, node_ids: list[str]) -> None:
+        self._wipe_process(node_ids)
+
     def _wipe_process(self, process_ids):
         """Wipes the first process. The others die earlier, so only it and a substitute have the last batches."""
         wiped_id, *partner_ids = process_ids
@@ -180,6 +194,9 @@ class FaultInjector:
             self._write_fault(partners_killed_at, "kill", partner_ids)
         self._write_fault(killed_at, "wipe", [wiped_id])
         self._start_processes(process_ids)
+
+    def _wipe_coordinator(self, coordinator_ids: list[str]) -> None:
+        self._wipe_process(coordinator_ids)
 
     def _wipe_during_pause(self, process_ids):
         """Replaces the disk of the first process while the others are paused, so that they do not see it fail."""

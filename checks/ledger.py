@@ -90,6 +90,7 @@ class LedgerGenerator:
         """The rows belong in other partitions, and the children reference parents of the same batch."""
         offset = next(self._key_offsets)
         predicate = f"account_id <= {self._account_count} AND {self._choose_filter('account_id')}"
+        predicate = f"({predicate} OR account_id = {HEAVY_ACCOUNT_ID})"  # Its copy is split, and later deleted.
         accounts = f"""INSERT INTO {{prefix}}accounts SELECT account_id + {offset}, tier, balance
                        FROM {{prefix}}accounts WHERE {predicate}"""
         invoices = f"""INSERT INTO {{prefix}}invoices

@@ -5,7 +5,7 @@ import io
 import time
 
 from client import CONNECTION_FAILURE, Connection, SqlError, describe_error
-from schema import format_literal, get_conflict_clause, get_search_statement
+from schema import ALTERED_TABLES, format_literal, get_conflict_clause, get_search_statement
 
 TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
@@ -70,6 +70,8 @@ class LoadClient:
             return get_search_statement(operation, self._prefix), ""
         table, action = self._prefix + operation["table"], operation["action"]
         rows = random.sample(operation["rows"], len(operation["rows"]))
+        if action != "insert" and operation["table"] in ALTERED_TABLES:
+            rows = operation["rows"]  # It keeps the added columns, so it reads the table and is compared by its text.
         if len(rows) < 5:
             values = ", ".join(f"({', '.join(map(format_literal, row))})" for row in rows)
             return f"INSERT INTO {table} VALUES {values}{get_conflict_clause(operation, self._prefix)}", ""

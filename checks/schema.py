@@ -66,6 +66,9 @@ TABLES = {
     ),
 }
 
+# Columns are added to these. After the initial batch, none writes them with COPY, which must supply every column.
+ALTERED_TABLES = ("lanes", "shippers")
+
 # These are in the schema `{prefix}private`. The reader role can read them, but not their tables.
 VIEWS = {
     "invoice_amounts": "SELECT lane_id, amount FROM {prefix}invoices",

@@ -9,6 +9,7 @@ from random import Random
 from client import Connection, Endpoint, SqlError, describe_error
 from history import HistoryWriter
 from load_client import DISK_FAILURES, RETRY_DELAY_SECONDS, RETRYABLE_FAILURES, TIMEOUT_SECONDS, UNKNOWN_OUTCOMES
+from schema import ALTERED_TABLES
 
 STEP_TIMEOUT_SECONDS = 180
 # A coordinator uses its last known catalog only after it has waited this long for a quorum.
@@ -16,8 +17,6 @@ QUORUM_WAIT_SECONDS = 10
 UNDEFINED_TABLE = "42P01"
 INSUFFICIENT_PRIVILEGE = "42501"
 DISTRIBUTIONS = ("DISTRIBUTED REPLICATED", "DISTRIBUTED BY (id)", "COLOCATE WITH {prefix}shippers (shipper_code)")
-# After the initial batch, none writes these with COPY, which must supply every column.
-ALTERED_TABLES = ("lanes", "shippers")
 
 
 class SchemaClient:

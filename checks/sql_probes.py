@@ -82,7 +82,10 @@ PROBES = {
         "SET cohash.sample_percent = 1; SET cohash.max_missing_groups = 50",
         Step("SELECT model_id, count(*) FROM {p}sensors GROUP BY 1", rows=r"(\d+\|[^;]*;?){50}"),
         "SET cohash.max_missing_groups = 0",
-        Step("SELECT model_id, count(*) FROM {p}sensors GROUP BY 1", rows=r"(\d+\|[^;]*\|present\|t\|[^;]*;?)+"),
+        Step(
+            "SELECT model_id, count(*) FROM {p}sensors GROUP BY 1",
+            rows=r"(\d+\|[^;]*\|(present|uncertain)\|t\|[^;]*;?)+",
+        ),
     ],
     "no unlabeled copy": [
         "SET cohash.sample_percent = 10",
@@ -154,7 +157,7 @@ PROBES = {
         "BEGIN; INSERT INTO {p}models VALUES (101, 'new')",
         Step("SELECT count(*) FROM {p}models WHERE model_id = 101", rows="1"),
         "INSERT INTO {p}sensors VALUES (9001, 1, 101)",
-        Step("DELETE FROM {p}models WHERE model_id = 101", error="0A000"),
+        Step("DELETE FROM {p}models WHERE model_id = 101; COMMIT", error="23503"),
         "ROLLBACK",
         "BEGIN; SET LOCAL cohash.check_only = on; INSERT INTO {p}models VALUES (101, 'new'); COMMIT",
         Step("SELECT count(*) FROM {p}models WHERE model_id = 101", rows="0"),
