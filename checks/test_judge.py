@@ -1,7 +1,7 @@
 """Shows that the judge accepts a recorded history, and detects each kind of doctored one.
 
-The fixture is the history and timeline of `python3 checks local --seed 55 --nodes 4 --partitions 16 --bucket-rows 1
---shipments 1500 --duration 120 --query-rate 6 --batch-rate 0.5`.
+The fixture is the history and timeline of `python3 checks local --seed 55 --zones --partitions 16 --bucket-rows 1
+--force-exchanges --force-node-writes --shipments 1500 --duration 140 --query-rate 6 --batch-rate 0.5`.
 """
 
 import lzma
@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 
 from commit_log import CommitLog, is_acknowledged
-from history import parse_history, parse_label
+from history import get_deadline_seconds, parse_history, parse_label
 from judge import judge_promises
 from judge_answers import find_rate_failure
 from timeline import Timeline, Tolerances, parse_faults
@@ -225,6 +225,92 @@ class DoctoredHistoryTest(unittest.TestCase):
     def test_detects_batch_id_lost_by_restore(self):
         self.history["restore"][0]["versions"].pop()
         self.assertEqual(self.get_violations(), {"restore"})
+
+    def alter_ledger_batch(self, statement_start, alter_operations):
+        """Changes the oracle's copy of the first such committed batch, as if the server had stored other rows."""
+        commit_log = CommitLog(self.history)
+        alter_operations(
+            next(
+                operations
+                for batch_id, operations in commit_log.batches.items()
+                if batch_id in commit_log.versions and operations[-1].get("sql", "").startswith(statement_start)
+            )
+        )
+
+    def test_detects_wrong_rows_of_large_writes(self):
+        for statement_start in ("INSERT", "UPDATE", "DELETE", "MERGE", "CREATE TABLE"):
+            with self.subTest(statement_start):
+                self.setUp()
+                self.alter_ledger_batch(statement_start, list.clear)
+                self.assertIn("P1 exact", self.get_violations())
+
+    def test_detects_snapshot_without_one_row(self):
+        digest = next(event for event in self.history["snapshot"] if not event["error"])["digest"]
+        digest[0] = str(int(digest[0]) - 1)
+        self.assertEqual(self.get_violations(), {"P4 snapshot"})
+
+    def test_detects_stale_snapshot(self):
+        snapshot = next(event for event in self.history["snapshot"] if not event["error"])
+        snapshot["started_at"] = snapshot["ended_at"] = self.history["query"][-1]["sent_at"]
+        self.assertEqual(self.get_violations(), {"P4 snapshot"})
+
+    def test_detects_read_after_revocation(self):
+        step = [step for step in self.history["schema"] if step["expected"] == "42501"][-1]
+        step.update(actual="55", error=None)
+        self.assertEqual(self.get_violations(), {"P4 schema"})
+
+    def test_detects_estimate_over_view_that_hides_rows(self):
+        query = self.find_answers("exact", "visible_tiers")[0]
+        count = parse_label(query["notices"]).total_count
+        query["notices"] = [
+            notice.replace("exact", "approximate").replace(f"{count} of", f"{count - 1} of")
+            + " (1 late); 93% of the data is included"
+            for notice in query["notices"]
+        ]
+        for name, value in {
+            "_answer": "approximate",
+            "_partitions_included": count - 1,
+            "_percent_included": 93,
+        }.items():
+            set_columns(query, [name], str(value))
+        self.assertEqual(self.get_violations(), {"P1 label"})
+
+    def test_detects_hidden_row_in_view(self):
+        query = self.find_answers("exact", "visible_tiers")[0]
+        query["rows"].insert(-1, ["secret", *query["rows"][0][1:]])
+        self.assertEqual(self.get_violations(), {"P1 exact"})
+
+    def test_detects_refusal_of_exact_query(self):
+        query = self.find_healthy_answer()
+        query["settings"] |= {"cohash.answer_mode": "exact", "cohash.deadline": "20000ms"}
+        query.update(error=REFUSAL, notices=[])
+        self.assertEqual(self.get_violations(), {"exact answered"})
+
+    def test_detects_replicas_in_one_zone(self):
+        placement = self.history["placement"][0]
+        first_node, second_node = placement["replica_groups"][0][0]
+        placement["zones"][first_node] = placement["zones"][second_node]
+        self.assertEqual(self.get_violations(), {"zone placement"})
+
+    def find_event_in_zone_outage(self, events, time_field):
+        """Returns the first successful event after the failover. The first fault is the outage of a zone."""
+        start = self.first_fault_time + TOLERANCES.recovery_seconds
+        return next(event for event in events if event[time_field] > start and not event["error"])
+
+    def test_detects_partitions_down_in_zone_outage(self):
+        queries = [query for query in self.find_answers("approximate") if get_deadline_seconds(query) >= 3]
+        query = self.find_event_in_zone_outage(queries, "connected_at")
+        query["notices"] = [notice.replace("not sampled", "down") for notice in query["notices"]]
+        self.assertEqual(self.get_violations(), {"zone loss"})
+
+    def test_detects_failed_load_in_zone_outage(self):
+        attempt = self.find_event_in_zone_outage(self.history["load"], "started_at")
+        self.history["load"].append(attempt | {"error": {"sqlstate": "57P03", "message": "no quorum"}})
+        self.assertEqual(self.get_violations(), {"zone loss"})
+
+    def test_detects_load_that_waits_for_zone(self):
+        self.find_event_in_zone_outage(self.history["load"], "started_at")["ended_at"] += 60
+        self.assertEqual(self.get_violations(), {"zone loss"})
 
     def test_detects_truncated_history(self):
         self.history["query"].pop()
