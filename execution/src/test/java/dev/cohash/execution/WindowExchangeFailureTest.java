@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
@@ -39,6 +40,7 @@ import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerMode;
 import dev.cohash.estimation.VersionStatus;
 import dev.cohash.execution.stage.SizeErrors;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -47,11 +49,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A best-effort count over a window of 1,000 rows in two partitions, whose exchange fails. */
 final class WindowExchangeFailureTest {
   private static final int PARTITION_ROW_COUNT = 500;
+  private static final Duration DEADLINE = Duration.ofMinutes(10);
   private static final Table TABLE =
       new Table(
           0,
@@ -64,13 +69,12 @@ final class WindowExchangeFailureTest {
           new Distribution.Hashed(List.of(0)));
 
   @Test
-  void estimatesTheWindowAfterAnExchangeTimeout() {
-    FailingRunner runner =
-        new FailingRunner(
-            new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the exchange timed out"));
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void estimatesTheWindowIfTheNodesNeverRespond() {
+    FailingRunner runner = new FailingRunner(null);
 
     checkEstimate(createExecutor(runner).computeAnswer());
-    assertThat(runner.shuffleCount).hasValue(1);
+    assertThat(runner.closedShuffleCount).hasValue(1);
   }
 
   @Test
@@ -97,6 +101,8 @@ final class WindowExchangeFailureTest {
   private static void checkEstimate(Answer answer) {
     assertThat(requireNonNull(answer.label()).isExact()).isFalse();
     assertThat(answer.rows().rowCount()).isOne();
+    // Rows that pass a window over a sample have bounds, but no estimate.
+    assertThat(answer.rows().getRow(0).getFirst()).isNull();
     assertThat(getValue(answer, "total_low")).isBetween(500L, 1000L);
     assertThat(getValue(answer, "total_high")).isGreaterThanOrEqualTo(1000);
   }
@@ -135,7 +141,7 @@ final class WindowExchangeFailureTest {
             catalog,
             manifest,
             runner,
-            System.nanoTime() + TimeUnit.MINUTES.toNanos(10),
+            System.nanoTime() + DEADLINE.toNanos(),
             AnswerMode.BEST_EFFORT,
             20,
             VersionStatus.COMPLETE,
@@ -144,14 +150,14 @@ final class WindowExchangeFailureTest {
   }
 
   /**
-   * Fails every shuffle with {@code error}. A pilot counts both partitions, and any other fragment
+   * Fails every exchange with {@code error}, or never responds if that is null. A pilot counts both partitions, and any other fragment
    * returns the rows of partition 0.
    */
   private static final class FailingRunner implements FragmentRunner, ShuffleRunner {
-    private final SqlException error;
-    private final AtomicInteger shuffleCount = new AtomicInteger();
+    private final @Nullable SqlException error;
+    private final AtomicInteger closedShuffleCount = new AtomicInteger();
 
-    FailingRunner(SqlException error) {
+    FailingRunner(@Nullable SqlException error) {
       this.error = error;
     }
 
@@ -183,8 +189,23 @@ final class WindowExchangeFailureTest {
 
     @Override
     public Shuffle openShuffle() {
-      shuffleCount.incrementAndGet();
-      throw error;
+      return Reflection.newProxy(
+          Shuffle.class,
+          (_, method, _) -> {
+            if (method.getName().equals("close")) {
+              return closedShuffleCount.incrementAndGet();
+            }
+            return error == null ? new UnansweredStep() : CompletableFuture.failedFuture(error);
+          });
+    }
+  }
+
+  /** Never completes unless it gets a timeout within the deadline, which then expires at once. */
+  private static final class UnansweredStep extends CompletableFuture<Object> {
+    @Override
+    public CompletableFuture<Object> orTimeout(long timeout, TimeUnit unit) {
+      assertThat(unit.toNanos(timeout)).isLessThan(DEADLINE.toNanos());
+      return super.orTimeout(0, unit);
     }
   }
 }

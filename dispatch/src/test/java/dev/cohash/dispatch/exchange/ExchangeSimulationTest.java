@@ -72,8 +72,10 @@ class ExchangeSimulationTest {
   @ValueSource(strings = {"kill", "pause", "restart"})
   void lostNodeCostsARerunOfTheRangesThatItRelays(String fault) {
     SimulatedExchange exchange = createExchange(POOL_BYTES, new SimulatedRows(40, 0));
-    runOnSecondHop(
+    // A fourth peer is outside the cell of four, and so on the second hop.
+    runAtPeerCount(
         5,
+        4,
         () -> {
           switch (fault) {
             case "kill" -> cluster.killNode(5);
@@ -137,21 +139,28 @@ class ExchangeSimulationTest {
         createExchange(40L * BLOCK_BYTES, new SimulatedRows(2, 40 * BLOCK_BYTES)));
   }
 
-  @Test
-  void faultsInALargeClusterCostOnlyTheRelayedRanges() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void faultsInALargeClusterCostOnlyTheRelayedRanges(boolean pausesInsideAStream) {
     cluster = new SimulatedCells(1, Collections.nCopies(50, 40), POOL_BYTES, directory);
     cluster.simulation.setNetworkFaults(
         new NetworkFaults(0.001, 0.01, 0.01, Duration.ofMillis(20)));
     SimulatedExchange exchange =
         new SimulatedExchange(cluster, new SimulatedRows(1, 0), SETTINGS, 2000, true);
     exchange.hedgeProbability = 0.05;
+    Runnable pause = () -> cluster.pauseNode(45, Duration.ofSeconds(1));
     cluster.simulation.scheduleTask(
         Duration.ofMillis(1),
         () -> {
           cluster.killNode(1);
-          cluster.pauseNode(45, Duration.ofSeconds(1));
+          if (!pausesInsideAStream) {
+            pause.run();
+          }
           cluster.restartNode(90);
         });
+    if (pausesInsideAStream) {
+      runAtPeerCount(45, 2, pause);
+    }
     exchange.runExchange();
     List<Integer> rerunRanges = exchange.generations.getLast().rangeIndexes();
     List<Integer> lostRelayIndexes =
@@ -160,9 +169,9 @@ class ExchangeSimulationTest {
             .map(Generation.Route::consumerIndex)
             .distinct()
             .toList();
-    // The paused relay loses nothing if it resumes with all its blocks before the commit.
+    // A relay that pauses before its streams loses nothing if it resumes before the commit.
     assertThat(lostRelayIndexes).contains(1, 90 % 40).isSubsetOf(1, 45 % 40, 90 % 40);
-    assertRangeCounts(exchange, 2000, lostRelayIndexes.size() * 50);
+    assertRangeCounts(exchange, 2000, (pausesInsideAStream ? 3 : lostRelayIndexes.size()) * 50);
   }
 
   /** The properties select other sizes for a measurement. */
@@ -222,13 +231,13 @@ class ExchangeSimulationTest {
     assertReleasedAfter(Duration.ofSeconds(1));
   }
 
-  /** Runs {@code fault} once the node has a peer outside its cell of four, on the second hop. */
-  private void runOnSecondHop(int nodeId, Runnable fault) {
-    if (cluster.getTraffic(SimulatedCells.getAddress(nodeId)).peers.size() > 3) {
+  /** Runs {@code fault} once the node has {@code peerCount} peers. */
+  private void runAtPeerCount(int nodeId, int peerCount, Runnable fault) {
+    if (cluster.getTraffic(SimulatedCells.getAddress(nodeId)).peers.size() >= peerCount) {
       fault.run();
     } else {
       cluster.simulation.scheduleTask(
-          Duration.ofNanos(50_000), () -> runOnSecondHop(nodeId, fault));
+          Duration.ofNanos(50_000), () -> runAtPeerCount(nodeId, peerCount, fault));
     }
   }
 
