@@ -22,10 +22,8 @@ def find_label_failure(answer):
         return f"exact with {label.included_count} of {label.total_count} partitions"
     if not label.is_exact() and settings.get("cohash.answer_mode") == "exact":
         return "approximate in exact mode"
-    if answer.template.hides_rows:
-        settings = {}  # It ignores `cohash.sample_percent`.
-        if not label.is_exact():
-            return "approximate over a view that hides rows"
+    if not label.is_exact() and answer.template.hides_rows:
+        return "approximate over a view that hides rows"
     if not label.is_exact() and not (answer.rows and any(reason in label.reasons for reason in REASONS)):
         return f"approximate with {len(answer.rows)} rows and the reasons {label.reasons!r}"
     if label.included_count > math.ceil(label.total_count * int(settings.get("cohash.sample_percent", 100)) / 100):
