@@ -4,14 +4,18 @@ The fixture is the history and timeline of `python3 checks local --seed 55 --zon
 --force-exchanges --force-node-writes --shipments 1500 --duration 140 --query-rate 6 --batch-rate 0.5`.
 """
 
+import json
 import lzma
 import unittest
+from collections import defaultdict
 from pathlib import Path
+from unittest import mock
 
 from commit_log import CommitLog, is_acknowledged
 from history import get_deadline_seconds, parse_history, parse_label
 from judge import judge_promises
 from judge_answers import find_rate_failure
+from model import run_requests
 from timeline import Timeline, Tolerances, parse_faults
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixture"
@@ -19,6 +23,18 @@ TOLERANCES = Tolerances(clock_margin_seconds=0.2, recovery_seconds=5, latency_ma
 REFUSAL = {"sqlstate": "53000", "message": "0 of 400 partitions responded before the deadline; the minimum is 4"}
 
 
+_results_by_commits = defaultdict(dict)
+
+
+def run_cached_requests(batches: dict, versions: dict, requests: list) -> dict:
+    """As `run_requests`. Most tests leave the batches unchanged, and so share the oracle's results."""
+    results = _results_by_commits[json.dumps([batches, versions])]
+    if missing_requests := set(requests) - results.keys():
+        results |= run_requests(batches, versions, missing_requests)
+    return results
+
+
+@mock.patch("judge.run_requests", run_cached_requests)
 class DoctoredHistoryTest(unittest.TestCase):
     def setUp(self):
         with lzma.open(FIXTURE_DIRECTORY / "history.jsonl.xz", "rt", encoding="utf-8") as history_file:
@@ -99,6 +115,8 @@ class DoctoredHistoryTest(unittest.TestCase):
             status_index = query["columns"].index("_status")
             for row in query["rows"]:
                 row[status_index] = row[status_index].replace("uncertain", "present")
+            # The fixture has too few such answers for a significant shortfall.
+            self.history["query"] += [query | {"line": query["line"] + copy_index / 10} for copy_index in range(1, 4)]
         self.assertEqual(self.get_violations(), {"P2 present"})
 
     def test_detects_late_answer(self):
@@ -313,8 +331,16 @@ class DoctoredHistoryTest(unittest.TestCase):
         self.assertEqual(self.get_violations(), {"zone loss"})
 
     def test_detects_truncated_history(self):
-        self.history["query"].pop()
+        self.history["query"] = [query for query in self.history["query"] if query["template"] != "audit_statements"]
         self.assertEqual(self.get_violations(), {"recovery"})
+
+    def test_detects_row_missing_in_other_replica(self):
+        next(query for query in self.history["query"] if "paused_nodes" in query)["rows"].pop()
+        self.assertIn("P1 exact", self.get_violations())
+
+    def test_detects_unreadable_other_replica(self):
+        next(query for query in self.history["query"] if "paused_nodes" in query).update(error=REFUSAL, notices=[])
+        self.assertIn("recovery", self.get_violations())
 
 
 def set_columns(query, names, value):
