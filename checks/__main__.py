@@ -1,4 +1,4 @@
-"""Checks Cohash's promises from outside. docs/guarantees.md describes the commands."""
+"""Checks Cohash's promises from outside. README.md describes the commands."""
 
 import argparse
 import logging

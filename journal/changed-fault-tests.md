@@ -85,7 +85,10 @@ and compared the scripts' syntax trees. No seed, timeout or workload of an exist
 
 ## Scripts that became scenario files
 
-40 scripts that only send SQL, and inject no fault, are now files of `SqlScenarioTest`. Eleven functions that 33 scripts had copied moved to shared modules; three scripts now use the other copy of `is_running`, which tolerates a process that exits while it is read. [continuous-integration.md](continuous-integration.md) lists the differences. No second model has reviewed this yet.
+40 scripts that only send SQL, and inject no fault, are now files of `SqlScenarioTest`. Eleven functions that 33 scripts had copied moved to shared modules; three scripts now use the other copy of `is_running`, which tolerates a process that exits while it is read. [continuous-integration.md](continuous-integration.md) lists the differences.
+
+Another model compared the 258 SQL literals of those scripts with the scenario files, by a program. None of the scripts kills, pauses or waits. It read the statements that the files lack in 11 of
+the 17 scripts that have some: they belong to a control run, to a branch that the recorded outcome does not take, or follow an error. Verdict: **as strict** for the bug's case, and **looser** in that the controls are gone.
 
 ## Review of the tests that the type check changed
 
@@ -117,8 +120,6 @@ broadcast ends before a row is gathered, and its case of an outer join that is e
 
 ## Restores after most nodes were down
 
-No second model has reviewed these yet.
-
 | Test | Change | Why |
 |---|---|---|
 | `restored_log_omits_schema_change.py` | After an `08007`, one node runs while the statement is repeated | It required an acknowledgement that no rule can make safe. The change must still be acknowledged, and the final check is the same. |
@@ -137,6 +138,8 @@ Another model reviewed the first five:
 | `copied_log_omits_added_nodes.py` | As strict | A condition replaces the sleep, and the final check is the same. |
 | `dropped_table_stalls_commit.py` | As strict | The drop still takes effect during the pause, and must be acknowledged. |
 | `CoordinatorCountTest` | Narrower on purpose | A longer list is no longer an error. |
+
+A third model read the diff of `RecoveryGuardTest` and `RaftDurabilityTest`. They are **as strict**: each call has the same statuses, member count and expected result.
 
 ## Overload through the queue of waves
 
@@ -176,6 +179,9 @@ A second model reviewed the tests of the write path:
 The test was wrong to require a loss there. It now requires the rerun of exactly the ranges of the killed and the restarted relay, and allows only those of the paused one besides. The faults, their timing and the seed are unchanged.
 `lostNodeCostsARerunOfTheRangesThatItRelays` still requires a rerun after a pause inside a stream. Two wrong guesses, a later restart (605edb56) and a longer pause, changed nothing.
 
+Review: that was **looser**, since no test required a rerun after a pause among 2,000 nodes. The test now has a second case, which pauses the relay when it has its second peer, inside the first hop, and
+requires all 150 ranges again. A pause at its first peer of the second hop still reran only 100. The reviewer wrote that case, and nobody else has reviewed it.
+
 ## The estimator's tests
 
 Another model reviewed these two changes by reading them. Neither test injects a fault, and no workload or seed changed.
@@ -188,7 +194,7 @@ Another model reviewed these two changes by reading them. Neither test injects a
 ## Windows that the nodes do not finish
 
 Two tests of `StageSchedulerTest` mocked held rows for the fragment of a window. Only `WindowShuffle` gave that fragment range keys, so since c68fafe0 no node holds its rows.
-`WindowExchangeFailureTest` injects the same three faults into the hash exchange. The review is pending.
+`WindowExchangeFailureTest` injects the same three faults into the hash exchange.
 
 | Fault | Previous assertion | New assertion |
 |---|---|---|
@@ -198,6 +204,20 @@ Two tests of `StageSchedulerTest` mocked held rows for the fragment of a window.
 
 The product lost one fallback: the hash sample of complete window partitions, in which ranks and `lag` were exact. A window whose exchange fails is now estimated from a sample of rows or buckets,
 so an aggregate of ranks, `lag` or `lead` can have wider or open intervals. The difference was not measured.
+
+A model that had not changed them reviewed these, and repaired the first. Nobody else has reviewed the repair.
+
+| Fault | Verdict |
+|---|---|
+| Timeout | Was **looser**. The nodes again never respond, so only the executor's own timeout ends the wait, and the shuffle must be closed. The old point estimate cannot be required: the product now returns NULL beside the bounds, and the test asserts that. |
+| Memory limit | Stays **looser**. The error now comes from a step of the exchange, but the substitution of the first wave is still checked apart, in `ScheduledQueryTest`, and there for `53000`. |
+| Limit on one value | As strict |
+
+## The removal of `cohash verify`
+
+`VerifyCommandTest` ran that command for 15 s on three nodes, with and without bucket order, while a node lost its disk. `regressions/data-loss/history_survives_wiped_node.py` runs the
+[independent check](independent-check.md) in its place, with the same fault and more workloads. It enforces P1, P4, P5, the minimum of 1%, the recovery and the restores. It is **looser** for P2 and for needless refusals, which it
+only prints: the check counts a refusal that starvation causes as a violation, and CI runs on saturated cores. `HistoryCheckerTest` went with its class; `checks/test_judge.py` plants violations of the same promises. The review is pending.
 
 ## The console's editor
 

@@ -73,7 +73,8 @@ final class ClusterCommand {
       @Option(
               names = "--repair-grace-period",
               paramLabel = "SECONDS",
-              description = "How long a node may be down before its replicas are rebuilt. Default: 600")
+              description =
+                  "How long a node may be down before its replicas are rebuilt. Default: 600")
           @Nullable Integer repairGraceSeconds,
       @Option(names = "--fault-injection", description = "Lets the benchmark delay replicas.")
           boolean faultInjection)

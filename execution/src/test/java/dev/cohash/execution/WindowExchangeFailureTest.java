@@ -150,8 +150,8 @@ final class WindowExchangeFailureTest {
   }
 
   /**
-   * Fails every exchange with {@code error}, or never responds if that is null. A pilot counts both partitions, and any other fragment
-   * returns the rows of partition 0.
+   * Fails every exchange with {@code error}, or never responds if that is null. A pilot counts both
+   * partitions, and any other fragment returns the rows of partition 0.
    */
   private static final class FailingRunner implements FragmentRunner, ShuffleRunner {
     private final @Nullable SqlException error;
