@@ -5,12 +5,14 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.ExpressionCompiler;
 import dev.cohash.engine.expression.Projection;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregate calls that read the same rows, and so share their common subexpressions. */
 final class CallSet {
@@ -32,7 +34,7 @@ final class CallSet {
         inputs.addAll(Accumulators.getInputs(calls.get(callIndex)));
         accumulators.add(states[callIndex]);
         callIndexes.add(callIndex);
-        argumentSources.add(argumentIndex -> evaluateInput(offset + argumentIndex));
+        argumentSources.add(new Arguments(offset));
       }
     }
     projection = ExpressionCompiler.compileProjection(inputs, layout);
@@ -56,7 +58,22 @@ final class CallSet {
     }
   }
 
-  private Vector evaluateInput(int inputIndex) {
-    return projection.evaluateColumn(inputIndex);
+  /** The inputs of one call, which start at {@code firstInputIndex} of the projection. */
+  private final class Arguments implements ColumnSource {
+    private final int firstInputIndex;
+
+    Arguments(int firstInputIndex) {
+      this.firstInputIndex = firstInputIndex;
+    }
+
+    @Override
+    public Vector getColumn(int argumentIndex) {
+      return projection.evaluateColumn(firstInputIndex + argumentIndex);
+    }
+
+    @Override
+    public @Nullable Offsets findOffsets(int argumentIndex) {
+      return projection.findOffsets(firstInputIndex + argumentIndex);
+    }
   }
 }

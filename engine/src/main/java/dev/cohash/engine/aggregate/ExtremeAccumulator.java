@@ -159,19 +159,28 @@ final class ExtremeAccumulator implements Accumulator {
     }
     seenRowCount += rowCount;
     if (seenRowCount > (long) rows.groupCount() * MIN_ROWS_PER_STABLE_GROUP) {
-      int[] groups = rows.getGroups();
-      for (int row = 0; row < rowCount; row++) {
-        long value = values[row] ^ complement;
-        if (value > output[groups[row]] && (nulls == null || !nulls[row])) {
-          output[groups[row]] = value;
-        }
-      }
+      raiseStableExtremes(values, complement, nulls, rows.getGroups(), rowCount, output);
       return;
     }
     int[] groups = rows.getGroups();
     for (int row = 0; row < rowCount; row++) {
       long value = nulls != null && nulls[row] ? Long.MIN_VALUE : values[row] ^ complement;
       output[groups[row]] = Math.max(output[groups[row]], value);
+    }
+  }
+
+  private static void raiseStableExtremes(
+      long[] values,
+      long complement,
+      boolean @Nullable [] nulls,
+      int[] groups,
+      int rowCount,
+      long[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      long value = values[row] ^ complement;
+      if (value > output[groups[row]] && (nulls == null || !nulls[row])) {
+        output[groups[row]] = value;
+      }
     }
   }
 

@@ -46,7 +46,9 @@ final class TupleAdapter {
 
       @Override
       public @Nullable Offsets findOffsets(int columnIndex) {
-        return columnIndex > 0 ? null : new Offsets(rows.getGroups(), 0, rows.groupCount() - 1L);
+        return columnIndex > 0
+            ? arguments.findOffsets(columnIndex - 1)
+            : new Offsets(rows.getGroups(), 0, rows.groupCount() - 1L);
       }
     };
   }

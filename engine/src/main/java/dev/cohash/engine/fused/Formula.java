@@ -39,6 +39,15 @@ public record Formula(Term value, @Nullable Term nullFlag, long min, long max) {
         Math.max(ifSet.max, ifClear.max));
   }
 
+  /** Returns the product of the values, which may be any value in a NULL row. */
+  public static Term multiplyValues(Formula left, Formula right) {
+    boolean areUnsignedInts = (left.min | left.max | right.min | right.max) >>> Integer.SIZE == 0;
+    return applyOperation(
+        areUnsignedInts ? Operation.MULTIPLY_UNSIGNED_INTS : Operation.MULTIPLY,
+        left.value,
+        right.value);
+  }
+
   /** Returns the disjunction of two flags, of which a null one is never set. */
   public static @Nullable Term mergeFlags(@Nullable Term left, @Nullable Term right) {
     if (left == null || right == null) {

@@ -39,6 +39,14 @@ final class LoopCompilation {
    */
   private static final double MAX_NODE_NANOS = 0.033;
 
+  /**
+   * On a slow or saturated core, optimized code may miss those limits. Once the retry delay has
+   * reached {@link #LATE_RETRY_DELAY}, the JIT has had time, and they grow by this factor.
+   * Unoptimized code takes 3 to 15 times the limits.
+   */
+  private static final int LATE_LIMIT_FACTOR = 3;
+
+  private static final Duration LATE_RETRY_DELAY = Duration.ofMillis(500);
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
 
@@ -86,7 +94,9 @@ final class LoopCompilation {
   private void trainCode(Duration retryDelay) {
     int nodeCount =
         shape.instructions().stream().mapToInt(item -> item.operation().getNodeCount()).sum();
-    double maxRowNanos = Math.max(MAX_ROW_NANOS, MAX_NODE_NANOS * nodeCount);
+    double maxRowNanos =
+        Math.max(MAX_ROW_NANOS, MAX_NODE_NANOS * nodeCount)
+            * (retryDelay.compareTo(LATE_RETRY_DELAY) < 0 ? 1 : LATE_LIMIT_FACTOR);
     if (measureFastestCall(TIMED_CALL_COUNT, TIMED_ROW_COUNT) <= maxRowNanos * TIMED_ROW_COUNT) {
       optimizedCode = code.get();
     } else if (retryDelay.compareTo(MAX_RETRY_DELAY) <= 0) {

@@ -17,6 +17,7 @@ public enum Operation {
   ADD(1),
 
   MULTIPLY(11),
+  MULTIPLY_UNSIGNED_INTS(13),
   SHIFT_LEFT(1),
   AND(1),
   OR(1),
@@ -53,6 +54,7 @@ public enum Operation {
       case ADD -> code.ladd();
 
       case MULTIPLY -> code.lmul();
+      case MULTIPLY_UNSIGNED_INTS -> emitCall(code, "multiplyUnsignedInts", 2);
       case SHIFT_LEFT -> code.l2i().lshl();
       case AND -> code.land();
       case OR -> code.lor();

@@ -34,6 +34,14 @@ public final class RowOperations {
     return ifClear ^ ((ifSet ^ ifClear) & -flag);
   }
 
+  /**
+   * Multiplies the low 32 bits of the operands. That is one SIMD instruction, whereas AVX2 emulates
+   * a product of longs.
+   */
+  static long multiplyUnsignedInts(long left, long right) {
+    return (left & 0xFFFF_FFFFL) * (right & 0xFFFF_FFFFL);
+  }
+
   /** See {@link BoundedDivision}. {@code reciprocalBits} are those of a double. */
   static long truncateQuotient(long dividend, long reciprocalBits) {
     return (long) (((double) dividend + 0.5) * Double.longBitsToDouble(reciprocalBits));

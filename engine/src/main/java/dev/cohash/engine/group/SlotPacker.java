@@ -84,21 +84,23 @@ final class SlotPacker {
     boolean isInside = range.containsBounds(codes) && (nulls == null || range.isNullable());
     // The bit for NULL is the next one above the value.
     int nullField = span + 1;
+    if (isInside) {
+      var _ =
+          Offsets.narrowValues(
+              new LongVector(codes.values(), nulls, range.min(), range.max()), rowCount, output);
+      if (nulls != null) {
+        Kernels.getCurrent().replaceFlagged(output, nulls, nullField, rowCount, output);
+      }
+      return new Field(output, 0, nullField, true);
+    }
     Kernels.getCurrent()
-        .computeOffsets(
-            codes.values(),
-            nulls,
-            range.min(),
-            range.max(),
-            isInside ? nullField : -1,
-            rowCount,
-            output);
-    if (!isInside && nulls != null && range.isNullable()) {
+        .computeOffsets(codes.values(), nulls, range.min(), range.max(), -1, rowCount, output);
+    if (nulls != null && range.isNullable()) {
       for (int row = 0; row < rowCount; row++) {
         output[row] += (nulls[row] ? 1 : 0) * (nullField + 1);
       }
     }
-    return new Field(output, 0, nullField, isInside);
+    return new Field(output, 0, nullField, false);
   }
 
   private static void addField(

@@ -103,6 +103,8 @@ final class KernelWorkload {
     Arrays.setAll(scratch, row -> indexes[row] + Math.min(row, MAX_ROW_COUNT / 2));
     observer.observeResult(
         kernels.isAscending(scratch, rowCount) ? 1 : 0, intOutput, 0, longOutput, rowCount);
+    kernels.computeBins(indexes, -20, rowCount % 6, 1, rowCount, intOutput);
+    observer.observeResult(0, intOutput, rowCount, longOutput, 0);
     int start = rowCount / 8;
     int firstSlot = rowCount % 5;
     Arrays.fill(longOutput, 0, Byte.SIZE, 1);

@@ -131,6 +131,13 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
   /** Outputs {@link #encodeDouble} of {@code value + addend}. */
   void encodeDoubles(double[] values, double addend, int rowCount, long[] output);
 
+  /**
+   * Outputs {@code addend} plus the histogram bin of the distance {@code value + base}, with {@code
+   * 2^bitCount} bins per power of two. Requires that no distance has a magnitude of {@code 2^23} or
+   * more, and a {@code bitCount} of 0 to 23, so that floats are exact.
+   */
+  void computeBins(int[] values, int base, int bitCount, int addend, int rowCount, int[] output);
+
   /** Copies the rows whose level is at least {@code minLevel}. */
   void blendDoubles(double[] values, long[] levels, long minLevel, int rowCount, double[] output);
 

@@ -408,6 +408,25 @@ final class ScalarKernels implements Kernels {
   }
 
   @Override
+  public void computeBins(
+      int[] values, int base, int bitCount, int addend, int rowCount, int[] output) {
+    computeBins(values, base, bitCount, addend, 0, rowCount, output);
+  }
+
+  static void computeBins(
+      int[] values, int base, int bitCount, int addend, int start, int end, int[] output) {
+    int linearLimit = 1 << bitCount;
+    int limitBits = Float.floatToRawIntBits((float) linearLimit);
+    for (int row = start; row < end; row++) {
+      int distance = values[row] + base;
+      int magnitude = Math.abs(distance);
+      int bits = Float.floatToRawIntBits((float) (magnitude + Math.max(linearLimit, magnitude)));
+      output[row] =
+          (((bits - limitBits) >> (Float.PRECISION - 1 - bitCount)) ^ (distance >> 31)) + addend;
+    }
+  }
+
+  @Override
   public void blendDoubles(
       double[] values, long[] levels, long minLevel, int rowCount, double[] output) {
     blendDoubles(values, levels, minLevel, 0, rowCount, output);

@@ -261,8 +261,31 @@ final class SimdKernels implements Kernels {
           ScalarKernels.gatherInts(values, indexes, row, row + INTS.length(), output);
         }
       }
+    } else if (!PERMUTES_WINDOWS && values.length >= INTS.length() && rowCount >= INTS.length()) {
+      row = gatherFromVectors(values, indexes, rowCount, output);
     }
     ScalarKernels.gatherInts(values, indexes, row, rowCount, output);
+  }
+
+  /**
+   * Like {@link #gatherInts}, with windows of one vector, which serve repeated indexes and tiny
+   * tables. Returns the row from which scalar loads are faster.
+   */
+  private static int gatherFromVectors(int[] values, int[] indexes, int rowCount, int[] output) {
+    int maxWindowStart = isClustered(indexes, rowCount) ? values.length - INTS.length() : 0;
+    int row = 0;
+    for (int missCount = 0; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      int start = Math.min(indexes[row], maxWindowStart);
+      IntVector offsets = IntVector.fromArray(INTS, indexes, row).sub(start);
+      if (offsets.and(-INTS.length()).eq(0).allTrue()) {
+        offsets.selectFrom(IntVector.fromArray(INTS, values, start)).intoArray(output, row);
+      } else if (isHopeless(++missCount, row)) {
+        break;
+      } else {
+        ScalarKernels.gatherInts(values, indexes, row, row + INTS.length(), output);
+      }
+    }
+    return row;
   }
 
   @Override
@@ -505,6 +528,28 @@ final class SimdKernels implements Kernels {
       bits.lanewise(VectorOperators.XOR, Long.MAX_VALUE, bits.lt(0)).intoArray(output, row);
     }
     ScalarKernels.encodeDoubles(values, addend, row, rowCount, output);
+  }
+
+  @Override
+  public void computeBins(
+      int[] values, int base, int bitCount, int addend, int rowCount, int[] output) {
+    int linearLimit = 1 << bitCount;
+    int limitBits = Float.floatToRawIntBits((float) linearLimit);
+    int row = 0;
+    for (; row < INTS.loopBound(rowCount); row += INTS.length()) {
+      IntVector distances = IntVector.fromArray(INTS, values, row).add(base);
+      IntVector magnitudes = distances.abs();
+      magnitudes
+          .add(magnitudes.max(linearLimit))
+          .convert(VectorOperators.I2F, 0)
+          .reinterpretAsInts()
+          .sub(limitBits)
+          .lanewise(VectorOperators.ASHR, Float.PRECISION - 1 - bitCount)
+          .lanewise(VectorOperators.XOR, distances.lanewise(VectorOperators.ASHR, 31))
+          .add(addend)
+          .intoArray(output, row);
+    }
+    ScalarKernels.computeBins(values, base, bitCount, addend, row, rowCount, output);
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class ExpandOperator implements Operator {
   private final List<Projection> projections;
   private final GatheredColumns retainedInput;
   private final int[] retainedRows = new int[Chunks.CHUNK_SIZE];
+  private boolean retainsAllRows;
   private int inputRowCount;
   private int projectionIndex;
 
@@ -43,7 +44,7 @@ public final class ExpandOperator implements Operator {
       inputRowCount = input.nextChunk();
       projectionIndex = 0;
     }
-    Chunks.fillSequence(0, inputRowCount, retainedRows);
+    retainsAllRows = true;
     projections.get(projectionIndex).bindRows(input, inputRowCount);
     return inputRowCount;
   }
@@ -71,7 +72,12 @@ public final class ExpandOperator implements Operator {
   /** Leaves the input chunk whole, because the later projections need all its rows. */
   @Override
   public void retainRows(int[] selection, int rowCount) {
-    Chunks.gatherInts(retainedRows, selection, rowCount, retainedRows);
+    if (retainsAllRows) {
+      System.arraycopy(selection, 0, retainedRows, 0, rowCount);
+    } else {
+      Chunks.gatherInts(retainedRows, selection, rowCount, retainedRows);
+    }
+    retainsAllRows = false;
     retainedInput.bindRows(input, retainedRows, rowCount);
     projections.get(projectionIndex).bindRows(retainedInput, rowCount);
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
@@ -19,6 +20,7 @@ import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.column.ColumnSource;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.column.RowSelection;
 import dev.cohash.engine.expression.graph.Node;
 import dev.cohash.engine.expression.graph.NodeFactory;
@@ -35,6 +37,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,16 +72,18 @@ class ExpressionCompilerTest {
         if (rowCount != 70 || random.nextBoolean()) {
           columns.clear();
         }
-        ColumnSource source =
+        ColumnSource vectors =
             index ->
                 columns.computeIfAbsent(
                     index, _ -> createColumn(LAYOUT.get(index).type(), generator, random));
+        ColumnSource source = seed % 3 == 0 ? offerOffsets(vectors, rowCount) : vectors;
         List<Object> expected = evaluateReference(expression, source, rowCount);
         String description = "seed %d, %d rows of %s".formatted(seed, rowCount, expression);
         factory.getCursor().bindRows(source, rowCount);
         assertThat(readResults(root, expression.type(), rowCount))
             .as("%s", description)
             .isEqualTo(expected);
+        assertOffsetsMatchVector(root, rowCount, description);
         if (expression.type().equals(DataType.BOOLEAN) && !expected.contains(FAILED)) {
           RowSelection selection = new RowSelection();
           predicate.selectRows(source, rowCount, selection);
@@ -89,6 +95,43 @@ class ExpressionCompilerTest {
                       .toArray());
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -700, (1 << 23) - 700, -(1 << 23), 1L << 40, 1L << 53, Long.MIN_VALUE})
+  void computesBinsShiftsAndListsOnOffsets(long min) {
+    Variable column = new Variable(0, "value", DataType.BIGINT);
+    List<Expression> expressions = new ArrayList<>();
+    for (long bitCount : new long[] {0, 5, 8, 23, 24, 31, 52}) {
+      Expression count = Expressions.createBigint(bitCount);
+      expressions.add(
+          new Call(DataType.BIGINT, ScalarFunction.SHIFT_RIGHT, List.of(column, count)));
+      for (long origin : new long[] {0, min + 301}) {
+        expressions.add(
+            new Call(
+                DataType.BIGINT,
+                ScalarFunction.HISTOGRAM_BIN,
+                List.of(column, Expressions.createBigint(origin), count)));
+      }
+    }
+    List<Expression> listArguments = new ArrayList<>(List.of(column));
+    LongStream.of(3, 7, 64, 301, 699, 900)
+        .forEach(offset -> listArguments.add(Expressions.createBigint(min + offset)));
+    expressions.add(new Call(DataType.BOOLEAN, ScalarFunction.IN, listArguments));
+    int rowCount = 700;
+    LongVector values =
+        new LongVector(
+            LongStream.range(min, min + rowCount).toArray(), null, min, min + rowCount - 1);
+    ColumnSource source = offerOffsets(_ -> values, rowCount);
+    for (Expression expression : expressions) {
+      NodeFactory factory = new CachingNodeFactory(List.of(column));
+      Node root = factory.getNode(expression);
+      factory.getCursor().bindRows(source, rowCount);
+      assertThat(readResults(root, expression.type(), rowCount))
+          .as("%s", expression)
+          .isEqualTo(evaluateReference(expression, source, rowCount));
+      assertOffsetsMatchVector(root, rowCount, expression.toString());
     }
   }
 
@@ -205,6 +248,43 @@ class ExpressionCompilerTest {
     Projection projection = ExpressionCompiler.compileProjection(expressions, layout);
     projection.bindRows(batch.columns()::get, batch.rowCount());
     return projection;
+  }
+
+  /** Returns {@code vectors} with offsets for each column that can have them, as a scan has. */
+  private static ColumnSource offerOffsets(ColumnSource vectors, int rowCount) {
+    return new ColumnSource() {
+      @Override
+      public Vector getColumn(int columnIndex) {
+        return vectors.getColumn(columnIndex);
+      }
+
+      @Override
+      public @Nullable Offsets findOffsets(int columnIndex) {
+        return getColumn(columnIndex) instanceof LongVector longs
+                && longs.nulls() == null
+                && Offsets.canSpan(longs.min(), longs.max())
+            ? Offsets.narrowValues(longs, rowCount, new int[rowCount])
+            : null;
+      }
+    };
+  }
+
+  private static void assertOffsetsMatchVector(Node root, int rowCount, String description) {
+    Offsets offsets = root.findOffsets();
+    if (offsets != null) {
+      long[] values =
+          IntStream.range(0, rowCount)
+              .mapToLong(row -> offsets.min() + offsets.values()[row])
+              .toArray();
+      assertThat(
+              Arrays.stream(values)
+                  .allMatch(value -> value >= offsets.min() && value <= offsets.max()))
+          .as("bounds for %s", description)
+          .isTrue();
+      assertThat(values)
+          .as("%s", description)
+          .isEqualTo(Arrays.copyOf(((LongVector) root.evaluateOrThrow()).values(), rowCount));
+    }
   }
 
   /** Returns 150 rows, with arbitrary contents in NULL rows and sometimes unknown bounds. */

@@ -13,7 +13,6 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
@@ -123,23 +122,35 @@ final class SimdKernels {
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, pattern);
     MemorySegment memory = values.memory();
     long offset = values.bitOffset() >>> 3;
-    int selectedCount = 0;
+    // Inverted sign bits make the comparison unsigned, for which AVX2 has no instruction.
+    int origin = low ^ Integer.MIN_VALUE;
+    int limit = (span + 1) ^ Integer.MIN_VALUE;
     int end = firstFlag + INTS.loopBound(values.count());
     for (int index = firstFlag; index < end; index += INTS.length()) {
-      VectorMask<Integer> selected =
-          permutation
-              .selectFrom(ByteVector.fromMemorySegment(BYTES, memory, offset, LITTLE_ENDIAN))
-              .reinterpretAsInts()
-              .lanewise(LSHR, shifts)
-              .and(mask)
-              .sub(low)
-              .compare(VectorOperators.ULE, span)
-              .and(VectorMask.fromArray(INTS, flags, index));
-      selected.intoArray(flags, index);
-      selectedCount += selected.trueCount();
+      permutation
+          .selectFrom(ByteVector.fromMemorySegment(BYTES, memory, offset, LITTLE_ENDIAN))
+          .reinterpretAsInts()
+          .lanewise(LSHR, shifts)
+          .and(mask)
+          .sub(origin)
+          .lt(limit)
+          .and(VectorMask.fromArray(INTS, flags, index))
+          .intoArray(flags, index);
       offset += (long) width * INTS.length() / Byte.SIZE;
     }
-    return selectedCount;
+    return countFlags(flags, firstFlag, end);
+  }
+
+  private static int countFlags(boolean[] flags, int start, int end) {
+    int count = 0;
+    int index = start;
+    for (; index <= end - BYTES.length(); index += BYTES.length()) {
+      count += VectorMask.fromArray(BYTES, flags, index).trueCount();
+    }
+    for (; index < end; index += INTS.length()) {
+      count += VectorMask.fromArray(INTS, flags, index).trueCount();
+    }
+    return count;
   }
 
   /** Covers the whole vectors of {@code values}, and returns the end of its output. */

@@ -7,6 +7,7 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.engine.column.ArraySizes;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.scalar.Arguments;
 import dev.cohash.engine.expression.scalar.ScalarFunctions;
 import dev.cohash.engine.expression.scalar.TextLimit;
@@ -78,6 +79,12 @@ public class CallNode extends Node {
 
   protected final Vector evaluateArgument(int index) {
     return evaluateOperand(getOperand(index));
+  }
+
+  protected final @Nullable Offsets findArgumentOffsets(int index) {
+    return call.arguments().get(index).type().hasLongEncoding()
+        ? getOperand(index).findOffsets()
+        : null;
   }
 
   protected final @Nullable Formula findArgumentFormula(FormulaGraph graph, int index) {

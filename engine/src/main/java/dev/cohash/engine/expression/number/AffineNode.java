@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.graph.FormulaGraph;
 import dev.cohash.engine.expression.graph.NodeFactory;
 import dev.cohash.engine.expression.graph.UnaryLongNode;
@@ -38,6 +39,16 @@ public final class AffineNode extends UnaryLongNode {
     return new LongVector(result, input.nulls(), bounds.min(), bounds.max());
   }
 
+  /** An addition, and a cast that keeps the encoding, change only the bounds. */
+  @Override
+  protected @Nullable Offsets computeOffsets(int rowCount) {
+    Offsets input = factor == 1 ? findArgumentOffsets(argumentIndex) : null;
+    Kernels.Bounds bounds = input == null ? null : findResultBounds(input.min(), input.max());
+    return input == null || bounds == null
+        ? null
+        : new Offsets(input.values(), bounds.min(), bounds.max());
+  }
+
   @Override
   public @Nullable Formula deriveFormula(FormulaGraph graph) {
     Formula input = findArgumentFormula(graph, argumentIndex);
@@ -47,7 +58,9 @@ public final class AffineNode extends UnaryLongNode {
     }
     Term value = input.value();
     if (factor != 1) {
-      value = Term.applyOperation(Operation.MULTIPLY, value, Term.loadParameter(factor));
+      value =
+          Formula.multiplyValues(
+              input, new Formula(Term.loadParameter(factor), null, factor, factor));
     }
     if (addend != 0) {
       value = Term.applyOperation(Operation.ADD, value, Term.loadParameter(addend));

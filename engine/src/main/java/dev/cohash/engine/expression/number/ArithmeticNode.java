@@ -62,7 +62,7 @@ public final class ArithmeticNode extends CallNode {
             switch (call.function()) {
               case ADD -> Term.applyOperation(Operation.ADD, left.value(), right.value());
               case SUBTRACT -> Term.subtractTerms(left.value(), right.value());
-              default -> Term.applyOperation(Operation.MULTIPLY, left.value(), right.value());
+              default -> Formula.multiplyValues(left, right);
             },
             Formula.mergeFlags(left.nullFlag(), right.nullFlag()),
             bounds.min(),

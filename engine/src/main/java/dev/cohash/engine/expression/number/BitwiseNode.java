@@ -1,9 +1,11 @@
 package dev.cohash.engine.expression.number;
 
 import dev.cohash.common.plan.Call;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.graph.CallNode;
 import dev.cohash.engine.expression.graph.LongKernels;
 import dev.cohash.engine.expression.graph.NodeFactory;
@@ -14,6 +16,30 @@ import org.jspecify.annotations.Nullable;
 public final class BitwiseNode extends CallNode {
   public BitwiseNode(NodeFactory factory, Call call) {
     super(factory, call);
+  }
+
+  /** Shifts offsets right by a constant. */
+  @Override
+  protected @Nullable Offsets computeOffsets(int rowCount) {
+    if (call.function() != ScalarFunction.SHIFT_RIGHT
+        || !(call.arguments().get(1) instanceof Literal(_, Long distance))
+        || distance < 0
+        || distance >= Integer.SIZE) {
+      return null;
+    }
+    Offsets input = findArgumentOffsets(0);
+    if (input == null) {
+      return null;
+    }
+    int shift = distance.intValue();
+    // The sum of these low bits and an offset is an unsigned int.
+    int lowBits = (int) (input.min() & ((1L << shift) - 1));
+    int[] values = input.values();
+    int[] result = buffers.getInts(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      result[row] = (values[row] + lowBits) >>> shift;
+    }
+    return new Offsets(result, input.min() >> shift, input.max() >> shift);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.cohash.common.plan.Call;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.graph.Buffers;
 import dev.cohash.engine.expression.graph.CallNode;
 import dev.cohash.engine.expression.graph.LongKernels;
@@ -23,7 +24,19 @@ public final class HistogramBinNode extends CallNode {
   }
 
   @Override
+  protected @Nullable Offsets computeOffsets(int rowCount) {
+    Offsets input = findArgumentOffsets(0);
+    return input == null ? null : bins.findBins(input, rowCount, buffers.getInts(rowCount));
+  }
+
+  @Override
   protected @Nullable Vector runKernel(int rowCount) {
+    Offsets narrow = findOffsets();
+    if (narrow != null) {
+      long[] result = buffers.getLongs(rowCount);
+      Kernels.getCurrent().widenInts(narrow.values(), narrow.min(), rowCount, result);
+      return new LongVector(result, null, narrow.min(), narrow.max());
+    }
     Vector input = evaluateArgument(0);
     double[] distances = buffers.getDoubles(rowCount);
     double origin = bins.origin();

@@ -9,6 +9,7 @@ import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.TextInterner;
 import dev.cohash.common.vector.TextVector;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.expression.graph.Buffers;
 import dev.cohash.engine.expression.graph.CallNode;
 import dev.cohash.engine.expression.graph.FormulaGraph;
@@ -103,6 +104,24 @@ public final class InListNode extends CallNode {
   }
 
   @Override
+  protected @Nullable Offsets computeOffsets(int rowCount) {
+    Offsets input =
+        hasNullCandidate || sortedLongs.length <= MAX_PASS_COUNT ? null : findArgumentOffsets(0);
+    if (input == null || !isFilterExact(input.min(), input.max())) {
+      return null;
+    }
+    int[] values = input.values();
+    int[] result = buffers.getInts(rowCount);
+    byte[] slots = filter;
+    int mask = slots.length - 1;
+    int base = (int) input.min();
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      result[rowIndex] = slots[(values[rowIndex] + base) & mask];
+    }
+    return new Offsets(result, 0, 1);
+  }
+
+  @Override
   public @Nullable Formula deriveFormula(FormulaGraph graph) {
     Formula input =
         hasNullCandidate || sortedLongs.length > MAX_PASS_COUNT
@@ -139,15 +158,19 @@ public final class InListNode extends CallNode {
     }
   }
 
-  /** The filter is exact if all values and candidates lie in one range of the filter's size. */
+  /**
+   * Returns whether {@code [min, max]} and all candidates lie in one range of the filter's size.
+   */
+  private boolean isFilterExact(long min, long max) {
+    long span = Math.max(max, sortedLongs[sortedLongs.length - 1]) - Math.min(min, sortedLongs[0]);
+    return Long.compareUnsigned(span, filter.length) < 0;
+  }
+
   private void probeFilter(LongVector input, long[] result, int rowCount) {
     long[] values = input.values();
     byte[] slots = filter;
     int mask = slots.length - 1;
-    long span =
-        Math.max(input.max(), sortedLongs[sortedLongs.length - 1])
-            - Math.min(input.min(), sortedLongs[0]);
-    if (Long.compareUnsigned(span, mask) <= 0) {
+    if (isFilterExact(input.min(), input.max())) {
       for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
         result[rowIndex] = slots[(int) values[rowIndex] & mask];
       }

@@ -5,8 +5,10 @@ import static java.lang.Double.doubleToRawLongBits;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.LongEncoding;
+import dev.cohash.engine.column.Offsets;
 import dev.cohash.engine.kernel.Kernels;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code ScalarFunction.HISTOGRAM_BIN}: the exponent and the leading mantissa bits of a value's
@@ -17,6 +19,7 @@ import java.math.BigDecimal;
  */
 public record HistogramBins(double origin, double linearLimit, int shift) {
   private static final int MANTISSA_BIT_COUNT = Double.PRECISION - 1;
+  private static final int FLOAT_DISTANCE_LIMIT = 1 << (Float.PRECISION - 1);
 
   public static HistogramBins createBins(DataType type, Object origin, long bitCount) {
     return new HistogramBins(
@@ -36,6 +39,29 @@ public record HistogramBins(double origin, double linearLimit, int shift) {
     double distance = value - origin;
     return extractBin(
         Kernels.encodeDouble(distance + 0.0), Kernels.encodeDouble(stretchDistance(distance)));
+  }
+
+  /** Returns the bins of {@code values}, or null if one is too far from the origin for a float. */
+  public @Nullable Offsets findBins(Offsets values, int rowCount, int[] output) {
+    int bitCount = MANTISSA_BIT_COUNT - shift;
+    if (bitCount < 0
+        || bitCount >= Float.PRECISION
+        || origin != Math.rint(origin)
+        || Math.abs(origin) >= 1L << MANTISSA_BIT_COUNT
+        || (double) values.min() - origin <= -FLOAT_DISTANCE_LIMIT
+        || (double) values.max() - origin >= FLOAT_DISTANCE_LIMIT) {
+      return null;
+    }
+    long minBin = findBin((double) values.min());
+    Kernels.getCurrent()
+        .computeBins(
+            values.values(),
+            (int) (values.min() - (long) origin),
+            bitCount,
+            (int) -minBin,
+            rowCount,
+            output);
+    return new Offsets(output, minBin, findBin((double) values.max()));
   }
 
   /** Returns the magnitude whose leading bits number the bins. */
