@@ -52,7 +52,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -167,9 +166,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private CompletableFuture<FragmentResult> runRound(
       Round round, List<PartialResult> earlierResults, @Nullable RoundRanges replaced) {
     boolean isReplicatedOnly = !readsPartitions(round.fragment().plan());
-    QueryRounds.TaskFactory tasks =
-        createTaskFactory(round.fragment(), round.encodedFragment(), isReplicatedOnly);
     PartitionSet prunable = findPrunable(round.fragment());
+    QueryRounds.TaskFactory tasks =
+        createTaskFactory(
+            chooseGoal(round.fragment(), !isReplicatedOnly && !prunable.isEmpty()),
+            round.fragment(),
+            round.encodedFragment(),
+            isReplicatedOnly);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     FragmentSignature signature = new FragmentSignature(round.fragment());
     boolean usesPrefix = !isReplicatedOnly && replaced == null && prunable.isEmpty();
@@ -211,11 +214,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   }
 
   private QueryRounds.TaskFactory createTaskFactory(
-      Fragment fragment, byte[] encodedPlan, boolean isReplicatedOnly) {
-    Goal goal =
-        fragment.isPilot()
-            ? Goal.PILOT
-            : Objects.requireNonNullElseGet(queryGoal, () -> chooseGoal(fragment));
+      Goal goal, Fragment fragment, byte[] encodedPlan, boolean isReplicatedOnly) {
     return (taskId, queryId, sampleShare) ->
         new Task(
             taskId,
@@ -227,8 +226,18 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                 queryId, demand.user(), goal, sampleShare, fragment.minUnitsPerPartition()));
   }
 
-  /** Only the aggregates of a fragment can be extrapolated from a sample. */
-  private Goal chooseGoal(Fragment fragment) {
+  /**
+   * Only the aggregates of a fragment can be extrapolated from a sample.
+   *
+   * @param isLookup whether it reads only named keys, of which a few buckets show nothing
+   */
+  private Goal chooseGoal(Fragment fragment, boolean isLookup) {
+    if (fragment.isPilot()) {
+      return Goal.PILOT;
+    }
+    if (queryGoal != null) {
+      return isLookup && !demand.requiresExact() ? Goal.PREFER_EXACT : queryGoal;
+    }
     if (demand.requiresExact()) {
       return Goal.REQUIRE_EXACT;
     }
@@ -441,7 +450,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
       RangePlan plan = RangePlan.createPlan(round.fragment(), ownerFragment);
       byte[] ownerPlan = plan.toBytes();
       QueryRounds.TaskFactory tasks =
-          createTaskFactory(round.fragment(), plan.removeOwnerFragment().toBytes(), false);
+          createTaskFactory(chooseGoal(round.fragment(), false), round.fragment(), plan.removeOwnerFragment().toBytes(), false);
       List<byte[]> pieces = sentPieces.get();
       IntFunction<RangeRequest.Owner> owners =
           index ->

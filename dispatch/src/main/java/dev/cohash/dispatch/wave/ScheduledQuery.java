@@ -186,6 +186,14 @@ public final class ScheduledQuery<T> {
         : dueNanos + (long) ((1 - getUsefulShare(1)) * (budget.getHalfTimeNanos() - dueNanos));
   }
 
+  /**
+   * Returns the share of all data that a last wave on {@code share} takes from other queries. The
+   * nodes give a long scan only spare cores once it has its useful share.
+   */
+  double getClaimedShare(double share) {
+    return scanSize.isScanBound() ? Math.min(share, getUsefulShare(1)) : share;
+  }
+
   double getLastWaveShare() {
     return lastWaveShare;
   }

@@ -388,7 +388,7 @@ public final class WaveScheduler {
         requestPass();
       } else if (loads.hasCapacity(user, MIN_WAVE_LOAD, maxLoad)
           && overdue.hasCapacity(user, 0, MAX_SLOW_WAVE_COUNT)) {
-        loads.addLoad(user, Math.max(MIN_WAVE_LOAD, share));
+        loads.addLoad(user, Math.max(MIN_WAVE_LOAD, query.getClaimedShare(share)));
         query.startLastWave(share);
       }
     }
@@ -396,7 +396,7 @@ public final class WaveScheduler {
 
   private static double getLastWaveLoad(ScheduledQuery<?> query, long nowNanos, long maxAgeNanos) {
     return query.getLastWaveShare() > 0 && query.lastWave.isActive(nowNanos, maxAgeNanos)
-        ? Math.max(MIN_WAVE_LOAD, query.getLastWaveShare())
+        ? Math.max(MIN_WAVE_LOAD, query.getClaimedShare(query.getLastWaveShare()))
         : 0;
   }
 
