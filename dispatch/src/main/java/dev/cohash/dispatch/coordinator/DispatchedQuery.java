@@ -450,7 +450,11 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
       RangePlan plan = RangePlan.createPlan(round.fragment(), ownerFragment);
       byte[] ownerPlan = plan.toBytes();
       QueryRounds.TaskFactory tasks =
-          createTaskFactory(chooseGoal(round.fragment(), false), round.fragment(), plan.removeOwnerFragment().toBytes(), false);
+          createTaskFactory(
+              chooseGoal(round.fragment(), false),
+              round.fragment(),
+              plan.removeOwnerFragment().toBytes(),
+              false);
       List<byte[]> pieces = sentPieces.get();
       IntFunction<RangeRequest.Owner> owners =
           index ->

@@ -5,8 +5,16 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.Variable;
+import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.common.type.DataType;
@@ -14,13 +22,16 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Step;
+import dev.cohash.dispatch.wave.Wave;
 import dev.cohash.engine.OptimizedFragment;
+import dev.cohash.rpc.cluster.ClusterState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -122,6 +133,49 @@ class FullDepthSimulationTest {
           .filteredOn(Integer.valueOf(partitionIndex)::equals)
           .hasSizeBetween(MIN_UNIT_COUNT, 3 * MIN_UNIT_COUNT);
     }
+  }
+
+  @Test
+  void firstWaveOfALookupReadsAllBucketsOfItsPartition() {
+    Variable key = new Variable(0, "id", DataType.BIGINT);
+    Table table =
+        new Table(
+            0,
+            "customers",
+            List.of(new Column("id", DataType.BIGINT, false)),
+            List.of(0),
+            List.of(),
+            new Distribution.Hashed(List.of(0)));
+    PlanNode lookup =
+        new PlanNode.Filter(
+            new PlanNode.Scan(0, List.of(0), List.of(key)),
+            Expressions.createComparison(ScalarFunction.EQUAL, key, Expressions.createBigint(7)));
+    ClusterState state =
+        new ClusterState(
+            new Catalog(PARTITION_COUNT, List.of(table), List.of()),
+            cluster.state.manifest(),
+            cluster.state.placement(),
+            cluster.state.nodes());
+    long deadlineNanos = cluster.simulation.getTimeNanos() + DEADLINE.toNanos();
+    CompletableFuture<FragmentResult> result =
+        cluster
+            .dispatcher
+            .openWave(
+                state,
+                cluster.createDemand("analyst", 100, false, deadlineNanos),
+                cluster.getScanSize(),
+                new Wave.First(true, false),
+                new SamplePrefix(),
+                _ -> {})
+            .runFragment(
+                new Fragment(
+                    new PlanNode.ForEachPartition(lookup, List.of()),
+                    null,
+                    List.of(table),
+                    createFragment(0.01, false).inputs()),
+                deadlineNanos);
+    cluster.simulation.runFor(DEADLINE);
+    assertThat(result.resultNow().getCompletePartitions().cardinality()).isEqualTo(PARTITION_COUNT);
   }
 
   @Test

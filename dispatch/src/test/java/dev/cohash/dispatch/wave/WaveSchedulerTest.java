@@ -198,6 +198,17 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void longScansThatNeedLittleDataLeaveTheWindowToOthers() {
+    scanSize = new ScanSize(8, 125_000_000, 4);
+    submitQueries("analyst", 1);
+    submitQueries("analyst", 15).forEach(query -> query.finishFirstWave(0.1));
+    FakeQuery listing = submitQueries("analyst", 1).getFirst();
+    listing.finishFirstWave(1);
+    clock.runFor(ofMillis(20));
+    assertThat(listing.lastWave).isEqualTo(new Wave.Last(1, OptionalDouble.of(1)));
+  }
+
+  @Test
   void refusesAtOnceAndOnlyPastTheGuaranteedBurst() {
     assertThat(submitQueries("analyst", AdmissionRule.GUARANTEED_BURST_COUNT))
         .noneMatch(query -> query.result.isDone());
