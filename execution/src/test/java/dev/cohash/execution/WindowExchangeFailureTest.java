@@ -78,6 +78,13 @@ final class WindowExchangeFailureTest {
   }
 
   @Test
+  void estimatesTheWindowIfTheNodesCannotSpill() {
+    SqlException error = new SqlException(SqlState.DISK_FULL, "could not spill");
+
+    checkEstimate(createExecutor(new FailingRunner(error)).computeAnswer());
+  }
+
+  @Test
   void allowsTheFirstWaveToReplaceAMemoryLimitError() {
     SqlException error =
         new SqlException(

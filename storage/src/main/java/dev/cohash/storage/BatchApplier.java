@@ -2,7 +2,6 @@ package dev.cohash.storage;
 
 import com.google.common.base.Throwables;
 import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.storage.delta.DeltaApplier;
 import dev.cohash.storage.delta.DeltaSet;
@@ -159,7 +158,8 @@ record BatchApplier(
       basesByVersion.put(DeltaApplier.applySteps(base, steps, state, scratch, writer), base);
       return ApplyOutcome.APPLIED;
     } catch (RuntimeException exception) {
-      if (isDiskFailure(exception)) {
+      // A disk failure leaves the data file unusable, for the other partitions too.
+      if (SqlException.isDiskFailure(exception)) {
         throw exception;
       }
       LOGGER.error(
@@ -168,12 +168,5 @@ record BatchApplier(
           ? ApplyOutcome.BASE_MISMATCH
           : ApplyOutcome.FAILED;
     }
-  }
-
-  /** Such a failure leaves the data file unusable, for the other partitions too. */
-  private static boolean isDiskFailure(RuntimeException exception) {
-    return exception instanceof SqlException failure
-        && (failure.getSqlState() == SqlState.DISK_FULL
-            || failure.getSqlState() == SqlState.IO_ERROR);
   }
 }

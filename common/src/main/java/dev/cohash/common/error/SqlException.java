@@ -1,5 +1,6 @@
 package dev.cohash.common.error;
 
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A failure that is reported to the client with a SQLSTATE. */
@@ -47,5 +48,13 @@ public class SqlException extends RuntimeException {
     return text.substring(0, text.offsetByCodePoints(0, keptCount - 1))
         + "..."
         + text.substring(text.offsetByCodePoints(text.length(), 1 - keptCount));
+  }
+
+  /** Returns whether {@code error}, or the cause that a future has wrapped, is 53100 or 58030. */
+  public static boolean isDiskFailure(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    return cause instanceof SqlException failure
+        && (failure.getSqlState() == SqlState.DISK_FULL
+            || failure.getSqlState() == SqlState.IO_ERROR);
   }
 }

@@ -2,6 +2,7 @@ package dev.cohash.dispatch.coordinator;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Streams;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.Shuffle;
 import dev.cohash.common.query.ShuffleCosts;
@@ -35,6 +36,9 @@ final class QueryShuffles implements ShuffleRunner {
   /** A prime, so that the rotations of concurrent shuffles differ for most cell sizes. */
   private static final int ROTATION_PER_SLOT = 11;
 
+  /** If more nodes cannot spill, the query is probably too large for every disk. */
+  private static final int MAX_DISK_FAILURE_COUNT = 3;
+
   private final Requester requester;
   private final BitSet usedSlots;
   private final HealthMonitor health;
@@ -48,6 +52,7 @@ final class QueryShuffles implements ShuffleRunner {
   // Confined to the event loop.
   private final List<ShuffleDispatch> dispatches = new ArrayList<>();
   private final SequencedSet<Integer> lostNodeIds = new LinkedHashSet<>();
+  private final SequencedSet<Integer> failedDiskNodeIds = new LinkedHashSet<>();
   private @Nullable SqlException failure;
 
   /**
@@ -127,7 +132,8 @@ final class QueryShuffles implements ShuffleRunner {
         new ShuffleNodes(
             ShuffleNodes.spreadOverHosts(cells, state), aggregators, slotIndex * ROTATION_PER_SLOT);
     ShuffleDispatch dispatch =
-        new ShuffleDispatch(requester, state, nodes, demand.user(), lostNodeIds::addFirst);
+        new ShuffleDispatch(
+            requester, state, nodes, demand.user(), lostNodeIds::addFirst, this::recordDiskFailure);
     usedSlots.set(slotIndex);
     dispatch.addEndListener(() -> usedSlots.clear(slotIndex));
     dispatches.removeIf(ShuffleDispatch::hasEnded);
@@ -135,16 +141,24 @@ final class QueryShuffles implements ShuffleRunner {
     return dispatch;
   }
 
+  /** Returns false for the second failure of a node, which therefore could not be omitted. */
+  private boolean recordDiskFailure(int nodeId) {
+    return failedDiskNodeIds.size() < MAX_DISK_FAILURE_COUNT && failedDiskNodeIds.add(nodeId);
+  }
+
   /**
-   * Omits the unresponsive nodes, and then those that earlier shuffles have lost. Only a chosen
-   * node can produce rows, so each partition keeps one of its replicas.
+   * Omits the unresponsive nodes, those that could not spill, and then the other lost ones. Only a
+   * chosen node can produce rows, so each partition keeps one of its replicas.
    */
   private Set<Integer> chooseOmittedNodes() {
     Placement placement = state.placement();
     Set<Integer> omittedIds = new HashSet<>();
     Stream<Integer> unresponsiveIds =
         placement.cells().stream().flatMap(List::stream).filter(this::isUnresponsive);
-    for (int nodeId : Stream.concat(unresponsiveIds, lostNodeIds.stream()).distinct().toList()) {
+    for (int nodeId :
+        Streams.concat(unresponsiveIds, failedDiskNodeIds.stream(), lostNodeIds.stream())
+            .distinct()
+            .toList()) {
       omittedIds.add(nodeId);
       if (IntStream.range(0, placement.partitions().size())
           .anyMatch(index -> omittedIds.containsAll(placement.getReplicaNodeIds(index)))) {

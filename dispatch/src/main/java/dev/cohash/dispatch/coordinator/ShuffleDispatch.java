@@ -53,6 +53,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -88,6 +89,7 @@ final class ShuffleDispatch {
   private final List<Integer> nodeIds;
   private final String user;
   private final IntConsumer lossListener;
+  private final IntPredicate diskFailureListener;
   private final long queryId;
   private final int rotation;
   private final Map<Long, Generation> generations = new LinkedHashMap<>();
@@ -110,25 +112,29 @@ final class ShuffleDispatch {
    * Starts to watch the nodes.
    *
    * @param lossListener receives the id of the node whose loss fails this shuffle
+   * @param diskFailureListener receives the id of a node that cannot spill, and returns whether the
+   *     shuffle may run again without it
    */
   ShuffleDispatch(
       Requester requester,
       ClusterState state,
       ShuffleNodes nodes,
       String user,
-      IntConsumer lossListener) {
+      IntConsumer lossListener,
+      IntPredicate diskFailureListener) {
     this.requester = requester;
     this.state = state;
     cells = nodes.cells();
     aggregators = nodes.aggregators();
     this.user = user;
     this.lossListener = lossListener;
+    this.diskFailureListener = diskFailureListener;
     eventLoop = requester.getTransport().getEventLoop();
     nodeIds = cells.stream().flatMap(List::stream).toList();
     queryId = requester.getRandom().nextLong();
     rotation = nodes.rotation();
     renewalNanos = eventLoop.getTimeNanos();
-    renewLeases();
+    var _ = renewLeases();
     eventLoop.scheduleTask(CHECK_INTERVAL, this::checkNodes);
   }
 
@@ -147,6 +153,9 @@ final class ShuffleDispatch {
                     if (error == null) {
                       pendingSteps.remove(stepId);
                       result.complete(value);
+                    } else if (SqlException.isDiskFailure(error)) {
+                      // The error of a producer names no node, but that node's renewal does.
+                      var _ = renewLeases().whenComplete((_, _) -> failDispatch(error));
                     } else {
                       failDispatch(error);
                     }
@@ -305,13 +314,13 @@ final class ShuffleDispatch {
     }
     if (eventLoop.getTimeNanos() - renewalNanos >= RENEWAL_INTERVAL.toNanos()) {
       renewalNanos = eventLoop.getTimeNanos();
-      renewLeases();
+      var _ = renewLeases();
     }
   }
 
-  private void renewLeases() {
+  private CompletableFuture<Void> renewLeases() {
     RenewExchanges renewal = new RenewExchanges(List.copyOf(openIds), LEASE_MILLIS);
-    var _ = sendToAll(_ -> renewal);
+    return sendToAll(_ -> renewal);
   }
 
   private CompletableFuture<Void> drainQueue(Queue<Supplier<CompletableFuture<?>>> queue) {
@@ -422,7 +431,9 @@ final class ShuffleDispatch {
                                     timeout.multipliedBy(2), FailureDetector.NO_TIMEOUT)));
               }
               if (error instanceof SqlException remote
-                  && remote.getSqlState() == SqlState.CONNECTION_FAILURE) {
+                  && (remote.getSqlState() == SqlState.CONNECTION_FAILURE
+                      || (SqlException.isDiskFailure(remote)
+                          && diskFailureListener.test(nodeId)))) {
                 loseNode(nodeId, requireNonNull(remote.getMessage()));
               }
               return CompletableFuture.failedFuture(error);

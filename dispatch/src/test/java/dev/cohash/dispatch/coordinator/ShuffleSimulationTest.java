@@ -3,8 +3,12 @@ package dev.cohash.dispatch.coordinator;
 import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.COLUMNS;
 import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.plan.ExchangeSink;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
@@ -24,6 +28,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +128,27 @@ final class ShuffleSimulationTest {
         .isLessThan(Duration.ofSeconds(fault.equals("cut") ? 25 : 4));
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 3", "90, 0", "90, 50"})
+  void nodeThatCannotSpillCostsARerun(int nodeCount, int nodeId, @TempDir Path directory) {
+    startClusterWithFullDisks(nodeCount, id -> id == nodeId, directory);
+
+    assertThat(runQuery()).isBetween(2, 3);
+  }
+
+  @Test
+  void diskErrorIsReportedIfNoNodeCanSpill(@TempDir Path directory) {
+    startClusterWithFullDisks(8, _ -> true, directory);
+    long startNanos = cluster.simulation.getTimeNanos();
+
+    assertThatThrownBy(this::runQuery)
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.DISK_FULL));
+    assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
   @Test
   void smallExchangeOnManyNodesUsesFewConnections() {
     int nodeCount = 2000;
@@ -159,7 +186,21 @@ final class ShuffleSimulationTest {
     assertThat(links.size() / 2).isLessThan(10 * nodeCount);
   }
 
+  /** Such a node also has half of its memory pool reserved, so that it must spill. */
+  private void startClusterWithFullDisks(int nodeCount, IntPredicate isFull, Path directory) {
+    SpillStore fullStore = SpillStore.openStore(directory, Long.MAX_VALUE);
+    startCluster(2, nodeCount, nodeId -> isFull.test(nodeId) ? fullStore : spillStore);
+    for (int nodeId : IntStream.range(0, nodeCount).filter(isFull).toArray()) {
+      MemoryPool pool = cluster.backends[nodeId].getMemoryPool();
+      assertThat(pool.openAccount().tryReserveBytes(pool.getCapacityBytes() / 2)).isTrue();
+    }
+  }
+
   private void startCluster(long seed, int nodeCount) {
+    startCluster(seed, nodeCount, _ -> spillStore);
+  }
+
+  private void startCluster(long seed, int nodeCount, IntFunction<SpillStore> spillStores) {
     cluster = new SimulatedCluster(seed, nodeCount, 2 * nodeCount);
     cluster.configureBackends(
         backend -> {
@@ -167,7 +208,7 @@ final class ShuffleSimulationTest {
           backend.stepNanos = _ -> 2_000_000;
         });
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      var _ = new SimulatedShuffleNode(cluster, nodeId, spillStore);
+      var _ = new SimulatedShuffleNode(cluster, nodeId, spillStores.apply(nodeId));
     }
   }
 

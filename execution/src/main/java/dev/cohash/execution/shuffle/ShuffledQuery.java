@@ -141,7 +141,10 @@ public final class ShuffledQuery {
       finalStage =
           repeatAttempts(plan, endNanos, isLight && plan.costs().isExcessiveBroadcast(rowCount));
     } catch (SqlException error) {
-      if (context.requiresExact() || error.getSqlState() != SqlState.INSUFFICIENT_RESOURCES) {
+      boolean isAvoidable =
+          error.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+              || SqlException.isDiskFailure(error);
+      if (context.requiresExact() || !isAvoidable) {
         throw error;
       }
       return Optional.empty();
