@@ -146,6 +146,8 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 - Array hashes started from the length, so `{}` and `{-1}` collided.
 - A range request had no timeout, so one lost message stalled the query. The first seed with message loss found it.
 - After two nodes with common partitions had restarted in turn, a query reran until its deadline, apparently at their old ports. A rerun now takes the current addresses. No test covers that.
+- A shuffle omitted nodes by id, so a restarted node that the heartbeat summaries still listed kept the dead holder of its other replicas from being omitted.
+  In a rolling restart of four nodes, queries retried with the dead node for 3 s, which is the default deadline. Nodes that are silent now come first, and addresses no longer wait for a heartbeat.
 - Exchanges that missed a deadline of 3 s starved the first wave, so three of five queries were refused that the usual plan answers with bounds. The first wave now runs first.
   That has a price: its two rounds take about a second here, after which the join with prices, once exact in 2.2 s, is approximate.
 - The rounds after a shuffle had to be exact, which cost a large scan its estimate because of a small branch of split keys.

@@ -44,7 +44,7 @@ public final class HealthMonitor {
   private final Map<Integer, Long> lastDownNanosByNodeId = new HashMap<>();
   private @Nullable Topology topology;
   private long heartbeatTimeNanos;
-  private volatile Map<Integer, NodeInfo> latestNodes = Map.of();
+  private volatile Supplier<Map<Integer, NodeInfo>> latestNodes = Map::of;
   private volatile Set<Integer> downNodeIds = Set.of();
 
   /** Creates a monitor that reports every node as up until {@link #startHeartbeats}. */
@@ -56,6 +56,7 @@ public final class HealthMonitor {
 
   /** Starts monitoring the nodes in the states that {@code stateSupplier} returns at once. */
   public void startHeartbeats(Supplier<ClusterState> stateSupplier) {
+    latestNodes = () -> stateSupplier.get().nodes();
     transport
         .getEventLoop()
         .scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> sendHeartbeats(stateSupplier.get()));
@@ -65,9 +66,9 @@ public final class HealthMonitor {
     return !downNodeIds.contains(nodeId);
   }
 
-  /** Returns the nodes as of the last heartbeat. Any thread may call it. */
+  /** Returns the nodes of the newest known state. Any thread may call it. */
   Map<Integer, NodeInfo> getLatestNodes() {
-    return latestNodes;
+    return latestNodes.get();
   }
 
   FailureDetector getDetector() {
@@ -145,7 +146,6 @@ public final class HealthMonitor {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The detector handles a missing response.
   private void sendHeartbeats(ClusterState state) {
-    latestNodes = state.nodes();
     detector.recordLocalDelay(heartbeatTimeNanos + HEARTBEAT_INTERVAL.toNanos());
     heartbeatTimeNanos = transport.getEventLoop().getTimeNanos();
     Set<Integer> down = new HashSet<>();

@@ -2,7 +2,6 @@ package dev.cohash.dispatch.coordinator;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Streams;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.query.Shuffle;
 import dev.cohash.common.query.ShuffleCosts;
@@ -90,7 +89,9 @@ final class QueryShuffles implements ShuffleRunner {
       // A node that has restarted may have another port.
       Map<Integer, NodeInfo> nodes = new HashMap<>(state.nodes());
       nodes.replaceAll(health.getLatestNodes()::getOrDefault);
-      state = new ClusterState(state.catalog(), state.manifest(), state.placement(), nodes);
+      if (!nodes.equals(state.nodes())) {
+        state = new ClusterState(state.catalog(), state.manifest(), state.placement(), nodes);
+      }
     }
     DispatchedQuery producers = queries.apply(state, 1.0);
     CompletableFuture<ShuffleDispatch> dispatch =
@@ -147,18 +148,23 @@ final class QueryShuffles implements ShuffleRunner {
   }
 
   /**
-   * Omits the unresponsive nodes, those that could not spill, and then the other lost ones. Only a
-   * chosen node can produce rows, so each partition keeps one of its replicas.
+   * Only a chosen node can produce rows, so each partition keeps one of its replicas. The newest
+   * evidence therefore counts first: nodes that are silent now, then those in the heartbeat
+   * summaries, which list a restarted node for some seconds, then those that could not spill or
+   * that earlier shuffles lost.
    */
   private Set<Integer> chooseOmittedNodes() {
     Placement placement = state.placement();
+    List<Integer> nodeIds = placement.cells().stream().flatMap(List::stream).toList();
+    Set<Integer> candidateIds = new LinkedHashSet<>();
+    Stream.concat(lostNodeIds.stream(), nodeIds.stream())
+        .filter(this::probeIfSuspected)
+        .forEach(candidateIds::add);
+    nodeIds.stream().filter(nodeId -> !health.isUp(nodeId)).forEach(candidateIds::add);
+    candidateIds.addAll(failedDiskNodeIds);
+    candidateIds.addAll(lostNodeIds);
     Set<Integer> omittedIds = new HashSet<>();
-    Stream<Integer> unresponsiveIds =
-        placement.cells().stream().flatMap(List::stream).filter(this::isUnresponsive);
-    for (int nodeId :
-        Streams.concat(unresponsiveIds, failedDiskNodeIds.stream(), lostNodeIds.stream())
-            .distinct()
-            .toList()) {
+    for (int nodeId : candidateIds) {
       omittedIds.add(nodeId);
       if (IntStream.range(0, placement.partitions().size())
           .anyMatch(index -> omittedIds.containsAll(placement.getReplicaNodeIds(index)))) {
@@ -168,13 +174,14 @@ final class QueryShuffles implements ShuffleRunner {
     return omittedIds;
   }
 
-  private boolean isUnresponsive(int nodeId) {
+  /** Returns whether the node is suspected. */
+  private boolean probeIfSuspected(int nodeId) {
     Address address = state.getNode(nodeId).getAddress();
     if (requester.getDetector().getStatus(address, FailureDetector.NO_TIMEOUT)
         == FailureDetector.PeerStatus.SUSPECTED) {
       requester.getDetector().probePeer(address);
       return true;
     }
-    return !health.isUp(nodeId);
+    return false;
   }
 }

@@ -76,6 +76,19 @@ final class ShuffleSimulationTest {
         .isLessThan(Duration.ofSeconds(fault.equals("cut") ? 12 : 3));
   }
 
+  /** The summaries still list the restarted node as down when a node with its partitions dies. */
+  @Test
+  void deadNodeIsOmittedBeforeOneThatHasJustRestarted() {
+    startCluster(2, 4);
+    List<Integer> replicaIds =
+        cluster.state.placement().getReplicaNodeIds(0).stream().sorted().toList();
+    injectFault("kill", replicaIds.getFirst(), Duration.ZERO, Duration.ofMillis(5050));
+    injectFault("kill", replicaIds.getLast(), Duration.ofMillis(5100), Duration.ofMinutes(1));
+    cluster.simulation.runFor(Duration.ofMillis(5110));
+
+    assertThat(runQuery()).isLessThanOrEqualTo(3);
+  }
+
   @Test
   void randomFaultsNeverLoseOrRepeatARow() {
     int rerunCount = 0;
