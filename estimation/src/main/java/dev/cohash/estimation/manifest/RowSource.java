@@ -262,6 +262,13 @@ public final class RowSource {
     return new RecordedTotals(this).findTotal(plan, call);
   }
 
+  /** Returns whether {@code call} is a SUM or COUNT that no further row can lower. */
+  public boolean isGrowingTotal(AggregateCall call) {
+    return call.function() == AggregateFunction.COUNT
+        || (call.function() == AggregateFunction.SUM
+            && getRange(call.arguments().getFirst(), profile.getOverallSummary()).low() >= 0);
+  }
+
   /** Returns the range of the non-NULL values of {@code expression}. */
   public Range getRange(Expression expression, PartitionSummary summary) {
     if (expression instanceof Variable variable) {

@@ -216,11 +216,7 @@ public final class GroupGather implements GatherTask {
                 sample,
                 GroupGather.this::getOrigin,
                 isSummedAgain,
-                GroupComparisons.adjustContext(
-                    scope.query(),
-                    aggregate,
-                    () -> decomposition.countGroups(mergedRows, context),
-                    context));
+                adjustContext(mergedRows, context));
         BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
         BoundedPlan groups = finishGroups(seen);
         if (aggregate.keys().isEmpty()) {
@@ -311,6 +307,20 @@ public final class GroupGather implements GatherTask {
             .orElse(Double.POSITIVE_INFINITY);
       }
     };
+  }
+
+  /** Returns the context for the way in which the query selects or compares the groups. */
+  private BoundingContext adjustContext(PlanNode mergedRows, BoundingContext context) {
+    BoundingContext adjusted =
+        GroupComparisons.adjustContext(
+            scope.query(), aggregate, () -> decomposition.countGroups(mergedRows, context), context);
+    return bounder == null
+            && !context.requiresHardBounds()
+            && context.getErrorRate() < BoundingContext.ERROR_RATE
+            && new LargeTotalSelection(aggregate, source, new PlanFacts(scope.query()))
+                .prefersLargeTotals(scope.query())
+        ? adjusted.preferLargeTotals()
+        : adjusted;
   }
 
   @Override

@@ -65,6 +65,9 @@ public final class GroupEstimator {
   /** For the ends toward the selected extreme, or null if {@link #interval} serves both ends. */
   private final @Nullable ScoreInterval outerInterval;
 
+  /** For the upper ends of the totals that only grow, or null if {@link #interval} serves them. */
+  private final @Nullable ScoreInterval unselectedInterval;
+
   private final ValueSetEstimator valueSets;
   private final KnownFormulas formulas;
   private final GroupColumns groups;
@@ -105,6 +108,10 @@ public final class GroupEstimator {
     valueSets = new ValueSetEstimator(decomposition, sample, origins, isSummedAgain, context);
     formulas = new KnownFormulas(decomposition.getAggregate(), sample.getSource());
     groups = valueSets.readGroups(mergedRows);
+    unselectedInterval =
+        interval != null && context.prefersLargeTotals() && rarelyLacksAFamily()
+            ? interval.createUnselectedInterval(groups.getGroupCount())
+            : null;
     supports = groups.readSums(decomposition.getSupport());
     isUnseen = decomposition.getAggregate().keys().isEmpty() && supports[0] == 0;
     columns = new EstimateColumns(context, groups.getGroupCount());
@@ -192,7 +199,8 @@ public final class GroupEstimator {
               : total.getSeenTotal(group);
         };
     IntFunction<Range> sampled =
-        createIntervals(
+        createTotalIntervals(
+            origin,
             new FunctionEstimator(
                 new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample));
     IntFunction<Range> intervals =
@@ -222,6 +230,20 @@ public final class GroupEstimator {
   /** Otherwise the group with the true extreme may owe it to a missing family. */
   private boolean rarelyLacksAFamily() {
     return sample.getRowWeights().getMissingShare() <= BoundingContext.ERROR_RATE / 2;
+  }
+
+  /**
+   * A selection of large totals lists the groups whose estimates are too high. It makes no upper end
+   * miss more often, and a row is wrongly present only if that of a true row misses.
+   */
+  private IntFunction<Range> createTotalIntervals(AggregateCall call, FunctionEstimator estimator) {
+    IntFunction<Range> selected = createIntervals(estimator);
+    if (unselectedInterval == null || !sample.getSource().isGrowingTotal(call)) {
+      return selected;
+    }
+    IntFunction<Range> unselected =
+        estimator.createIntervals(unselectedInterval, supports, isSummedAgain);
+    return group -> new Range(selected.apply(group).low(), unselected.apply(group).high());
   }
 
   private IntFunction<Range> createIntervals(FunctionEstimator estimator) {

@@ -91,6 +91,20 @@ final class ProvenLimitWidthTest {
     assertThat(result.halfWidth()).isLessThan(1.25);
   }
 
+  /** Queries 4, 5 and 8 list groups that are likely complete. */
+  @Test
+  void aSelectionOfLargeTotalsWidensNoUpperEnd() throws IOException {
+    List<Result> results =
+        new CoverageSweep(SEED, 500, List.of(99.8), 30, 2)
+            .runScenario(Scenario.readScript("large_totals", SEED), directory);
+
+    assertThat(SweepCommand.describeFailures(results)).isEmpty();
+    assertThat(results)
+        .filteredOn(result -> result.queryName().matches(".*/[458]"))
+        .hasSize(3)
+        .allSatisfy(result -> assertThat(result.halfWidth()).isLessThan(0.05));
+  }
+
   private Result sweepQuery(String sql, double percent) throws IOException {
     List<Result> results =
         new CoverageSweep(SEED, 100, List.of(percent), 30, 1)

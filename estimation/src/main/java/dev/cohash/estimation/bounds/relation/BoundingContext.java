@@ -57,6 +57,7 @@ public final class BoundingContext {
   private Set<AggregateFunction> selectedExtremes = Set.of();
   private boolean comparesOnlyExtremes;
   private long maxSharingCount = Long.MAX_VALUE;
+  private boolean prefersLargeTotals;
 
   /**
    * @param executor null if the plan will run on the data nodes, so that no part can run now
@@ -97,6 +98,17 @@ public final class BoundingContext {
     shared.selectedExtremes = extremes;
     shared.comparesOnlyExtremes = comparesOnlyExtremes;
     return shared;
+  }
+
+  /** Returns a context for groups that a query lists, and selects only for their large totals. */
+  public BoundingContext preferLargeTotals() {
+    BoundingContext selecting = limitSharingCount(maxSharingCount);
+    selecting.prefersLargeTotals = true;
+    return selecting;
+  }
+
+  public boolean prefersLargeTotals() {
+    return prefersLargeTotals;
   }
 
   /** Returns a context whose {@link #getMaxSharingCount} is {@code maxCount}. */

@@ -77,6 +77,16 @@ public final class ScoreInterval {
   }
 
   /**
+   * Returns intervals for the groups that a selection among {@code groupCount} truly includes.
+   * Those are a fixed set, so they get the error rate from before the selection lowered it.
+   */
+  public ScoreInterval createUnselectedInterval(int groupCount) {
+    double rate = BoundingContext.ERROR_RATE;
+    long selectedCount = Math.clamp(Math.round(groupCount * errorRate / rate), 1, maxSharingCount);
+    return new ScoreInterval(rate, rate, rate, rareEventCount, selectedCount);
+  }
+
+  /**
    * Returns among how many of {@code groupCount} groups the risk of an unseen root key is divided;
    * see {@link BoundingContext#getMaxSharingCount}.
    */
