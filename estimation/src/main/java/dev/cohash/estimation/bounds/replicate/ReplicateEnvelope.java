@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link ReplicatePlan} on its estimates and on variants, and derives an interval for each
- * result from how far it moves. docs/accuracy.md derives the terms.
+ * result from how far it moves. docs/internals/estimation.md derives the terms.
  */
 public final class ReplicateEnvelope {
   private static final int MAX_REPLICATE_COUNT = 32;
