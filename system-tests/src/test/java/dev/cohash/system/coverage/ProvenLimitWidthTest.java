@@ -91,6 +91,24 @@ final class ProvenLimitWidthTest {
     assertThat(result.halfWidth()).isLessThan(1.25);
   }
 
+  @Test
+  void aRowMovesOnlyToAnAdjacentTile() throws IOException {
+    String script =
+        """
+        CREATE TABLE accounts (id integer PRIMARY KEY, spend integer NOT NULL);
+        INSERT INTO accounts SELECT i, least(20000, 10 / power(u, 0.7)) + 10 * v FROM draws WHERE i <= 10000;
+        SELECT decile, sum(spend) AS total FROM
+          (SELECT spend, ntile(10) OVER (ORDER BY spend DESC, id) AS decile FROM accounts) AS t GROUP BY 1;
+        """;
+
+    List<Result> results =
+        new CoverageSweep(SEED, 500, List.of(99.8), 20, 1)
+            .runScenario(Scenario.parseScript("tiles", script, SEED), directory);
+
+    assertThat(SweepCommand.describeFailures(results)).isEmpty();
+    assertThat(results.getFirst().halfWidth()).isLessThan(0.05);
+  }
+
   /** Queries 4, 5 and 8 list groups that are likely complete. */
   @Test
   void aSelectionOfLargeTotalsWidensNoUpperEnd() throws IOException {

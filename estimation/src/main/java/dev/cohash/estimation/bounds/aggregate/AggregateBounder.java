@@ -230,9 +230,14 @@ public final class AggregateBounder {
     }
     PlanNode node = sides.buildPlan(plain.node());
     if (!poolCalls.isEmpty()) {
-      List<Variable> certainKeys =
-          aggregate.keys().stream().filter(key -> !input.isUncertain(key)).toList();
-      node = new PlanNode.Window(node, certainKeys, List.of(), poolCalls);
+      node =
+          new PoolWindow(
+                  aggregate.keys(),
+                  input,
+                  inputColumns.buildPlan(input.node()),
+                  hasCertainKeys,
+                  context)
+              .appendCalls(node, poolCalls);
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
@@ -533,7 +538,7 @@ public final class AggregateBounder {
     if (!isOuterEnd || hasCertainKeys.equals(Literal.TRUE)) {
       return addCall(createPlainCall(function, type, term), side);
     }
-    // The rows with uncertain keys form a pool, all of which may belong to any one group.
+    // The rows with uncertain keys form a pool, all of which may belong to one group.
     Expression own =
         addCall(createPlainCall(function, type, keepWhere(hasCertainKeys, term)), side);
     Expression pooled =
