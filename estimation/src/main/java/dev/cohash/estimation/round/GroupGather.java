@@ -313,7 +313,10 @@ public final class GroupGather implements GatherTask {
   private BoundingContext adjustContext(PlanNode mergedRows, BoundingContext context) {
     BoundingContext adjusted =
         GroupComparisons.adjustContext(
-            scope.query(), aggregate, () -> decomposition.countGroups(mergedRows, context), context);
+            scope.query(),
+            aggregate,
+            () -> decomposition.countGroups(mergedRows, context),
+            context);
     return bounder == null
             && !context.requiresHardBounds()
             && context.getErrorRate() < BoundingContext.ERROR_RATE

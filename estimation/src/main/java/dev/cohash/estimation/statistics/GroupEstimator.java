@@ -233,8 +233,8 @@ public final class GroupEstimator {
   }
 
   /**
-   * A selection of large totals lists the groups whose estimates are too high. It makes no upper end
-   * miss more often, and a row is wrongly present only if that of a true row misses.
+   * A selection of large totals lists the groups whose estimates are too high. It makes no upper
+   * end miss more often, and a row is wrongly present only if that of a true row misses.
    */
   private IntFunction<Range> createTotalIntervals(AggregateCall call, FunctionEstimator estimator) {
     IntFunction<Range> selected = createIntervals(estimator);

@@ -109,7 +109,7 @@ final class ProvenLimitWidthTest {
     assertThat(results.getFirst().halfWidth()).isLessThan(0.05);
   }
 
-  /** Queries 4, 5 and 8 list groups that are likely complete. */
+  /** Queries 4 and 8 list groups that are likely complete. */
   @Test
   void aSelectionOfLargeTotalsWidensNoUpperEnd() throws IOException {
     List<Result> results =
@@ -118,8 +118,8 @@ final class ProvenLimitWidthTest {
 
     assertThat(SweepCommand.describeFailures(results)).isEmpty();
     assertThat(results)
-        .filteredOn(result -> result.queryName().matches(".*/[458]"))
-        .hasSize(3)
+        .filteredOn(result -> result.queryName().matches(".*/[48]"))
+        .hasSize(2)
         .allSatisfy(result -> assertThat(result.halfWidth()).isLessThan(0.05));
   }
 

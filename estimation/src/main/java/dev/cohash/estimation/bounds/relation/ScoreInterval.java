@@ -8,7 +8,10 @@ import org.apache.commons.statistics.distribution.NormalDistribution;
 import org.apache.commons.statistics.distribution.TDistribution;
 import org.jspecify.annotations.Nullable;
 
-/** The margins of an estimated total at one error rate; docs/internals/estimation.md derives each term. */
+/**
+ * The margins of an estimated total at one error rate; docs/internals/estimation.md derives each
+ * term.
+ */
 public final class ScoreInterval {
   /**
    * The part of the error rate that unseen contributions may add on one side. At 5% that is 1.6%,
