@@ -96,11 +96,12 @@ public final class ConsoleServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       SessionFactory sessions,
+      SavedQueryStore savedQueries,
       PrometheusRegistry metrics,
       BooleanSupplier isReady)
       throws IOException {
     ConsoleServer console = new ConsoleServer(tlsContext, address.getHostString());
-    console.addRoutes(sessions, metrics, isReady);
+    console.addRoutes(sessions, savedQueries, metrics, isReady);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(console.eventLoop)
@@ -154,7 +155,7 @@ public final class ConsoleServer implements AutoCloseable {
   }
 
   private void addRoutes(
-      SessionFactory sessions, PrometheusRegistry metrics, BooleanSupplier isReady) {
+      SessionFactory sessions, SavedQueryStore savedQueries, PrometheusRegistry metrics, BooleanSupplier isReady) {
     Authenticator authenticator = new Authenticator(sessions);
     SqlEndpoint sql = new SqlEndpoint(sessions);
     StaticFiles.listFiles().forEach((path, file) -> addGet(path, _ -> file));
@@ -190,6 +191,14 @@ public final class ConsoleServer implements AutoCloseable {
     addPost(
         "/api/v1/cancel",
         request -> sql.cancelRequest(authenticator.authenticateUser(request), request));
+    addSavedQueryRoutes(authenticator, new SavedQueryEndpoint(savedQueries));
+  }
+
+  private void addSavedQueryRoutes(Authenticator authenticator, SavedQueryEndpoint queries) {
+    addGet("/api/v1/queries", request -> queries.listQueries(authenticator.authenticateUser(request)));
+    addPost("/api/v1/queries/find", request -> queries.findQuery(authenticator.authenticateUser(request), request));
+    addPost("/api/v1/queries/save", request -> queries.saveQuery(authenticator.authenticateUser(request), request));
+    addPost("/api/v1/queries/delete", request -> queries.deleteQuery(authenticator.authenticateUser(request), request));
   }
 
   private void addGet(String path, Handler handler) {

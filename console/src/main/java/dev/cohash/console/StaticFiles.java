@@ -26,7 +26,10 @@ final class StaticFiles {
           "export.js",
           "dom.js",
           "editor.js",
+          "history.js",
           "main.js",
+          "records.js",
+          "saved.js",
           "query.js",
           "result.js",
           "schema.js");

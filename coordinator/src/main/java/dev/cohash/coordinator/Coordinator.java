@@ -8,6 +8,7 @@ import dev.cohash.console.ConsoleWarmUp;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.role.RoleLookup;
+import dev.cohash.coordinator.role.SavedQueries;
 import dev.cohash.coordinator.session.Session;
 import dev.cohash.coordinator.session.SessionRegistry;
 import dev.cohash.coordinator.session.SessionServices;
@@ -58,8 +59,9 @@ public final class Coordinator implements AutoCloseable {
           startServices(config.metadata(), config.location(), config.security(), closer);
       // The warm-up has no TLS, so it does not use the real password.
       String warmUpPassword = UUID.randomUUID().toString();
+      SavedQueries savedQueries = new SavedQueries(services.metadata());
       ConsoleWarmUp.sendRequests(
-          new Sessions(services, warmUpPassword), CoordinatorConfig.ADMIN_USER, warmUpPassword);
+          new Sessions(services, warmUpPassword), savedQueries, CoordinatorConfig.ADMIN_USER, warmUpPassword);
       SessionFactory sessions = new Sessions(services, config.adminPassword());
       PgServer server =
           PgServer.start(config.sqlAddress(), sessions, config.clientTls(), MAX_SESSION_COUNT);
@@ -69,6 +71,7 @@ public final class Coordinator implements AutoCloseable {
               config.httpAddress(),
               config.clientTls(),
               sessions,
+              savedQueries,
               services.monitoring().getRegistry(),
               () -> !services.metadata().getLastKnownState().placement().partitions().isEmpty());
       closer.register(console::close);

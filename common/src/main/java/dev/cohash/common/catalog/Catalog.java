@@ -23,10 +23,10 @@ public record Catalog(
     List<Role> roles,
     List<Schema> schemas,
     List<Acl> acls,
-    List<Comment> comments) {
+    List<Comment> comments,
+    List<SavedQuery> savedQueries) {
   /**
-   * {@code roles}, {@code schemas}, {@code acls} and {@code comments} are null in metadata that was
-   * stored before they existed.
+   * The components from {@code roles} on are null in metadata that was stored before they existed.
    */
   public Catalog(
       int partitionCount,
@@ -35,7 +35,7 @@ public record Catalog(
       @Nullable List<Role> roles,
       @Nullable List<Schema> schemas,
       @Nullable List<Acl> acls,
-      @Nullable List<Comment> comments) {
+      @Nullable List<Comment> comments, @Nullable List<SavedQuery> savedQueries) {
     this.partitionCount = partitionCount;
     this.tables = tables;
     this.views = views;
@@ -43,10 +43,11 @@ public record Catalog(
     this.schemas = schemas == null ? List.of(new Schema(Schema.PUBLIC, null)) : schemas;
     this.acls = acls == null ? Acl.createClusterLists(listRelationNames(Schema.PUBLIC)) : acls;
     this.comments = comments == null ? List.of() : comments;
+    this.savedQueries = savedQueries == null ? List.of() : savedQueries;
   }
 
   public Catalog(int partitionCount, List<Table> tables, List<View> views) {
-    this(partitionCount, tables, views, null, null, null, null);
+    this(partitionCount, tables, views, null, null, null, null, null);
   }
 
   /** Returns this catalog with no foreign keys but the parent keys of colocated tables. */
@@ -65,7 +66,7 @@ public record Catalog(
                         table.splitThreshold(),
                         table.onParentDelete()))
             .toList();
-    return new Catalog(partitionCount, reducedTables, views, roles, schemas, acls, comments);
+    return new Catalog(partitionCount, reducedTables, views, roles, schemas, acls, comments, savedQueries);
   }
 
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */

@@ -54,6 +54,12 @@ public sealed interface CatalogChange {
   /** An empty text removes the comment. */
   record SetComment(Comment comment) implements CatalogChange {}
 
+  /** A query that has the same owner and name gets the text of {@code query}, and keeps its id. */
+  record SaveQuery(SavedQuery query) implements CatalogChange {}
+
+  /** Has no effect if there is no such query. */
+  record DeleteQuery(long ownerId, String name) implements CatalogChange {}
+
   record ChangeAcls(AclChange change) implements CatalogChange {}
 
   /** Fails with 2BP01 unless the schema is empty. */

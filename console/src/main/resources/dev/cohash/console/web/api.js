@@ -1,8 +1,8 @@
 // The client of /api/v1. The token lives in this tab's session storage, never in a cookie.
 
-/** Limits every request but those of the editor's statements. */
+/** Limits every request but exports, changes of saved queries, and the editor's statements. */
 const RESPONSE_TIMEOUT_MILLIS = 9000;
-const EXPORT_TIMEOUT_MILLIS = 120000;
+const LONG_TIMEOUT_MILLIS = 120000;
 const HEARTBEAT_INTERVAL_MILLIS = 2000;
 const RESEND_DELAY_MILLIS = 500;
 
@@ -94,9 +94,19 @@ export function logOut() {
   sessionStorage.clear();
 }
 
+export const listQueries = () => sendRequest("api/v1/queries");
+export const findQuery = (id) => sendRequest("api/v1/queries/find", { id });
+
+/** A change of the catalog can wait for a quorum, and then for the nodes. */
+const changeQueries = (path, body) =>
+  sendRequest(path, body, { signal: AbortSignal.timeout(LONG_TIMEOUT_MILLIS) });
+
+export const saveQuery = (name, sql) => changeQueries("api/v1/queries/save", { name, sql });
+export const deleteQuery = (name) => changeQueries("api/v1/queries/delete", { name });
+
 export const createWorkbook = (table) =>
   sendRequest("api/v1/xlsx", table, {
-    signal: AbortSignal.timeout(EXPORT_TIMEOUT_MILLIS),
+    signal: AbortSignal.timeout(LONG_TIMEOUT_MILLIS),
     expectsFile: true,
   });
 

@@ -5,10 +5,17 @@ import {
   createBadge,
   createBanner,
   createElement,
-  createTable,
   formatCount,
   getElement,
 } from "./dom.js";
+import {
+  countColumn,
+  createCard,
+  createTableCard,
+  STARTED_COLUMN,
+  STATE_COLUMN,
+  USER_COLUMN,
+} from "./records.js";
 
 const QUERIES = [
   "SELECT * FROM cohash.cluster",
@@ -23,25 +30,6 @@ const QUERIES = [
 ];
 const MAX_LISTED_NODE_COUNT = 200;
 const MAX_NAMED_PROCESS_COUNT = 20;
-const STATE_TONES = {
-  exact: "good",
-  committed: "good",
-  approximate: "warning",
-  unknown: "warning",
-  failed: "bad",
-};
-
-const countColumn = (name, field) => ({
-  name,
-  className: "numeric",
-  render: (row) => row[field] && formatCount(Math.round(row[field])),
-});
-const STARTED_COLUMN = { name: "Started (UTC)", render: (row) => row.started_at?.slice(0, 19) };
-const USER_COLUMN = { name: "User", render: (row) => row.user_name };
-const STATE_COLUMN = {
-  name: "State",
-  render: (row) => createBadge(row.state, STATE_TONES[row.state]),
-};
 
 const NODE_COLUMNS = [
   { name: "Node", render: (node) => node.node_id },
@@ -79,27 +67,6 @@ const QUERY_COLUMNS = [
   },
   { name: "Query", className: "code", render: (query) => query.query ?? "(another user's query)" },
 ];
-
-function createCard(id, title, notes, content) {
-  const heading = createElement("h2", {}, title);
-  const toolbar = createElement("div", { className: "toolbar" }, heading, ...notes);
-  return createElement("section", { id, className: "card" }, toolbar, content);
-}
-
-function createTableCard(id, title, note, columns, rows) {
-  const createCell = (row, { className = "", render }) => {
-    const cell = createElement("td", { className }, render(row));
-    cell.title = className === "code" ? cell.textContent : "";
-    return cell;
-  };
-  const tableRows = rows.map((row) =>
-    createElement("tr", {}, ...columns.map((column) => createCell(row, column))),
-  );
-  const content = rows.length
-    ? createTable(columns, tableRows)
-    : createElement("p", { className: "note" }, "None yet.");
-  return createCard(id, title, [createElement("span", { className: "muted" }, note)], content);
-}
 
 /** Returns the tone, title and cause of what a query gets now. */
 function predictAnswers(cluster, incompleteCount, nodes) {

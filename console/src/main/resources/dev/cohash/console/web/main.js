@@ -4,26 +4,35 @@ import { getUser, logIn, loginEvents, logOut } from "./api.js";
 import { refreshCluster } from "./cluster.js";
 import { getElement } from "./dom.js";
 import { focusEditor } from "./editor.js";
+import { refreshHistory } from "./history.js";
 import { restoreQueryPage } from "./query.js";
+import { clearSavedQueries, refreshSavedQueries } from "./saved.js";
 import { clearSchema, refreshSchema } from "./schema.js";
 
 const CLUSTER_REFRESH_MILLIS = 10000;
 
-const isClusterPage = () => location.hash === "#cluster";
+/** The functions that fill each page. */
+const PAGES = {
+  query: [refreshSchema, refreshSavedQueries],
+  history: [refreshHistory],
+  cluster: [refreshCluster],
+};
+
+const getPageName = () => Object.keys(PAGES).find((name) => location.hash === `#${name}`) ?? "query";
 
 function showPage() {
-  const page = isClusterPage() ? "cluster" : "query";
-  for (const name of ["query", "cluster"]) {
+  const page = getPageName();
+  for (const name of Object.keys(PAGES)) {
     getElement(`${name}-page`).hidden = name !== page;
     getElement(`${name}-tab`).ariaCurrent = name === page ? "page" : null;
   }
   if (getUser()) {
-    isClusterPage() ? refreshCluster() : refreshSchema();
+    PAGES[page].forEach((refresh) => refresh());
   }
 }
 
 function refreshVisibleCluster() {
-  if (getUser() && isClusterPage() && !document.hidden) {
+  if (getUser() && getPageName() === "cluster" && !document.hidden) {
     refreshCluster();
   }
 }
@@ -32,6 +41,8 @@ function refreshVisibleCluster() {
 function resetPages() {
   restoreQueryPage();
   clearSchema();
+  clearSavedQueries();
+  getElement("history-page").replaceChildren();
   getElement("cluster-page").replaceChildren();
 }
 

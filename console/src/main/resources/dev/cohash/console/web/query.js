@@ -38,7 +38,7 @@ function showHistory() {
     const text = sql.replace(/\s+/g, " ").slice(0, 100);
     return new Option(mayContainPassword(sql) ? `${text.split(/'|password/i)[0]}…` : text, index);
   });
-  getElement("history").replaceChildren(new Option("History", ""), ...options);
+  getElement("history").replaceChildren(new Option("Recent in this tab", ""), ...options);
 }
 
 function addToHistory(sql) {
@@ -160,6 +160,16 @@ async function runScript(sql, settings, estimatedResults) {
 
 const runEditorText = () => runScript(getTextToRun(), readSettings());
 
+/** Replaces the editor's text, which stays available in the tab's history. Runs nothing. */
+export function openText(sql) {
+  const draft = getText().trim();
+  if (draft && !history.includes(draft)) {
+    addToHistory(draft);
+  }
+  setText(sql);
+  getElement("sql").dispatchEvent(new Event("replaced"));
+}
+
 export function restoreQueryPage() {
   resetText(sessionStorage.getItem("draft") ?? "");
   history = JSON.parse(sessionStorage.getItem("history") ?? "[]");
@@ -187,9 +197,5 @@ getElement("sql").addEventListener("keydown", (event) => {
 getElement("history").addEventListener("change", ({ target }) => {
   const sql = history[target.value];
   target.value = "";
-  const draft = getText().trim();
-  if (draft && !history.includes(draft)) {
-    addToHistory(draft);
-  }
-  setText(sql);
+  openText(sql);
 });

@@ -23,7 +23,7 @@ final class LogFile implements AutoCloseable {
   private static final long MAX_FILE_BYTES = 64 << 20;
   private static final int MAX_FILE_COUNT = 8;
   private static final int MAX_QUEUED_LINE_COUNT = 4096;
-  private static final JsonMapper MAPPER =
+  static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   private final FileHandler handler;

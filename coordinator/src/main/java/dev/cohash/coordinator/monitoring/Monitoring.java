@@ -17,6 +17,7 @@ public final class Monitoring implements AutoCloseable {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final MetadataService metadata;
   private final LogFile logFile;
+  private final QueryHistory history;
   private final QueryLog queryLog;
   private final BatchLog batchLog;
   private final List<SystemTable> clusterViews;
@@ -36,7 +37,8 @@ public final class Monitoring implements AutoCloseable {
     ClusterMetrics.registerMetrics(
         registry, () -> HealthReport.pollProcesses(metadata, coordinators), nodeMetrics);
     logFile = new LogFile(logDirectory);
-    queryLog = new QueryLog(totals, metrics, logFile);
+    history = new QueryHistory(logDirectory.resolve("history"));
+    queryLog = new QueryLog(totals, metrics, logFile, history);
     batchLog = new BatchLog(metadata, metrics);
     clusterViews = ClusterViews.createViews(metadata, coordinators, totals);
   }
@@ -53,17 +55,19 @@ public final class Monitoring implements AutoCloseable {
     return batchLog;
   }
 
-  /** Returns the views of schema {@code cohash} as {@code viewer} sees them. */
-  public List<SystemTable> listViews(Viewer viewer, Predicate<Table> canReadKey) {
+  /** Returns the views of schema {@code cohash} as {@code viewer}, who is the role {@code loginRoleId}, sees them. */
+  public List<SystemTable> listViews(Viewer viewer, long loginRoleId, Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
         .addAll(clusterViews)
         .add(ClusterViews.createSplitKeyView(metadata, canReadKey))
         .add(nodeMetrics.createView(), queryLog.createView(viewer), batchLog.createView(viewer))
+        .add(history.createView(loginRoleId))
         .build();
   }
 
   @Override
   public void close() {
     logFile.close();
+    history.close();
   }
 }

@@ -3,6 +3,7 @@ package dev.cohash.coordinator.monitoring;
 import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 
 import com.google.common.collect.EvictingQueue;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
@@ -35,6 +36,8 @@ public final class QueryLog {
       long queryId,
       Instant startedAt,
       long receiptNanos,
+      double planningMs,
+      long roleId,
       String user,
       String sql,
       AtomicReference<@Nullable Long> writtenRowCount,
@@ -43,11 +46,13 @@ public final class QueryLog {
   private final QueryTotals totals;
   private final Metrics metrics;
   private final LogFile logFile;
+  private final QueryHistory history;
   private final Set<RunningQuery> runningQueries = new LinkedHashSet<>();
   private final Queue<QueryRecord> records = EvictingQueue.create(MAX_RECORD_COUNT);
   private long lastQueryId;
 
-  QueryLog(QueryTotals totals, Metrics metrics, LogFile logFile) {
+  QueryLog(QueryTotals totals, Metrics metrics, LogFile logFile, QueryHistory history) {
+    this.history = history;
     this.totals = totals;
     this.metrics = metrics;
     this.logFile = logFile;
@@ -58,15 +63,15 @@ public final class QueryLog {
    * has no label.
    */
   public Answer recordQuery(
-      String user, String sql, long receiptNanos, Function<Consumer<String>, Answer> execution) {
-    RunningQuery running = startQuery(user, truncateText(sql), receiptNanos);
+      Role role, String sql, long receiptNanos, double samplePercent, Function<Consumer<String>, Answer> execution) {
+    RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
     return runQuery(
         running,
         () -> execution.apply(running.timeline()::set),
         (query, answer) -> {
           totals.recordAnswer(answer);
           return Optional.ofNullable(answer.label())
-              .map(label -> QueryRecord.fromAnswer(query, answer, label));
+              .map(label -> new HistoryEntry(QueryRecord.fromAnswer(query, answer, label), query.planningMs(), HistoryEntry.Work.fromAnswer(answer, samplePercent)));
         });
   }
 
@@ -75,37 +80,41 @@ public final class QueryLog {
    * row count.
    */
   public long recordWrite(
-      String user,
+      Role role,
       String sql,
       long receiptNanos,
       ClusterState state,
       ToLongFunction<LongConsumer> write) {
-    RunningQuery running = startQuery(user, truncateText(sql), receiptNanos);
+    RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
     return runQuery(
         running,
         () -> write.applyAsLong(running.writtenRowCount()::set),
-        (query, rowCount) -> Optional.of(QueryRecord.fromWrite(query, state, rowCount)));
+        (query, rowCount) -> Optional.of(new HistoryEntry(QueryRecord.fromWrite(query, state, rowCount), query.planningMs(), null)));
   }
 
   private <T> T runQuery(
       RunningQuery query,
       Supplier<T> execution,
-      BiFunction<RunningQuery, T, Optional<QueryRecord>> recorder) {
-    QueryRecord record = null;
+      BiFunction<RunningQuery, T, Optional<HistoryEntry>> recorder) {
+    HistoryEntry entry = null;
     try {
       T result = execution.get();
-      record = recorder.apply(query, result).orElse(null);
+      entry = recorder.apply(query, result).orElse(null);
       return result;
     } catch (RuntimeException e) {
-      record =
+      QueryRecord record =
           QueryRecord.fromFailure(
               query,
               e instanceof SqlException error
                   ? error
                   : new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
+      entry = new HistoryEntry(record, query.planningMs(), null);
       throw e;
     } finally {
-      finishQuery(query, record);
+      finishQuery(query, entry == null ? null : entry.query());
+      if (entry != null) {
+        history.addEntry(query.roleId(), entry);
+      }
     }
   }
 
@@ -154,13 +163,15 @@ public final class QueryLog {
         viewer.filterText(record.userName(), record.timeline()));
   }
 
-  private synchronized RunningQuery startQuery(String user, String sql, long receiptNanos) {
+  private synchronized RunningQuery startQuery(Role role, String sql, long receiptNanos) {
     RunningQuery query =
         new RunningQuery(
             ++lastQueryId,
             ViewRows.getInstant(receiptNanos),
             receiptNanos,
-            user,
+            ViewRows.getElapsedMillis(receiptNanos),
+            role.id(),
+            role.name(),
             sql,
             new AtomicReference<>(),
             new AtomicReference<>());

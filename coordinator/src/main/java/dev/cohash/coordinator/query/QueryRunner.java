@@ -82,6 +82,7 @@ public final class QueryRunner {
   private final QueryDispatcher dispatcher;
   private final Monitoring monitoring;
   private final SessionSettings settings;
+  private final Role loginRole;
   private final String user;
   private final ClientMemory.Account memory;
   private final SpillStore spillStore;
@@ -110,7 +111,7 @@ public final class QueryRunner {
       QueryDispatcher dispatcher,
       Monitoring monitoring,
       SessionSettings settings,
-      String user,
+      Role loginRole,
       ClientMemory.Account memory,
       SpillStore spillStore,
       WriteOverlayFunction writeOverlay,
@@ -124,7 +125,8 @@ public final class QueryRunner {
 
     this.monitoring = monitoring;
     this.settings = settings;
-    this.user = user;
+    this.loginRole = loginRole;
+    this.user = loginRole.name();
     this.memory = memory;
     this.spillStore = spillStore;
   }
@@ -195,7 +197,7 @@ public final class QueryRunner {
     return monitoring
         .getQueryLog()
         .recordWrite(
-            user,
+            loginRole,
             statementSql,
             statementReceiptNanos,
             query.read().state(),
@@ -491,9 +493,10 @@ public final class QueryRunner {
         ? monitoring
             .getQueryLog()
             .recordQuery(
-                user,
+                loginRole,
                 statementSql,
                 statementReceiptNanos,
+                samplePercent,
                 listener ->
                     memory.runQuery(
                         () -> estimateResultBytes(plan, read.state(), samplePercent, deadlineNanos),

@@ -11,6 +11,7 @@ import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleChange;
+import dev.cohash.common.catalog.SavedQuery;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
@@ -66,13 +67,19 @@ public final class CatalogEditor {
 
   Catalog applyChange(CatalogChange change) {
     List<Role> roles = catalog.roles();
+    List<SavedQuery> savedQueries = catalog.savedQueries();
     switch (change) {
       case CatalogChange.ChangeRoles(RoleChange roleChange) -> {
         if (roleChange instanceof RoleChange.DropRoles drop) {
           drop.roleIds().forEach(acls::checkRoleUnused);
+          savedQueries = SavedQueryEditor.dropOwners(savedQueries, drop.roleIds());
         }
         roles = RoleEditor.applyChange(roles, roleChange, notices::add);
       }
+      case CatalogChange.SaveQuery(SavedQuery query) ->
+          savedQueries = SavedQueryEditor.saveQuery(catalog, query);
+      case CatalogChange.DeleteQuery(long ownerId, String name) ->
+          savedQueries = SavedQueryEditor.deleteQuery(savedQueries, ownerId, name);
       case CatalogChange.SetComment set -> comments.setComment(set.comment());
       case CatalogChange.ChangeAcls(AclChange aclChange) -> acls.applyChange(aclChange);
       case CatalogChange.CreateTable(Table table, boolean ifNotExists, var creator) ->
@@ -128,7 +135,8 @@ public final class CatalogEditor {
         roles,
         List.copyOf(schemas),
         acls.listAcls(),
-        comments.listComments());
+        comments.listComments(),
+        savedQueries);
   }
 
   int getLastTableId() {

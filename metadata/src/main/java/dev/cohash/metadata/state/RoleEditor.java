@@ -55,11 +55,12 @@ final class RoleEditor {
   }
 
   /**
-   * Returns the catalog of a backup with {@code currentRoles} added. A current role prevails over a
+   * Returns the catalog of a backup with the roles of {@code current} added. A current role prevails over a
    * restored one of the same name, since it may be the one that restores. It gets that one's
-   * members, objects and privileges.
+   * members, objects, privileges and saved queries.
    */
-  static Catalog mergeRoles(List<Role> currentRoles, Catalog backup) {
+  static Catalog mergeRoles(Catalog current, Catalog backup) {
+    List<Role> currentRoles = current.roles();
     List<Role> restoredRoles = backup.roles();
     Map<String, Role> currentByName = Maps.uniqueIndex(currentRoles, Role::name);
     Map<Long, Long> newIds = new HashMap<>();
@@ -89,7 +90,8 @@ final class RoleEditor {
         backup.acls().stream()
             .map(acl -> acl.replaceRoles(id -> newIds.getOrDefault(id, id)))
             .toList(),
-        backup.comments());
+        backup.comments(),
+        SavedQueryEditor.mergeQueries(current.savedQueries(), backup.savedQueries(), id -> newIds.getOrDefault(id, id)));
   }
 
   /**

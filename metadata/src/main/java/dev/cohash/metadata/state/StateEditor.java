@@ -461,7 +461,7 @@ final class StateEditor {
   void restoreBackup(MetadataState backup, String indexFile) {
     original.checkRestorable(backup.catalog().partitionCount());
 
-    catalog = RoleEditor.mergeRoles(catalog.roles(), backup.catalog());
+    catalog = RoleEditor.mergeRoles(catalog, backup.catalog());
     catalogVersion++;
     lastTableId = backup.lastTableId();
     manifest = backup.manifest();

@@ -161,7 +161,7 @@ public record StateLimits(long heapByteCount) {
   }
 
   private static long estimateBytes(Catalog catalog) {
-    long byteCount = 0;
+    long byteCount = Character.BYTES * SavedQueryEditor.countChars(catalog.savedQueries());
     for (Table table : catalog.tables()) {
       byteCount +=
           OBJECT_BYTES + estimateBytes(table.name().toString()) + estimateBytes(table.columns());

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import com.google.common.base.Splitter;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,9 +66,9 @@ final class ConsolePage implements AutoCloseable {
 
   /** Opens {@code url} with an empty session storage, and logs in. */
   void logIn(String url, String user, String password) {
-    browser.get(url);
+    browser.get(URI.create(url).resolve("/icon.svg").toString());
     browser.executeScript("sessionStorage.clear()");
-    browser.navigate().refresh();
+    browser.get(url);
     findElement("#user").sendKeys(user);
     findElement("#password").sendKeys(password, Keys.ENTER);
     awaitText("#current-user", user);
