@@ -155,7 +155,10 @@ public final class ConsoleServer implements AutoCloseable {
   }
 
   private void addRoutes(
-      SessionFactory sessions, SavedQueryStore savedQueries, PrometheusRegistry metrics, BooleanSupplier isReady) {
+      SessionFactory sessions,
+      SavedQueryStore savedQueries,
+      PrometheusRegistry metrics,
+      BooleanSupplier isReady) {
     Authenticator authenticator = new Authenticator(sessions);
     SqlEndpoint sql = new SqlEndpoint(sessions);
     StaticFiles.listFiles().forEach((path, file) -> addGet(path, _ -> file));
@@ -195,10 +198,17 @@ public final class ConsoleServer implements AutoCloseable {
   }
 
   private void addSavedQueryRoutes(Authenticator authenticator, SavedQueryEndpoint queries) {
-    addGet("/api/v1/queries", request -> queries.listQueries(authenticator.authenticateUser(request)));
-    addPost("/api/v1/queries/find", request -> queries.findQuery(authenticator.authenticateUser(request), request));
-    addPost("/api/v1/queries/save", request -> queries.saveQuery(authenticator.authenticateUser(request), request));
-    addPost("/api/v1/queries/delete", request -> queries.deleteQuery(authenticator.authenticateUser(request), request));
+    addGet(
+        "/api/v1/queries", request -> queries.listQueries(authenticator.authenticateUser(request)));
+    addPost(
+        "/api/v1/queries/find",
+        request -> queries.findQuery(authenticator.authenticateUser(request), request));
+    addPost(
+        "/api/v1/queries/save",
+        request -> queries.saveQuery(authenticator.authenticateUser(request), request));
+    addPost(
+        "/api/v1/queries/delete",
+        request -> queries.deleteQuery(authenticator.authenticateUser(request), request));
   }
 
   private void addGet(String path, Handler handler) {

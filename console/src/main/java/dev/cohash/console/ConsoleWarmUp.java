@@ -30,7 +30,8 @@ public final class ConsoleWarmUp {
   private ConsoleWarmUp() {}
 
   /** Sends statements that read no table to a temporary server on the loopback interface. */
-  public static void sendRequests(SessionFactory sessions, SavedQueryStore savedQueries, String user, String password)
+  public static void sendRequests(
+      SessionFactory sessions, SavedQueryStore savedQueries, String user, String password)
       throws IOException {
     InetAddress host = InetAddress.getLoopbackAddress();
     try (ConsoleServer server =

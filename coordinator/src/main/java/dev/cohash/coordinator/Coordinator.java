@@ -61,7 +61,10 @@ public final class Coordinator implements AutoCloseable {
       String warmUpPassword = UUID.randomUUID().toString();
       SavedQueries savedQueries = new SavedQueries(services.metadata());
       ConsoleWarmUp.sendRequests(
-          new Sessions(services, warmUpPassword), savedQueries, CoordinatorConfig.ADMIN_USER, warmUpPassword);
+          new Sessions(services, warmUpPassword),
+          savedQueries,
+          CoordinatorConfig.ADMIN_USER,
+          warmUpPassword);
       SessionFactory sessions = new Sessions(services, config.adminPassword());
       PgServer server =
           PgServer.start(config.sqlAddress(), sessions, config.clientTls(), MAX_SESSION_COUNT);

@@ -35,7 +35,8 @@ public record Catalog(
       @Nullable List<Role> roles,
       @Nullable List<Schema> schemas,
       @Nullable List<Acl> acls,
-      @Nullable List<Comment> comments, @Nullable List<SavedQuery> savedQueries) {
+      @Nullable List<Comment> comments,
+      @Nullable List<SavedQuery> savedQueries) {
     this.partitionCount = partitionCount;
     this.tables = tables;
     this.views = views;
@@ -66,7 +67,8 @@ public record Catalog(
                         table.splitThreshold(),
                         table.onParentDelete()))
             .toList();
-    return new Catalog(partitionCount, reducedTables, views, roles, schemas, acls, comments, savedQueries);
+    return new Catalog(
+        partitionCount, reducedTables, views, roles, schemas, acls, comments, savedQueries);
   }
 
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */

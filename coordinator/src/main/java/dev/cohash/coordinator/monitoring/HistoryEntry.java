@@ -68,12 +68,14 @@ record HistoryEntry(QueryRecord query, double planningMs, @Nullable Work work) {
               ? " (%d hedged executions for slow replicas)".formatted(work.hedgeCount())
               : "";
       phases.add(new Phase(nodeMs, "on the nodes" + rounds + hedges));
-      phases.add(new Phase(executionMs - nodeMs, "queued, on earlier samples or on the coordinator"));
+      phases.add(
+          new Phase(executionMs - nodeMs, "queued, on earlier samples or on the coordinator"));
     }
     return phases.stream()
         .filter(phase -> phase.millis() >= 0.5)
         .sorted(Comparator.comparingDouble(Phase::millis).reversed())
-        .map(phase -> String.format(Locale.ROOT, "%,.0f ms %s", phase.millis(), phase.description()))
+        .map(
+            phase -> String.format(Locale.ROOT, "%,.0f ms %s", phase.millis(), phase.description()))
         .collect(Collectors.joining("; "));
   }
 

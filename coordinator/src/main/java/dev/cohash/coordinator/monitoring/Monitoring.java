@@ -55,7 +55,10 @@ public final class Monitoring implements AutoCloseable {
     return batchLog;
   }
 
-  /** Returns the views of schema {@code cohash} as {@code viewer}, who is the role {@code loginRoleId}, sees them. */
+  /**
+   * Returns the views of schema {@code cohash} as {@code viewer}, who is the role {@code
+   * loginRoleId}, sees them.
+   */
   public List<SystemTable> listViews(Viewer viewer, long loginRoleId, Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
         .addAll(clusterViews)

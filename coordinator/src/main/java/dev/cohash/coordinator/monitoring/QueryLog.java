@@ -63,7 +63,11 @@ public final class QueryLog {
    * has no label.
    */
   public Answer recordQuery(
-      Role role, String sql, long receiptNanos, double samplePercent, Function<Consumer<String>, Answer> execution) {
+      Role role,
+      String sql,
+      long receiptNanos,
+      double samplePercent,
+      Function<Consumer<String>, Answer> execution) {
     RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
     return runQuery(
         running,
@@ -71,7 +75,12 @@ public final class QueryLog {
         (query, answer) -> {
           totals.recordAnswer(answer);
           return Optional.ofNullable(answer.label())
-              .map(label -> new HistoryEntry(QueryRecord.fromAnswer(query, answer, label), query.planningMs(), HistoryEntry.Work.fromAnswer(answer, samplePercent)));
+              .map(
+                  label ->
+                      new HistoryEntry(
+                          QueryRecord.fromAnswer(query, answer, label),
+                          query.planningMs(),
+                          HistoryEntry.Work.fromAnswer(answer, samplePercent)));
         });
   }
 
@@ -89,7 +98,10 @@ public final class QueryLog {
     return runQuery(
         running,
         () -> write.applyAsLong(running.writtenRowCount()::set),
-        (query, rowCount) -> Optional.of(new HistoryEntry(QueryRecord.fromWrite(query, state, rowCount), query.planningMs(), null)));
+        (query, rowCount) ->
+            Optional.of(
+                new HistoryEntry(
+                    QueryRecord.fromWrite(query, state, rowCount), query.planningMs(), null)));
   }
 
   private <T> T runQuery(

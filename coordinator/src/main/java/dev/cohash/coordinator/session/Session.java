@@ -344,7 +344,8 @@ public final class Session implements ClientSession {
                 && new Authorizer(catalog)
                     .canReadColumns(current.role(), table.name(), table.primaryKey());
     List<SystemTable> tables =
-        new ArrayList<>(services.monitoring().listViews(current.createViewer(), loginRole.id(), canReadKey));
+        new ArrayList<>(
+            services.monitoring().listViews(current.createViewer(), loginRole.id(), canReadKey));
     tables.add(services.sessions().createView(current.createViewer()));
     tables.replaceAll(Session::makeCancelable);
     tables.addAll(temporaryTables.listTables());

@@ -30,7 +30,10 @@ class QueryHistoryTest {
 
     try (QueryHistory history = new QueryHistory(directory)) {
       assertThat(history.listEntries(1)).containsExactly(createEntry("own"));
-      assertThat(listTexts(history, 2)).hasSize(200).startsWith("other 2800").endsWith("other 2999");
+      assertThat(listTexts(history, 2))
+          .hasSize(200)
+          .startsWith("other 2800")
+          .endsWith("other 2999");
     }
     assertThat(Files.readAllLines(directory.resolve("2.jsonl"))).hasSizeLessThanOrEqualTo(400);
   }
@@ -70,8 +73,19 @@ class QueryHistoryTest {
   private static HistoryEntry createEntry(String sql) {
     return new HistoryEntry(
         new QueryRecord(
-            1, Instant.EPOCH, "maria", "approximate", 2000, 1L, 8L, 1L, 1L, null,
-            "6 not sampled, 1 down", sql, null),
+            1,
+            Instant.EPOCH,
+            "maria",
+            "approximate",
+            2000,
+            1L,
+            8L,
+            1L,
+            1L,
+            null,
+            "6 not sampled, 1 down",
+            sql,
+            null),
         20,
         new HistoryEntry.Work(480, 2, 3, 100, Set.of(MissingReason.DOWN, MissingReason.SAMPLED)));
   }

@@ -55,9 +55,9 @@ final class RoleEditor {
   }
 
   /**
-   * Returns the catalog of a backup with the roles of {@code current} added. A current role prevails over a
-   * restored one of the same name, since it may be the one that restores. It gets that one's
-   * members, objects, privileges and saved queries.
+   * Returns the catalog of a backup with the roles of {@code current} added. A current role
+   * prevails over a restored one of the same name, since it may be the one that restores. It gets
+   * that one's members, objects, privileges and saved queries.
    */
   static Catalog mergeRoles(Catalog current, Catalog backup) {
     List<Role> currentRoles = current.roles();
@@ -91,7 +91,8 @@ final class RoleEditor {
             .map(acl -> acl.replaceRoles(id -> newIds.getOrDefault(id, id)))
             .toList(),
         backup.comments(),
-        SavedQueryEditor.mergeQueries(current.savedQueries(), backup.savedQueries(), id -> newIds.getOrDefault(id, id)));
+        SavedQueryEditor.mergeQueries(
+            current.savedQueries(), backup.savedQueries(), id -> newIds.getOrDefault(id, id)));
   }
 
   /**

@@ -47,7 +47,8 @@ class SavedQueryEditorTest {
   void limitsEachRoleSeparately() {
     String text = "x".repeat(150_000);
     Catalog catalog =
-        applyChanges(EMPTY, createRole(1), saveQuery("a", 1, "a", text), saveQuery("b", 0, "b", text));
+        applyChanges(
+            EMPTY, createRole(1), saveQuery("a", 1, "a", text), saveQuery("b", 0, "b", text));
 
     assertThatThrownBy(() -> applyChanges(catalog, saveQuery("c", 1, "c", text)))
         .hasMessageContaining("the limit is 200000");
@@ -57,7 +58,10 @@ class SavedQueryEditorTest {
   void givesRestoredQueriesToTheCurrentRoleOfTheSameName() {
     Catalog backup =
         applyChanges(
-            EMPTY, createRole(1), saveQuery("a", 1, "daily", "old"), saveQuery("b", 1, "weekly", "old"));
+            EMPTY,
+            createRole(1),
+            saveQuery("a", 1, "daily", "old"),
+            saveQuery("b", 1, "weekly", "old"));
     Catalog current = applyChanges(EMPTY, createRole(2), saveQuery("c", 2, "daily", "new"));
 
     assertThat(RoleEditor.mergeRoles(current, backup).savedQueries())

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Alert;
 
-/** Saved queries, their links and the history, in the browser and across a restart and a restore. */
+/**
+ * Saved queries, their links and the history, in the browser and across a restart and a restore.
+ */
 class ConsoleWorkspaceTest {
   private static final String PASSWORD = "secret";
   private static final String DELETE_SQL = "DELETE FROM numbers";
@@ -32,7 +34,7 @@ class ConsoleWorkspaceTest {
             "CREATE ROLE maria PASSWORD 'secret'");
         page.logIn(cluster.getHttpUrl(), "maria", PASSWORD);
         page.runSql("SET cohash.sample_percent = 50; " + SAMPLED_SQL);
-        page.awaitText(".result .banner", "Approximate");
+        page.awaitText(".banner.warning", "Approximate");
         saveQuery(page, "cleanup", "SELECT 'password'");
         page.awaitText("#saved-message", "is never saved");
         saveQuery(page, "cleanup", DELETE_SQL);
