@@ -83,7 +83,7 @@ final class GroupedCalls {
       filtered.filter().selectRows(input, rowCount, filteredRows);
       int selectedCount = filteredRows.getRowCount();
       if (selectedCount > 0) {
-        selectedColumns.bindRows(input, filteredRows.getPositions(), selectedCount);
+        selectedColumns.bindSelection(input, filteredRows);
         filteredRows.compactInts(rows.getGroups(), selectedGroups);
         GroupedRows selectedRows =
             new GroupedRows(() -> selectedGroups, selectedCount, totalGroupCount, false, sums);

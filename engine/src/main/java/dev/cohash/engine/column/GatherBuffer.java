@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class GatherBuffer {
   private static final int MIN_CAPACITY = 32;
 
+  /** Narrowing a source row pays if it is gathered this many times on average. */
+  private static final int MIN_REPETITION_COUNT = 2;
+
   private long[] longs = {};
   private double[] doubles = {};
   private int[] codes = {};
   private @Nullable Object[] objects = {};
   private boolean[] nulls = {};
-  private int[] clampedRows = {};
+  private int[] scratch = {};
   private int[] dictionaryCodes = {};
 
   /** Returns {@code source[rows[i]]} for each {@code i} below {@code rowCount}. */
@@ -28,11 +31,41 @@ public final class GatherBuffer {
     if (sourceNulls == null) {
       return gatherValues(source, rows, rowCount, null);
     }
+    Vector repeated = source instanceof LongVector longs ? gatherRepeatedRows(longs, rows, rowCount) : null;
+    if (repeated != null) {
+      return repeated;
+    }
     boolean[] output = reserveNulls(rowCount);
     for (int row = 0; row < rowCount; row++) {
       output[row] = sourceNulls[rows[row]];
     }
     return gatherValues(source, rows, rowCount, findNulls(output, rowCount));
+  }
+
+  /**
+   * Gathers values and NULL flags together, as offsets in which NULL is negative. Returns null unless
+   * the source rows are few enough to be narrowed first, as the parents of a chunk are.
+   */
+  private @Nullable Vector gatherRepeatedRows(LongVector source, int[] rows, int rowCount) {
+    int maxSourceCount = rowCount / MIN_REPETITION_COUNT;
+    if (rowCount < MIN_CAPACITY
+        || rowCount > Chunks.CHUNK_SIZE
+        || rows[rowCount - 1] >= maxSourceCount
+        || !Offsets.canSpan(source.min(), source.max())) {
+      return null;
+    }
+    Kernels kernels = Kernels.getCurrent();
+    int sourceCount = (int) kernels.computeIntBounds(rows, rowCount).max() + 1;
+    if (sourceCount > maxSourceCount) {
+      return null;
+    }
+    int[] sourceOffsets = reserveScratch(rowCount);
+    int[] offsets = reserveCodes(rowCount);
+    kernels.computeOffsets(source.values(), source.nulls(), source.min(), source.max(), -1, sourceCount, sourceOffsets);
+    kernels.gatherInts(sourceOffsets, rows, rowCount, offsets);
+    int nullCount = kernels.flagInts(offsets, -1, -1, rowCount, reserveNulls(rowCount));
+    kernels.widenInts(offsets, source.min(), rowCount, reserveLongs(rowCount));
+    return new LongVector(longs, nullCount == 0 ? null : nulls, source.min(), source.max());
   }
 
   /** Returns the selected rows of {@code source}. */
@@ -65,9 +98,7 @@ public final class GatherBuffer {
    * least one row.
    */
   public Vector gatherOptionalRows(Vector source, int[] rows, int rowCount) {
-    if (clampedRows.length < rowCount) {
-      clampedRows = new int[getCapacity(rowCount)];
-    }
+    int[] clampedRows = reserveScratch(rowCount);
     boolean[] sourceNulls = source.nulls();
     boolean[] output = reserveNulls(rowCount);
     for (int row = 0; row < rowCount; row++) {
@@ -223,6 +254,13 @@ public final class GatherBuffer {
       doubles = new double[getCapacity(rowCount)];
     }
     return doubles;
+  }
+
+  private int[] reserveScratch(int rowCount) {
+    if (scratch.length < rowCount) {
+      scratch = new int[getCapacity(rowCount)];
+    }
+    return scratch;
   }
 
   private int[] reserveCodes(int rowCount) {

@@ -25,6 +25,7 @@ public final class GatheredColumns implements ColumnSource {
   private ColumnSource source = this;
   private Mode mode = Mode.NULLS;
   private int[] rows = {};
+  private @Nullable RowSelection selection;
   private int[] targetRows = {};
   private int[] optionalRows = {};
   private boolean hasSparseRows;
@@ -51,6 +52,12 @@ public final class GatheredColumns implements ColumnSource {
   public void bindRows(ColumnSource source, int[] rows, int rowCount) {
     bindSource(Mode.ROWS, source, rowCount);
     this.rows = rows;
+  }
+
+  /** Like {@link #bindRows}, for the selected rows of a chunk, which may be compacted by flags. */
+  public void bindSelection(ColumnSource source, RowSelection selection) {
+    bindRows(source, selection.getPositions(), selection.getRowCount());
+    this.selection = selection;
   }
 
   /** Like {@link #bindRows}, but {@link Chunks#NO_ROW} yields NULL. */
@@ -148,6 +155,9 @@ public final class GatheredColumns implements ColumnSource {
       return buffer.widenOffsets(gathered, rowCount);
     }
     Vector column = source.getColumn(columnIndex);
+    if (selection != null) {
+      return buffer.compactRows(column, selection);
+    }
     NarrowColumn narrow = column instanceof TextVector ? findNarrowColumn(columnIndex) : null;
     return narrow == null
         ? buffer.gatherRows(column, rows, rowCount)
@@ -173,6 +183,7 @@ public final class GatheredColumns implements ColumnSource {
   private void bindSource(Mode mode, ColumnSource source, int rowCount) {
     this.mode = mode;
     hasSparseRows = false;
+    selection = null;
     this.source = source;
     this.rowCount = rowCount;
     Arrays.fill(columns, null);

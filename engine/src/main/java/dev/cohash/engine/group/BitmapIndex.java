@@ -1,5 +1,6 @@
 package dev.cohash.engine.group;
 
+import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.column.ExecutionLimits;
 import java.util.Arrays;
 
@@ -10,7 +11,7 @@ final class BitmapIndex implements SlotIndex {
 
   private final PackedKeys keys;
   private final ExecutionLimits limits;
-  private long[] bitmap = {};
+  private int[] bitmap = {};
   private int wordCount;
 
   BitmapIndex(PackedKeys keys, ExecutionLimits limits) {
@@ -20,7 +21,7 @@ final class BitmapIndex implements SlotIndex {
 
   @Override
   public long getMissingBytes(int slotCount) {
-    return Math.max(0, slotCount / Long.SIZE + 1L - bitmap.length) * Long.BYTES;
+    return Math.max(0, slotCount / Integer.SIZE + 1L - bitmap.length) * Integer.BYTES;
   }
 
   @Override
@@ -31,53 +32,63 @@ final class BitmapIndex implements SlotIndex {
 
   @Override
   public void buildIndex(int slotCount) {
-    wordCount = slotCount / Long.SIZE + 1;
+    wordCount = slotCount / Integer.SIZE + 1;
     bitmap = limits.growArray(bitmap, wordCount);
     long[] storedKeys = keys.words[0];
     for (int id = 0; id < keys.count; id++) {
-      bitmap[(int) (storedKeys[id] >>> 6)] |= 1L << storedKeys[id];
+      bitmap[(int) (storedKeys[id] >>> 5)] |= 1 << (int) storedKeys[id];
     }
   }
 
   @Override
   public void releaseIndex() {
-    limits.releaseBytes((long) bitmap.length * Long.BYTES);
-    bitmap = new long[0];
+    limits.releaseBytes((long) bitmap.length * Integer.BYTES);
+    bitmap = new int[0];
   }
 
   @Override
   public void clearIndex() {
-    if (keys.count > wordCount / 8) {
+    if (keys.count > wordCount / 16) {
       Arrays.fill(bitmap, 0, wordCount, 0);
       return;
     }
     long[] storedKeys = keys.words[0];
     for (int id = 0; id < keys.count; id++) {
-      bitmap[(int) (storedKeys[id] >>> 6)] = 0;
+      bitmap[(int) (storedKeys[id] >>> 5)] = 0;
     }
   }
 
   @Override
   public void insertSlots(int[] slots, int rowCount, int[] ids) {
-    long[] bits = bitmap;
+    int[] bits = bitmap;
     long[] storedKeys = keys.words[0];
     int count = keys.count;
     for (int row = 0; row < rowCount; row++) {
       int slot = slots[row];
-      long word = bits[slot >>> 6];
+      int word = bits[slot >>> 5];
       storedKeys[count] = slot;
-      count += (int) (~word >>> slot) & 1;
-      bits[slot >>> 6] = word | 1L << slot;
+      count += ~word >>> slot & 1;
+      bits[slot >>> 5] = word | 1 << slot;
     }
     keys.count = count;
   }
 
   @Override
   public void findSlots(int[] slots, int rowCount, int[] ids) {
-    long[] bits = bitmap;
+    int[] bits = bitmap;
     for (int row = 0; row < rowCount; row++) {
       int slot = slots[row];
-      ids[row] = ((int) (bits[slot >>> 6] >>> slot) & 1) - 1;
+      ids[row] = (bits[slot >>> 5] >>> slot & 1) - 1;
     }
+  }
+
+  /**
+   * Selects the rows whose slot in {@code buffers} is present, moves those slots to the front, and
+   * returns their count.
+   */
+  int selectPresentSlots(KeyBuffers buffers, int rowCount, int[] selection) {
+    Kernels kernels = Kernels.getCurrent();
+    var _ = kernels.flagSetBits(bitmap, buffers.slots(), rowCount, buffers.flags(), selection);
+    return kernels.selectFlags(buffers.flags(), rowCount, selection);
   }
 }

@@ -12,8 +12,16 @@ import java.util.Arrays;
 public final class GroupRuns {
   private static final int SAMPLE_SIZE = 64;
 
-  /** Runs pay from a mean length of about three rows. */
+  /** With a small index, runs pay from a mean length of about three rows. */
   private static final int MAX_SAMPLED_RUN_COUNT = 24;
+
+  /** With a large or hashed index, a lookup costs more, and they pay from about 1.6 rows. */
+  private static final int MAX_UNCACHED_RUN_COUNT = 40;
+
+  /** Expanding runs shorter than this costs more than a cached lookup of each row. */
+  private static final int MAX_SHORT_RUN_LENGTH = 8;
+
+  private static final int MAX_SHORT_EXPANSION_COUNT = 8;
 
   private final int[] rowGroups = new int[CHUNK_SIZE];
 
@@ -22,12 +30,15 @@ public final class GroupRuns {
 
   private int runCount;
   private boolean hasRowGroups;
+  private int shortExpansionCount;
 
   /** Returns the group of each row. */
   public int[] getRowGroups() {
     if (!hasRowGroups && runCount > 0) {
       expandRuns();
       hasRowGroups = true;
+      boolean areShort = runCount * MAX_SHORT_RUN_LENGTH > runStarts[runCount];
+      shortExpansionCount = areShort ? Math.min(shortExpansionCount + 1, MAX_SHORT_EXPANSION_COUNT) : 0;
     }
     return rowGroups;
   }
@@ -63,6 +74,11 @@ public final class GroupRuns {
     return selectedCount;
   }
 
+  /** Returns whether the consumer has repeatedly requested the row groups of short runs. */
+  boolean expandsShortRuns() {
+    return shortExpansionCount == MAX_SHORT_EXPANSION_COUNT;
+  }
+
   /** Discards the runs, and returns the array that receives the group of each row. */
   int[] openRowGroups() {
     runCount = 0;
@@ -70,7 +86,7 @@ public final class GroupRuns {
   }
 
   /** Collapses the rows if a sample of {@code keys} has runs, and returns whether it did. */
-  boolean findRuns(int[] keys, int count) {
+  boolean findRuns(int[] keys, int count, boolean hasSmallIndex) {
     if (count < SAMPLE_SIZE) {
       return false;
     }
@@ -79,7 +95,7 @@ public final class GroupRuns {
       int difference = keys[row] ^ keys[row - 1];
       sampledRunCount += (difference | -difference) >>> 31;
     }
-    if (sampledRunCount > MAX_SAMPLED_RUN_COUNT) {
+    if (sampledRunCount > (hasSmallIndex ? MAX_SAMPLED_RUN_COUNT : MAX_UNCACHED_RUN_COUNT)) {
       return false;
     }
     if (runGroups.length == 0) {

@@ -1,5 +1,6 @@
 package dev.cohash.engine.group;
 
+import java.util.Arrays;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.kernel.Kernels;
@@ -21,6 +22,9 @@ final class PackedKeyIndex {
   private static final int MAX_FILTER_SLOTS_PER_KEY = 128;
 
   private final ExecutionLimits limits;
+  /** A direct index of keys this wide stays in the L2 cache. */
+  private static final int MAX_CACHED_SLOT_BIT_COUNT = 16;
+
   private final PackedKeys keys;
   private final SlotIndex slotIndex;
   private final HashIndex hashIndex;
@@ -91,7 +95,7 @@ final class PackedKeyIndex {
     }
     reserveKeys(rowCount);
     if (keys.wordCount == 1
-        && groups.findRuns(numberRuns(words[0], rowCount, buffers.slots()), rowCount)) {
+        && groups.findRuns(numberRuns(words[0], rowCount, buffers.slots()), rowCount, false)) {
       Kernels.getCurrent()
           .gatherLongs(words[0], groups.getRunStarts(), groups.getRunCount(), buffers.longs());
       hashIndex.insertKeys(
@@ -104,7 +108,8 @@ final class PackedKeyIndex {
   /** Like {@link #insertKeys}, for keys that are already ints. Overwrites {@code slots}. */
   void insertSlots(int[] slots, int rowCount, GroupRuns groups) {
     reserveKeys(rowCount);
-    if (groups.findRuns(slots, rowCount)) {
+    boolean isCached = bitCount <= MAX_CACHED_SLOT_BIT_COUNT;
+    if (!(isCached && groups.expandsShortRuns()) && groups.findRuns(slots, rowCount, isCached)) {
       Chunks.gatherInts(slots, groups.getRunStarts(), groups.getRunCount(), slots);
       slotIndex.insertSlots(slots, groups.getRunCount(), groups.getRunGroups());
     } else {
@@ -148,16 +153,18 @@ final class PackedKeyIndex {
       KeyBuffers buffers, int rowCount, boolean expectsMisses, int[] selection, int[] ids) {
     int[] slots = buffers.slots();
     boolean usesFilter = hasFilter && (expectsMisses || !usesSlots);
-    (usesFilter ? bitmap : slotIndex).findSlots(slots, rowCount, ids);
-    int selectedCount = Kernels.getCurrent().compactMatches(ids, rowCount, selection);
-    if (usesFilter) {
-      Chunks.gatherInts(slots, selection, selectedCount, ids);
-      if (usesSlots) {
-        slotIndex.findSlots(ids, selectedCount, ids);
-      } else {
-        Kernels.getCurrent().widenInts(ids, 0, selectedCount, buffers.longs());
-        hashIndex.findKeys(new long[][] {buffers.longs()}, selectedCount, ids, buffers);
-      }
+    if (!usesFilter && slotIndex instanceof DirectIndex) {
+      slotIndex.findSlots(slots, rowCount, ids);
+      return Kernels.getCurrent().compactMatches(ids, rowCount, selection);
+    }
+    int selectedCount = bitmap.selectPresentSlots(buffers, rowCount, selection);
+    if (!usesFilter) {
+      Arrays.fill(ids, 0, selectedCount, 0);
+    } else if (usesSlots) {
+      slotIndex.findSlots(slots, selectedCount, ids);
+    } else {
+      Kernels.getCurrent().widenInts(slots, 0, selectedCount, buffers.longs());
+      hashIndex.findKeys(new long[][] {buffers.longs()}, selectedCount, ids, buffers);
     }
     return selectedCount;
   }

@@ -15,6 +15,9 @@ public final class RowSorter {
   /** A run of at most this many ties is sorted by comparing its keys. */
   private static final int MAX_COMPARED_ROW_COUNT = 8;
 
+  /** The entries of this many rows stay in the L1 cache while each key is appended. */
+  private static final int PACKED_BLOCK_ROW_COUNT = 2048;
+
   /** The bits of one key that vary: its NULL flag, or its offset from the first value. */
   private record Field(SortColumn column, LongVector codes, boolean isNullFlag, int bitCount) {
     long getBits(int row) {
@@ -26,11 +29,11 @@ public final class RowSorter {
       return isNull ? 0 : column.descending() ? codes.max() - code : code - codes.min();
     }
 
-    /** Shifts the top {@code count} bits of each of the first rows into {@code entries}. */
-    void appendTopBits(int count, int rowCount, long[] entries) {
+    /** Shifts the top {@code count} bits of the rows {@code [start, end)} into {@code entries}. */
+    void appendTopBits(int count, int start, int end, long[] entries) {
       int lowBit = bitCount - count;
       if (codes.nulls() != null) {
-        for (int row = 0; row < rowCount; row++) {
+        for (int row = start; row < end; row++) {
           entries[row] = entries[row] << count | getBits(row) >>> lowBit;
         }
         return;
@@ -38,7 +41,7 @@ public final class RowSorter {
       long[] values = codes.values();
       long complement = column.descending() ? -1 : 0;
       long first = (column.descending() ? codes.max() : codes.min()) ^ complement;
-      for (int row = 0; row < rowCount; row++) {
+      for (int row = start; row < end; row++) {
         entries[row] = entries[row] << count | ((values[row] ^ complement) - first) >>> lowBit;
       }
     }
@@ -142,19 +145,30 @@ public final class RowSorter {
     findFields(columns, rowCount);
     order = limits.growArray(order, rowCount);
     entries = limits.growArray(entries, rowCount);
-    long[] output = entries;
-    Arrays.fill(output, 0, rowCount, 0);
     int positionBitCount = Long.bitCount(getPositionMask(rowCount));
+    FieldPosition next;
+    int start = 0;
+    do {
+      int end = start + Math.min(PACKED_BLOCK_ROW_COUNT, rowCount - start);
+      next = packBlock(start, end, positionBitCount);
+      start = end;
+    } while (start < rowCount);
+    return next;
+  }
+
+  private FieldPosition packBlock(int start, int end, int positionBitCount) {
+    long[] output = entries;
+    Arrays.fill(output, start, end, 0);
     FieldPosition next = new FieldPosition(0, 0);
     for (int freeBitCount = Long.SIZE - 1 - positionBitCount;
         freeBitCount > 0 && next.fieldIndex < fields.size(); ) {
       Field field = fields.get(next.fieldIndex);
       int bitCount = Math.min(field.bitCount, freeBitCount);
-      field.appendTopBits(bitCount, rowCount, output);
+      field.appendTopBits(bitCount, start, end, output);
       freeBitCount -= bitCount;
       next = next.skipBits(bitCount, field);
     }
-    for (int row = 0; row < rowCount; row++) {
+    for (int row = start; row < end; row++) {
       output[row] = output[row] << positionBitCount | row;
     }
     return next;
@@ -175,8 +189,9 @@ public final class RowSorter {
 
   private void findFields(List<SortColumn> columns, int rowCount) {
     fields.clear();
+    boolean usesDeclaredBounds = fitsOneEntry(columns, rowCount);
     for (SortColumn column : columns) {
-      LongVector codes = OrderCodes.encodeValues(column.values(), rowCount);
+      LongVector codes = usesDeclaredBounds ? (LongVector) column.values() : OrderCodes.encodeValues(column.values(), rowCount);
       if (codes.nulls() != null) {
         fields.add(new Field(column, codes, true, 1));
       }
@@ -185,6 +200,18 @@ public final class RowSorter {
         fields.add(new Field(column, codes, false, bitCount));
       }
     }
+  }
+
+  /** Returns whether the keys are longs whose declared bounds leave room for a row's index. */
+  private static boolean fitsOneEntry(List<SortColumn> columns, int rowCount) {
+    int bitCount = Long.bitCount(getPositionMask(rowCount));
+    for (SortColumn column : columns) {
+      if (!(column.values() instanceof LongVector longs)) {
+        return false;
+      }
+      bitCount += Long.SIZE - Long.numberOfLeadingZeros(longs.max() - longs.min()) + (longs.nulls() == null ? 0 : 1);
+    }
+    return bitCount < Long.SIZE;
   }
 
   /** The rows agree in all bits before {@code first}. */

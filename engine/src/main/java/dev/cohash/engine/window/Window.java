@@ -1,5 +1,6 @@
 package dev.cohash.engine.window;
 
+import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
@@ -37,12 +38,18 @@ public final class Window {
   private final int inputColumnCount;
   private final List<Expression> expressions;
   private final Operator arguments;
+
+  /** The {@link #expressions} in {@link #buffer}. The others are read from the partitions' keys. */
+  private final List<Expression> bufferedExpressions;
+
+  private final ColumnSource bufferedArguments;
   private final RowAppender buffer;
   private final ColumnSource partitionKeys;
   private final GroupTable partitionTable;
   private final RowSorter sorter;
   private final List<ResultBuffers> resultBuffers;
-  private final GatheredColumns sortedColumns;
+  private final GatheredColumns sortedBuffer;
+  private final GatheredColumns sortedPartitionKeys;
   private final ExecutionLimits limits;
   private int[] partitionsByRow = {};
   private int[] partitionsByPosition = {};
@@ -57,12 +64,23 @@ public final class Window {
     expressions = listStoredExpressions(window);
 
     arguments = new ProjectOperator(input, layout, expressions);
-    buffer = new RowAppender(Layouts.getTypes(expressions), limits);
+    bufferedExpressions = expressions.stream().filter(expression -> !isOnlyPartitionKey(window, expression)).toList();
+    bufferedArguments = arguments.selectColumns(bufferedExpressions.stream().mapToInt(expressions::indexOf).toArray());
+    buffer = new RowAppender(Layouts.getTypes(bufferedExpressions), limits);
     partitionKeys = arguments.selectColumns(Layouts.getColumnIndexes(window.partitionBy(), layout));
     partitionTable = GroupTable.createTable(Layouts.getTypes(window.partitionBy()), limits);
     sorter = new RowSorter(limits);
     resultBuffers = window.calls().stream().map(_ -> new ResultBuffers()).toList();
-    sortedColumns = new GatheredColumns(Layouts.getTypes(expressions));
+    sortedBuffer = new GatheredColumns(Layouts.getTypes(bufferedExpressions));
+    sortedPartitionKeys = new GatheredColumns(Layouts.getTypes(window.partitionBy()));
+  }
+
+  /** Equal integers are identical, so the key of a partition is that of each of its rows. */
+  private static boolean isOnlyPartitionKey(PlanNode.Window window, Expression expression) {
+    return expression instanceof Variable variable
+        && variable.type().kind().isInteger()
+        && window.partitionBy().contains(variable)
+        && window.getSortKeys().stream().noneMatch(key -> key.variable().equals(variable));
   }
 
   /** Returns the input columns of {@code window}, and then its other non-constant expressions. */
@@ -81,7 +99,7 @@ public final class Window {
     Batch unsorted = collectRows();
     int rowCount = unsorted.rowCount();
     if (rowCount == 0) {
-      return new BatchOperator.Rows(sortedColumns, 0);
+      return new BatchOperator.Rows(this::getSortedColumn, 0);
     }
     if (rowCount > reservedRowCount) {
       limits.reserveBytes(
@@ -95,16 +113,18 @@ public final class Window {
             .map(
                 key ->
                     SortColumn.createForKey(
-                        unsorted.columns().get(expressions.indexOf(key.variable())), key))
+                        unsorted.columns().get(bufferedExpressions.indexOf(key.variable())), key))
             .toList();
     int[] starts = new int[partitionTable.getGroupCount() + 1];
     int[] order = sorter.sortGroups(partitionsByRow, starts, keys, rowCount);
-    sortedColumns.bindRows(unsorted.columns()::get, order, rowCount);
+    sortedBuffer.bindRows(unsorted.columns()::get, order, rowCount);
     partitionsByPosition = limits.growArray(partitionsByPosition, rowCount);
     Runs partitions = Runs.fromStarts(starts, partitionsByPosition);
+    Supplier<Batch> keysByPartition = Suppliers.memoize(partitionTable::getKeys);
+    sortedPartitionKeys.bindRows(index -> keysByPartition.get().columns().get(index), partitionsByPosition, rowCount);
     WindowRows rows =
         new WindowRows(
-            sortedColumns,
+            this::getSortedColumn,
             rowCount,
             expressions,
             window.orderBy(),
@@ -119,9 +139,17 @@ public final class Window {
     return new BatchOperator.Rows(
         index ->
             index < inputColumnCount
-                ? sortedColumns.getColumn(index)
+                ? getSortedColumn(index)
                 : results.get(index - inputColumnCount),
         rowCount);
+  }
+
+  private Vector getSortedColumn(int expressionIndex) {
+    Expression expression = expressions.get(expressionIndex);
+    int bufferIndex = bufferedExpressions.indexOf(expression);
+    return bufferIndex >= 0
+        ? sortedBuffer.getColumn(bufferIndex)
+        : sortedPartitionKeys.getColumn(window.partitionBy().indexOf((Variable) expression));
   }
 
   /** Buffers the input, and fills {@link #partitionsByRow}. */
@@ -133,7 +161,7 @@ public final class Window {
       int[] partitions = partitionTable.insertKeys(partitionKeys, rowCount).getRowGroups();
       partitionsByRow = limits.growArray(partitionsByRow, (long) buffer.getRowCount() + rowCount);
       System.arraycopy(partitions, 0, partitionsByRow, buffer.getRowCount(), rowCount);
-      buffer.appendRows(arguments, rowCount);
+      buffer.appendRows(bufferedArguments, rowCount);
     }
     return buffer.getBatch();
   }
@@ -141,7 +169,7 @@ public final class Window {
   private Runs findPeers(Runs partitions, int rowCount) {
     return partitions.divideRuns(
         window.orderBy().stream()
-            .map(key -> sortedColumns.getColumn(expressions.indexOf(key.variable())))
+            .map(key -> getSortedColumn(expressions.indexOf(key.variable())))
             .toList(),
         rowCount);
   }

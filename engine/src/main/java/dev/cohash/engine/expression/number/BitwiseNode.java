@@ -62,7 +62,7 @@ public final class BitwiseNode extends CallNode {
           result[row] = left[row] | right[row];
         }
       }
-      case SHIFT_LEFT -> Kernels.getCurrent().shiftLeft(left, right, rowCount, result);
+      case SHIFT_LEFT -> shiftLeft(left, rightVector, rowCount, result);
       case SHIFT_RIGHT -> shiftRight(left, rightVector, rowCount, result);
       default -> {
         for (int row = 0; row < rowCount; row++) {
@@ -81,6 +81,17 @@ public final class BitwiseNode extends CallNode {
             leftVector.min() >> rightVector.min(),
             leftVector.max() >> rightVector.min())
         : LongKernels.tightenBounds(new LongVector(result, nulls), rowCount);
+  }
+
+  private static void shiftLeft(long[] values, LongVector distances, int rowCount, long[] output) {
+    if (distances.min() == distances.max()) {
+      int distance = (int) distances.min();
+      for (int row = 0; row < rowCount; row++) {
+        output[row] = values[row] << distance;
+      }
+    } else {
+      Kernels.getCurrent().shiftLeft(values, distances.values(), rowCount, output);
+    }
   }
 
   /** The JIT vectorizes only a shift by a constant. */

@@ -90,6 +90,11 @@ public final class LikePattern {
     return escape.isEmpty() ? -1 : escape.codePointAt(0);
   }
 
+  /** Returns whether every match starts with a literal, so that most values fail at once. */
+  public boolean hasLiteralPrefix() {
+    return literalLengths[0] > 0;
+  }
+
   /** Returns up to {@code maxLength} consecutive bytes that every match contains. */
   public byte[] findRequiredBytes(int maxLength) {
     int start = Ints.indexOf(literalLengths, Ints.max(literalLengths));
