@@ -31,7 +31,8 @@ public final class GatherBuffer {
     if (sourceNulls == null) {
       return gatherValues(source, rows, rowCount, null);
     }
-    Vector repeated = source instanceof LongVector longs ? gatherRepeatedRows(longs, rows, rowCount) : null;
+    Vector repeated =
+        source instanceof LongVector longs ? gatherRepeatedRows(longs, rows, rowCount) : null;
     if (repeated != null) {
       return repeated;
     }
@@ -43,8 +44,8 @@ public final class GatherBuffer {
   }
 
   /**
-   * Gathers values and NULL flags together, as offsets in which NULL is negative. Returns null unless
-   * the source rows are few enough to be narrowed first, as the parents of a chunk are.
+   * Gathers values and NULL flags together, as offsets in which NULL is negative. Returns null
+   * unless the source rows are few enough to be narrowed first, as the parents of a chunk are.
    */
   private @Nullable Vector gatherRepeatedRows(LongVector source, int[] rows, int rowCount) {
     int maxSourceCount = rowCount / MIN_REPETITION_COUNT;
@@ -61,7 +62,14 @@ public final class GatherBuffer {
     }
     int[] sourceOffsets = reserveScratch(rowCount);
     int[] offsets = reserveCodes(rowCount);
-    kernels.computeOffsets(source.values(), source.nulls(), source.min(), source.max(), -1, sourceCount, sourceOffsets);
+    kernels.computeOffsets(
+        source.values(),
+        source.nulls(),
+        source.min(),
+        source.max(),
+        -1,
+        sourceCount,
+        sourceOffsets);
     kernels.gatherInts(sourceOffsets, rows, rowCount, offsets);
     int nullCount = kernels.flagInts(offsets, -1, -1, rowCount, reserveNulls(rowCount));
     kernels.widenInts(offsets, source.min(), rowCount, reserveLongs(rowCount));

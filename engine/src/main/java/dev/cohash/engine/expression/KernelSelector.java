@@ -22,6 +22,7 @@ import dev.cohash.engine.expression.number.AffineNode;
 import dev.cohash.engine.expression.number.ArithmeticNode;
 import dev.cohash.engine.expression.number.BitwiseNode;
 import dev.cohash.engine.expression.number.ConstantDivisionNode;
+import dev.cohash.engine.expression.number.DoubleExtremeNode;
 import dev.cohash.engine.expression.number.ExtremeNode;
 import dev.cohash.engine.expression.number.FloatingPointNode;
 import dev.cohash.engine.expression.number.HistogramBinNode;
@@ -89,7 +90,7 @@ final class KernelSelector {
       case IS_NULL -> new IsNullNode(factory.getNode(arguments.getFirst()));
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
           new ComparisonNode(factory, call);
-      case GREATEST, LEAST -> call.type().hasLongEncoding() ? new ExtremeNode(factory, call) : null;
+      case GREATEST, LEAST -> createExtreme();
       case IN -> hasOnlyVariableAt(0) ? new InListNode(factory, call) : null;
       case LIKE -> hasOnlyVariableAt(0) ? createLike() : null;
       case LOWER, UPPER -> new LetterCaseNode(factory, call);
@@ -130,6 +131,13 @@ final class KernelSelector {
     return value != null && LongEncoding.canEncode(type, value)
         ? LongEncoding.encodeValue(type, value)
         : null;
+  }
+
+  private @Nullable Node createExtreme() {
+    if (call.type().kind() == TypeKind.DOUBLE) {
+      return new DoubleExtremeNode(factory, call);
+    }
+    return call.type().hasLongEncoding() ? new ExtremeNode(factory, call) : null;
   }
 
   private @Nullable Node createLike() {

@@ -1,7 +1,7 @@
 package dev.cohash.engine.group;
 
-import dev.cohash.engine.kernel.Kernels;
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.engine.kernel.Kernels;
 import java.util.Arrays;
 
 /** A bit per slot, for a set whose keys need no ids: an insert writes none, a lookup writes 0. */

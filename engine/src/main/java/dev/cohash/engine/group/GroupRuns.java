@@ -38,7 +38,8 @@ public final class GroupRuns {
       expandRuns();
       hasRowGroups = true;
       boolean areShort = runCount * MAX_SHORT_RUN_LENGTH > runStarts[runCount];
-      shortExpansionCount = areShort ? Math.min(shortExpansionCount + 1, MAX_SHORT_EXPANSION_COUNT) : 0;
+      shortExpansionCount =
+          areShort ? Math.min(shortExpansionCount + 1, MAX_SHORT_EXPANSION_COUNT) : 0;
     }
     return rowGroups;
   }

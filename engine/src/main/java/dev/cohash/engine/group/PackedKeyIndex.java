@@ -1,9 +1,9 @@
 package dev.cohash.engine.group;
 
-import java.util.Arrays;
 import dev.cohash.engine.column.Chunks;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.kernel.Kernels;
+import java.util.Arrays;
 
 /**
  * Assigns consecutive ids to packed keys: through a {@link SlotIndex} while the key space is small
@@ -22,6 +22,7 @@ final class PackedKeyIndex {
   private static final int MAX_FILTER_SLOTS_PER_KEY = 128;
 
   private final ExecutionLimits limits;
+
   /** A direct index of keys this wide stays in the L2 cache. */
   private static final int MAX_CACHED_SLOT_BIT_COUNT = 16;
 

@@ -191,7 +191,10 @@ public final class RowSorter {
     fields.clear();
     boolean usesDeclaredBounds = fitsOneEntry(columns, rowCount);
     for (SortColumn column : columns) {
-      LongVector codes = usesDeclaredBounds ? (LongVector) column.values() : OrderCodes.encodeValues(column.values(), rowCount);
+      LongVector codes =
+          usesDeclaredBounds
+              ? (LongVector) column.values()
+              : OrderCodes.encodeValues(column.values(), rowCount);
       if (codes.nulls() != null) {
         fields.add(new Field(column, codes, true, 1));
       }
@@ -209,7 +212,10 @@ public final class RowSorter {
       if (!(column.values() instanceof LongVector longs)) {
         return false;
       }
-      bitCount += Long.SIZE - Long.numberOfLeadingZeros(longs.max() - longs.min()) + (longs.nulls() == null ? 0 : 1);
+      bitCount +=
+          Long.SIZE
+              - Long.numberOfLeadingZeros(longs.max() - longs.min())
+              + (longs.nulls() == null ? 0 : 1);
     }
     return bitCount < Long.SIZE;
   }

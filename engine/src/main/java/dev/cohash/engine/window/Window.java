@@ -1,6 +1,5 @@
 package dev.cohash.engine.window;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
@@ -23,6 +22,7 @@ import dev.cohash.engine.sort.RowSorter;
 import dev.cohash.engine.sort.SortColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Numbers the partitions of its input, sorts the rows within each, and computes a column per call.
@@ -64,8 +64,11 @@ public final class Window {
     expressions = listStoredExpressions(window);
 
     arguments = new ProjectOperator(input, layout, expressions);
-    bufferedExpressions = expressions.stream().filter(expression -> !isOnlyPartitionKey(window, expression)).toList();
-    bufferedArguments = arguments.selectColumns(bufferedExpressions.stream().mapToInt(expressions::indexOf).toArray());
+    bufferedExpressions =
+        expressions.stream().filter(expression -> !isOnlyPartitionKey(window, expression)).toList();
+    bufferedArguments =
+        arguments.selectColumns(
+            bufferedExpressions.stream().mapToInt(expressions::indexOf).toArray());
     buffer = new RowAppender(Layouts.getTypes(bufferedExpressions), limits);
     partitionKeys = arguments.selectColumns(Layouts.getColumnIndexes(window.partitionBy(), layout));
     partitionTable = GroupTable.createTable(Layouts.getTypes(window.partitionBy()), limits);
@@ -121,7 +124,8 @@ public final class Window {
     partitionsByPosition = limits.growArray(partitionsByPosition, rowCount);
     Runs partitions = Runs.fromStarts(starts, partitionsByPosition);
     Supplier<Batch> keysByPartition = Suppliers.memoize(partitionTable::getKeys);
-    sortedPartitionKeys.bindRows(index -> keysByPartition.get().columns().get(index), partitionsByPosition, rowCount);
+    sortedPartitionKeys.bindRows(
+        index -> keysByPartition.get().columns().get(index), partitionsByPosition, rowCount);
     WindowRows rows =
         new WindowRows(
             this::getSortedColumn,

@@ -136,6 +136,43 @@ class ExpressionCompilerTest {
   }
 
   @Test
+  void hashesKeysWithNullsAndSelectsExtremeDoubles() {
+    Variable key = new Variable(0, "key", DataType.BIGINT);
+    Variable first = new Variable(1, "first", DataType.DOUBLE);
+    Variable second = new Variable(2, "second", DataType.DOUBLE);
+    List<Variable> layout = List.of(key, first, second);
+    Double[] doubles = {null, -0.0, 0.0, -1.5, Double.NaN, Double.POSITIVE_INFINITY};
+    List<List<?>> rows = new ArrayList<>();
+    for (int row = 0; row < doubles.length * doubles.length; row++) {
+      rows.add(
+          Arrays.asList(
+              row % 5 == 0 ? null : Long.valueOf(row),
+              doubles[row % doubles.length],
+              doubles[row / doubles.length]));
+    }
+    ColumnSource source =
+        Batch.fromRows(layout.stream().map(Variable::type).toList(), rows).columns()::get;
+    for (Expression expression :
+        List.of(
+            createCall(
+                DataType.BIGINT,
+                ScalarFunction.PARTITION_INDEX,
+                Expressions.createBigint(7),
+                key,
+                first),
+            createCall(DataType.BIGINT, ScalarFunction.BUCKET_INDEX, key),
+            createCall(DataType.DOUBLE, ScalarFunction.GREATEST, first, second),
+            createCall(DataType.DOUBLE, ScalarFunction.LEAST, second, first, second))) {
+      NodeFactory factory = new CachingNodeFactory(layout);
+      Node root = factory.getNode(expression);
+      factory.getCursor().bindRows(source, rows.size());
+      assertThat(readResults(root, expression.type(), rows.size()))
+          .as("%s", expression)
+          .isEqualTo(evaluateReference(expression, source, rows.size()));
+    }
+  }
+
+  @Test
   void raisesErrorOnlyForRowsThatSelectTheBranch() {
     Expression quotient = createCall(DataType.BIGINT, ScalarFunction.DIVIDE, LEFT, RIGHT);
     Expression guarded =

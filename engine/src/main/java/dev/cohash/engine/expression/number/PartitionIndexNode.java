@@ -16,9 +16,8 @@ import dev.cohash.engine.expression.graph.CallNode;
 import dev.cohash.engine.expression.graph.NodeFactory;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Hashes keys to their partitions or buckets, for a batch without a NULL key. */
+/** Hashes keys to their partitions or buckets. The result is NULL if a key column is. */
 public final class PartitionIndexNode extends CallNode {
   private final boolean selectsBucket;
   private final int firstKeyIndex;
@@ -38,13 +37,14 @@ public final class PartitionIndexNode extends CallNode {
   }
 
   @Override
-  protected @Nullable Vector runKernel(int rowCount) {
+  protected Vector runKernel(int rowCount) {
     List<Vector> keys =
         IntStream.range(firstKeyIndex, firstKeyIndex + keyTypes.size())
             .mapToObj(this::evaluateArgument)
             .toList();
-    if (keys.stream().anyMatch(key -> key.nulls() != null)) {
-      return null;
+    boolean[] nulls = null;
+    for (Vector key : keys) {
+      nulls = buffers.mergeNulls(nulls, key.nulls(), rowCount);
     }
     long[] values = PartitionHash.hashKeys(new Batch(keyTypes, keys, rowCount));
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -53,6 +53,6 @@ public final class PartitionIndexNode extends CallNode {
               ? PartitionHash.getBucket(values[rowIndex])
               : PartitionHash.getPartition(values[rowIndex], indexCount);
     }
-    return new LongVector(values, null, 0, indexCount - 1L);
+    return new LongVector(values, nulls, 0, indexCount - 1L);
   }
 }

@@ -160,7 +160,7 @@ public final class CallRewriter {
   }
 
   private static Expression rewriteExtreme(Call call) {
-    if (call.type().hasLongEncoding()) {
+    if (call.type().hasLongEncoding() || call.type().kind() == TypeKind.DOUBLE) {
       return Expressions.mapOperands(call, argument -> convertValue(argument, call.type()));
     }
     if (call.arguments().size() != 2 || !areCheap(call.arguments())) {

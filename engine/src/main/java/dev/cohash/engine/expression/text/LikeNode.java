@@ -40,7 +40,8 @@ public final class LikeNode extends Node {
     TextDictionary dictionary = input.dictionary();
     long[] result = buffers.getLongs(rowCount);
     boolean[] matchesByCode =
-        requiredBytes.length() >= MIN_SEARCHED_BYTE_COUNT && !pattern.hasLiteralPrefix()
+        requiredBytes.length() >= MIN_SEARCHED_BYTE_COUNT
+                && !pattern.hasLiteralPrefix()
                 && dictionary.getEntryCount() / 2 <= rowCount
             ? searchEntries(dictionary)
             : null;
