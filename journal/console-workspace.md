@@ -43,6 +43,9 @@ from the same 32 MiB that bodies already shared.
 A wrong guess: that the library keeps every string. Its plain inline strings lack `xml:space="preserve"`, without which a reader may trim them, so
 text with outer white space is written as rich text. Control characters, and text such as `_x0041_`, are escaped first.
 
+An export of 70,000 rows and 11 columns took 1.5 s from the click, in one run on three shared cores. openpyxl read back `007`, `=1+1`, outer spaces and a
+16-digit integer as text. No file was opened in Excel.
+
 ## Remaining work, in order
 
 1. One history across coordinators, and in backups.
