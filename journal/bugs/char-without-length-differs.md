@@ -11,4 +11,5 @@
   The added call has a cost: in one sampled average of group counts, the interval was two to three times as wide as with the key cast to `text` (two runs).
 - **Third fix.** An array has an array of padded texts beside it, and `ARRAY_PAD` takes only the spaces from that. A recursion stores padded values, and compares them trimmed. A subquery reads the text beside an outer variable.
   Two forms cannot derive the spaces, and fail with 0A000: a recursion that selects a computed `bpchar` of an outer query, and a `bpchar` that passes a LIMIT or window which a recursion may share.
+- **Fourth fix.** A cast of such an array to text, also in `concat` and `format`, omitted the spaces. A comparison of 448 array queries with PostgreSQL 15 found these 15 and no other difference, apart from 31 refusals.
 - **Tests.** `char_padding.test`, whose expected rows PostgreSQL wrote, and `char_without_length_differs.py`.

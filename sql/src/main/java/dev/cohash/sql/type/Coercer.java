@@ -234,6 +234,16 @@ public final class Coercer {
     if (type.kind().isString() && PseudoTypes.isObjectReference(source)) {
       return convertValue(objectNames.createName(expression), type);
     }
+    // The text of an array shows the padding of its elements.
+    if (type.kind().isString() && source.kind() == TypeKind.ARRAY && Types.isTrimmedChar(source)) {
+      return convertValue(
+          formatChars(
+              expression,
+              _ -> {
+                throw createPaddingError();
+              }),
+          type);
+    }
     if (type.kind().isString() && source.equals(PseudoTypes.VECTOR)) {
       return convertValue(
           createCall(DataType.TEXT, ScalarFunction.ARRAY_TO_STRING, expression, createText(" ")),
