@@ -28,6 +28,7 @@ record EstimateFilter(Supplier<RelationType> type) {
     }
     ValueType valueType = type.get().getValueType(output);
     return valueType.isBounded()
+        || valueType.hasTrait(Trait.SQUARED_DIFFERENCE)
         || (valueType.hasTrait(Trait.VALIDATED_BY_ROW) && column.isUnvalidated()[rowIndex] == 1)
         || ((valueType.hasTrait(Trait.CONDITIONAL) || valueType.hasTrait(Trait.DIFFERENCE))
             && column.encodedEstimates()[rowIndex] == 0);

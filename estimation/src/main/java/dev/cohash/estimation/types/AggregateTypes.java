@@ -121,7 +121,9 @@ public record AggregateTypes(
     if (isPlainTotal(call)
         || (call.function() == AggregateFunction.REPRODUCIBLE_SUM && !call.distinct())) {
       // Replicates of the groups measure the bias of each result.
-      return term.widenTo(Kind.SMOOTH).setTrait(Trait.VALIDATED_BY_ROW, true);
+      return term.widenTo(Kind.SMOOTH)
+          .setTrait(Trait.VALIDATED_BY_ROW, true)
+          .setTrait(Trait.SQUARED_DIFFERENCE, false);
     }
     // The second phase of a percentile weights each value by its scaled count.
     boolean hasScaledWeights =

@@ -1,16 +1,19 @@
 package dev.cohash.estimation.types;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.analysis.ConstantComparison;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.types.ValueType.Kind;
 import dev.cohash.estimation.types.ValueType.Trait;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The typing rules of expressions over the rows of {@code input}. */
 record ExpressionTypes(RelationType input) {
@@ -32,6 +35,7 @@ record ExpressionTypes(RelationType input) {
         merged = merged.setTrait(Trait.CONDITIONAL, true);
       }
     }
+    merged = merged.setTrait(Trait.SQUARED_DIFFERENCE, hasSquaredDifference(call, operands));
     return switch (call.function()) {
       case NEGATE, EXACT_NUMERIC, SATURATED_DOUBLE -> merged;
       case COALESCE ->
@@ -86,6 +90,36 @@ record ExpressionTypes(RelationType input) {
           applyFunction(merged, merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
       default -> applyFunction(merged, Kind.BOUNDED);
     };
+  }
+
+  /**
+   * A variance subtracts a square from other differences, and R² divides one by them. Their
+   * estimators validate each row instead.
+   */
+  private boolean hasSquaredDifference(Call call, List<ValueType> operands) {
+    boolean areDifferences =
+        operands.stream().allMatch(operand -> operand.hasTrait(Trait.DIFFERENCE));
+    boolean isInherited =
+        operands.stream().anyMatch(operand -> operand.hasTrait(Trait.SQUARED_DIFFERENCE));
+    return switch (call.function()) {
+      case MULTIPLY ->
+          isInherited
+              || (areDifferences
+                  && Sets.intersection(
+                          listFactors(call.arguments().getFirst()),
+                          listFactors(call.arguments().getLast()))
+                      .stream()
+                      .anyMatch(factor -> deriveType(factor).hasTrait(Trait.DIFFERENCE)));
+      case SUBTRACT, DIVIDE -> isInherited && !areDifferences;
+      default -> isInherited;
+    };
+  }
+
+  private static Set<Expression> listFactors(Expression expression) {
+    return expression instanceof Call call && call.function() == ScalarFunction.MULTIPLY
+        ? Sets.union(
+            listFactors(call.arguments().getFirst()), listFactors(call.arguments().getLast()))
+        : Set.of(expression);
   }
 
   /** A function of exact operands is exact, and any other has at best {@code estimateKind}. */

@@ -42,6 +42,8 @@ public record ValueType(Kind kind, Set<Trait> traits) {
     CONDITIONAL,
     /** Estimates are subtracted, so a 0 may be a coincidence of their errors. */
     DIFFERENCE,
+    /** A difference is multiplied by itself, so the value may be mostly its squared error. */
+    SQUARED_DIFFERENCE,
     /** The value is unknown in the placeholder of an unseen match, which thus has no group. */
     BROADCAST,
     /** The estimate is sound only in the rows in which its estimator has validated it. */

@@ -232,6 +232,20 @@ final class ApproximateAnswerTest {
     assertThat(answer.getValue(0, "_status")).isEqualTo("uncertain");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"power(d, 2)", "d * d", "d * d / m", "0.5 * (m - 24) * (m - 24)", "sqrt(d * d)"})
+  void squareOfADifferenceHasOnlyBounds(String square) {
+    BitSet missing = new BitSet();
+    missing.set(0, PARTITION_COUNT / 2);
+    String sql =
+        "SELECT %s AS n FROM (SELECT avg(amount) AS m, avg(amount) - 24 AS d FROM orders WHERE order_id %% 3 = 0) t"
+            .formatted(square);
+    ResultTable answer = warehouse.runQuery(sql, Map.of(MissingReason.DOWN, missing)).table();
+    assertThat(answer.getValue(0, "n")).isNull();
+    assertThat(answer.getValue(0, "_status")).isEqualTo("uncertain");
+  }
+
   @Test
   void formulaOfAConditionThatNoCountedRowMeetsHasOnlyBounds() {
     BitSet missing = createSet(findPartition(LOST_CUSTOMER));
