@@ -14,8 +14,11 @@ Only the chosen options were built, and none was timed. PostgreSQL 15 produced t
 | The identity of a row, for `random()` and samples | All its values, or a key that is derived from the plan | A key. The first version hashed the values, so equal rows were sampled together: a table of five distinct values gave groups of all rows or none. Primary keys and grouping keys now pass through the plan, and other rows get an ordinal among equal rows. |
 | The hash | Jenkins's hash of the text, or SipHash with a secret seed | SipHash. The key may be a column that the role cannot read, so `EXPLAIN` omits the seed, and `REPEATABLE`, which chooses it, needs the privilege. |
 
+A SQL function is stored in its schema, and has no owner or privileges of its own. That needs no changes to `DROP ROLE`, `REASSIGN OWNED` or the
+merging of roles in a restore, and no role can plant a function in a shared schema. Its body cannot read tables, because a view records the relations of its own text only.
+
 ## Remaining work, in order
-1. SQL functions and the type `time`.
+1. Overloaded functions, function bodies with queries, and the type `time`.
 2. The schema changes that [dbt-adapter.md](dbt-adapter.md) lists.
 3. [Padded foreign keys](bugs/char-parent-rejects-padded-key.md).
 4. A vector kernel for the sample's hash, and `SYSTEM` samples that skip buckets.

@@ -124,7 +124,8 @@ final class BinderTest {
             """,
             List.of(),
             List.of(),
-            null));
+            null,
+            List.of()));
     assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
         .extracting(Variable::type)
         .containsExactly(DataType.TIMESTAMP, DataType.PADDED_CHAR);
@@ -191,7 +192,8 @@ final class BinderTest {
             query,
             dependencies,
             List.of(),
-            null));
+            null,
+            List.of()));
     schema.addView(
         new View(
             0,
@@ -200,7 +202,8 @@ final class BinderTest {
             "SELECT price FROM products",
             dependencies,
             List.of(),
-            null));
+            null,
+            List.of()));
     assertThat(schema.bindStatement("CREATE OR REPLACE VIEW computed AS " + query))
         .isInstanceOf(Statement.ChangeCatalog.class);
     assertThatThrownBy(() -> schema.bindStatement("CREATE OR REPLACE VIEW declared AS " + query))

@@ -117,6 +117,20 @@ public record Catalog(
     return views.stream().filter(view -> view.name().equals(name)).findFirst();
   }
 
+  public Optional<SqlFunction> findFunction(RelationName name) {
+    return findSchema(name.schemaName()).stream()
+        .flatMap(schema -> schema.functions().stream())
+        .filter(function -> function.getName().equals(name))
+        .findFirst();
+  }
+
+  public List<RelationName> listCallingViews(SqlFunction function) {
+    return views.stream()
+        .filter(view -> view.functions().contains(function.signature()))
+        .map(View::name)
+        .toList();
+  }
+
   public boolean containsRelation(RelationName name) {
     return findTable(name).isPresent() || findView(name).isPresent();
   }

@@ -65,6 +65,11 @@ public sealed interface CatalogChange {
   /** Fails with 2BP01 unless the schema is empty. */
   record DropSchema(String name, boolean ifExists) implements CatalogChange {}
 
+  record CreateFunction(SqlFunction function, boolean orReplace) implements CatalogChange {}
+
+  /** Fails with 2BP01 if a view calls the function. */
+  record DropFunction(RelationName name) implements CatalogChange {}
+
   record RenameColumn(int tableId, int columnIndex, String name) implements CatalogChange {}
 
   record DropColumn(int tableId, int columnIndex) implements CatalogChange {}

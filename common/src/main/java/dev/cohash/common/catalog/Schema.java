@@ -2,14 +2,15 @@ package dev.cohash.common.catalog;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A namespace of tables and views.
+ * A namespace of tables, views and functions.
  *
  * @param maxRowCount the quota on the rows of all its tables, or null
  */
-public record Schema(String name, @Nullable Long maxRowCount) {
+public record Schema(String name, @Nullable Long maxRowCount, List<SqlFunction> functions) {
   /** The schema with which a cluster starts. */
   public static final String PUBLIC = "public";
 
@@ -17,6 +18,20 @@ public record Schema(String name, @Nullable Long maxRowCount) {
 
   /** The schema of a session's temporary tables and views. */
   public static final String TEMPORARY = "pg_temp";
+
+  public Schema(String name, @Nullable Long maxRowCount, @Nullable List<SqlFunction> functions) {
+    this.name = name;
+    this.maxRowCount = maxRowCount;
+    this.functions = functions == null ? List.of() : List.copyOf(functions);
+  }
+
+  public Schema(String name, @Nullable Long maxRowCount) {
+    this(name, maxRowCount, List.of());
+  }
+
+  public Schema withFunctions(List<SqlFunction> newFunctions) {
+    return new Schema(name, maxRowCount, newFunctions);
+  }
 
   /** Returns whether {@code name} is kept for relations that no catalog stores. */
   public static boolean isReservedName(String name) {

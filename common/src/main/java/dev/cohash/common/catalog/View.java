@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param searchPath that of its creation, by which its regclass constants are read
  * @param inputSettings those of the session that created the view, by which its literals are read;
  *     null in a view that release 0.1.0 stored
+ * @param functions the SQL functions that the query calls
  */
 public record View(
     long id,
@@ -27,7 +28,8 @@ public record View(
     String querySql,
     List<Dependency> dependencies,
     List<String> searchPath,
-    @Nullable InputSettings inputSettings) {
+    @Nullable InputSettings inputSettings,
+    List<SqlFunction.Signature> functions) {
   /** The relations of pg_catalog in format 1. Formats 2 and 3 also have pg_stat_activity. */
   private static final Set<String> FORMAT_1_SYSTEM_NAMES =
       Set.of(
@@ -71,6 +73,7 @@ public record View(
       @JsonProperty("dependencies") List<Dependency> dependencies,
       @JsonProperty("searchPath") List<String> searchPath,
       @JsonProperty("inputSettings") @Nullable InputSettings inputSettings,
+      @JsonProperty("functions") @Nullable List<SqlFunction.Signature> functions,
       @JsonProperty("dependencyColumnCounts") @Nullable Map<String, Integer> columnCounts) {
     long id =
         storedId != null
@@ -79,7 +82,15 @@ public record View(
                 .hashUnencodedChars(name.schemaName() + "." + name.localName())
                 .asLong();
     if (columnCounts == null) {
-      return new View(id, name, columns, querySql, dependencies, searchPath, inputSettings);
+      return new View(
+          id,
+          name,
+          columns,
+          querySql,
+          dependencies,
+          searchPath,
+          inputSettings,
+          functions == null ? List.of() : functions);
     }
     List<Dependency> migrated = new ArrayList<>();
     new TreeMap<>(columnCounts)
@@ -99,11 +110,13 @@ public record View(
         querySql,
         List.copyOf(migrated),
         List.of(Schema.SYSTEM, Schema.PUBLIC),
-        inputSettings);
+        inputSettings,
+        List.of());
   }
 
   public View withId(long otherId) {
-    return new View(otherId, name, columns, querySql, dependencies, searchPath, inputSettings);
+    return new View(
+        otherId, name, columns, querySql, dependencies, searchPath, inputSettings, functions);
   }
 
   public List<String> columnNames() {
@@ -132,6 +145,7 @@ public record View(
         querySql,
         followed,
         searchPath,
-        inputSettings);
+        inputSettings,
+        functions);
   }
 }

@@ -14,6 +14,7 @@ import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.catalog.SavedQuery;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates one catalog change and applies it to a copy of the catalog. */
@@ -100,7 +102,11 @@ public final class CatalogEditor {
         comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName));
       }
       case CatalogChange.SetQuota(String name, var maxRowCount) ->
-          schemas.set(schemas.indexOf(catalog.getSchema(name)), new Schema(name, maxRowCount));
+          replaceSchema(new Schema(name, maxRowCount, catalog.getSchema(name).functions()));
+      case CatalogChange.CreateFunction create ->
+          replaceSchema(new FunctionEditor(catalog).createFunction(create));
+      case CatalogChange.DropFunction(RelationName name) ->
+          replaceSchema(new FunctionEditor(catalog).dropFunction(name));
       case CatalogChange.DropSchema drop -> dropSchema(drop);
       case CatalogChange.RenameView rename -> renameView(rename);
       case CatalogChange.RenameTable(int tableId, RelationName name) ->
@@ -231,6 +237,10 @@ public final class CatalogEditor {
     return true;
   }
 
+  private void replaceSchema(Schema schema) {
+    schemas.set(schemas.indexOf(catalog.getSchema(schema.name())), schema);
+  }
+
   private void dropSchema(CatalogChange.DropSchema drop) {
     if (!schemas.removeIf(schema -> schema.name().equals(drop.name()))) {
       skipOrFail(
@@ -240,13 +250,19 @@ public final class CatalogEditor {
     }
     acls.dropSchema(drop.name());
     comments.dropObject(new Securable.OfSchema(drop.name()));
-    Optional<RelationName> member = catalog.listRelationNames(drop.name()).stream().findFirst();
+    Optional<RelationName> member =
+        Stream.concat(
+                catalog.listRelationNames(drop.name()).stream(),
+                catalog.findSchema(drop.name()).stream()
+                    .flatMap(schema -> schema.functions().stream())
+                    .map(SqlFunction::getName))
+            .findFirst();
     if (member.isPresent()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop or rename schema \"%s\" because it still contains \"%s\""
               .formatted(drop.name(), member.get().localName()),
-          "Use DROP ... CASCADE to drop its tables and views too. If another session has just created one, repeat the transaction.");
+          "Use DROP ... CASCADE to drop its tables, views and functions too. If another session has just created one, repeat the transaction.");
     }
   }
 
@@ -348,6 +364,7 @@ public final class CatalogEditor {
     }
     checkKind("view", view.name());
     catalog.checkSchema(view.name().schemaName());
+    new FunctionEditor(catalog).checkCalls(view);
     Set<RelationName> dependents = findDependents(Set.of(view.name()));
     for (RelationName dependency : view.listDependencyNames()) {
       if (findKind(dependency).isEmpty() && !Schema.isReservedName(dependency.schemaName())) {

@@ -6,6 +6,8 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Comment;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -169,12 +171,17 @@ public record StateLimits(long heapByteCount) {
     for (View view : catalog.views()) {
       byteCount +=
           OBJECT_BYTES + estimateBytes(view.name().toString()) + estimateBytes(view.columns());
-      byteCount += estimateBytes(view.querySql());
+      byteCount += estimateBytes(view.querySql()) + OBJECT_BYTES * view.functions().size();
       byteCount +=
           view.listDependencyNames().stream()
               .map(RelationName::toString)
               .mapToLong(StateLimits::estimateBytes)
               .sum();
+    }
+    for (Schema schema : catalog.schemas()) {
+      for (SqlFunction function : schema.functions()) {
+        byteCount += OBJECT_BYTES + estimateBytes(function.toString());
+      }
     }
     for (Acl acl : catalog.acls()) {
       // Formats 1 to 3 did not count the grants that their relations now have.

@@ -101,7 +101,8 @@ class StoredMetadataTest {
                   name,
                   List.of(new View.Dependency(table, true, table, 1)),
                   List.of(),
-                  null),
+                  null,
+                  List.of()),
               false,
               null));
       changeCatalog(

@@ -477,7 +477,8 @@ class MetadataStoreTest {
             "TABLE " + dependency,
             List.of(new View.Dependency(source, true, source, 1)),
             List.of(),
-            null),
+            null,
+            List.of()),
         true,
         null);
   }

@@ -27,6 +27,10 @@ statement
     | DROP SCHEMA (IF EXISTS)? name (',' name)* (CASCADE | RESTRICT)?              # dropSchema
     | CREATE (OR REPLACE)? temporary? VIEW qualifiedName nameList?
       (WITH '(' name ('=' optionValue)? ')')? AS query                             # createView
+    | CREATE (OR REPLACE)? FUNCTION qualifiedName functionParameters RETURNS typeName
+      functionOption* (RETURN expression)?                                         # createFunction
+    | DROP FUNCTION (IF EXISTS)? qualifiedName functionParameters?
+      (CASCADE | RESTRICT)?                                                        # dropFunction
     | CREATE INDEX ((IF NOT EXISTS)? name)? ON qualifiedName nameList              # createIndex
     | DROP (TABLE | VIEW) (IF EXISTS)? qualifiedName (',' qualifiedName)*
       (CASCADE | RESTRICT)?                                                        # drop
@@ -88,6 +92,10 @@ modification
     ;
 
 analyzedTable : qualifiedName nameList?;
+
+functionParameters : '(' (functionParameter (',' functionParameter)*)? ')';
+functionParameter : typeName | name typeName;
+functionOption : AS string | LANGUAGE (name | string) | IDENTIFIER;
 
 cursorMotion
     : NEXT | PRIOR | FIRST | LAST | FORWARD | BACKWARD | (FORWARD | BACKWARD)? ALL
@@ -322,6 +330,7 @@ unreservedKeyword
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     | ADMIN | OPTION | REVOKE | SCHEMA | DATABASE | OWNED | OWNER | PRIVILEGES | REASSIGN
     | SCHEMAS | TABLES | MATCHED | MERGE | COMMENT | DATA | EXCLUDING | INCLUDING | EXECUTE
+    | FUNCTION | LANGUAGE | RETURN | RETURNS
     ;
 
 reservedKeyword

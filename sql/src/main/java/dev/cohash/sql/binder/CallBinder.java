@@ -5,6 +5,7 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Constants.createText;
 
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
@@ -91,10 +92,32 @@ final class CallBinder {
     } else if (name.equals("grouping")) {
       return bindGrouping(arguments);
     }
-    return ScalarFunctions.createCall(
-        name,
-        binder.bindExpressions(name.equals("make_interval") ? arrangeFields(arguments) : arguments),
-        context.getFunctionContext());
+    List<Expression> values =
+        binder.bindExpressions(name.equals("make_interval") ? arrangeFields(arguments) : arguments);
+    FunctionInliner inliner = new FunctionInliner(context, scope);
+    SqlFunction function = inliner.findFunction(call.name()).orElse(null);
+    if (function == null) {
+      return ScalarFunctions.createCall(name, values, context.getFunctionContext());
+    }
+    // As in PostgreSQL, pg_catalog precedes the search path.
+    Optional<Expression> builtIn =
+        call.name().schemaName() == null
+            ? ScalarFunctions.findCall(name, values, context.getFunctionContext())
+            : Optional.empty();
+    return builtIn.orElseGet(() -> inliner.bindCall(function, values));
+  }
+
+  /**
+   * Returns whether {@link #bindCall} may bind a call of {@code name} before it searches the
+   * schemas.
+   */
+  static boolean hasSpecialBinding(String name) {
+    return AggregateFunctions.isAggregate(name)
+        || WindowBinder.isWindowFunction(name)
+        || SetFunction.isSetFunction(name)
+        || Field.findRole(name).isPresent()
+        || Set.of("nullif", "mod", "overlaps", "random", "grouping", "make_interval")
+            .contains(name);
   }
 
   private Expression bindRandom(FunctionCall call) {

@@ -14,6 +14,7 @@ enum Clause {
   VALUES("VALUES"),
   UPDATE("UPDATE"),
   EXECUTE("EXECUTE parameters"),
+  FUNCTION("function bodies"),
   DEFAULT("DEFAULT expressions");
 
   private final String description;

@@ -132,6 +132,9 @@ public final class CommandBinder {
     List<CatalogChange> changes =
         switch (statement) {
           case Command.CreateSchema create -> schemas.bindCreation(create);
+          case Command.CreateFunction create ->
+              List.of(new FunctionBinder(context).bindCreation(create));
+          case Command.DropFunction drop -> new FunctionBinder(context).bindDrop(drop);
           case Command.RenameSchema rename -> schemas.bindRename(rename);
           case Command.DropSchemas drop -> schemas.bindDrop(drop);
           case Command.SetComment comment ->
@@ -326,7 +329,8 @@ public final class CommandBinder {
             create.querySql(),
             context.getDependencies(),
             context.getSystemCatalog().listSchemas(true),
-            context.getFunctionContext().session().getInputSettings());
+            context.getFunctionContext().session().getInputSettings(),
+            context.getFunctions());
     if (create.temporary()) {
       context
           .getSystemCatalog()

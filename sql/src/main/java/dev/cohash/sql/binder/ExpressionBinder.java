@@ -108,6 +108,9 @@ final class ExpressionBinder {
    * it, since the first use of a parameter is not yet a literal.
    */
   private Expression bindParameter(int number) {
+    if (scope.clause() == Clause.FUNCTION && number > 0) {
+      return scope.namespace().fields().get(number - 1).value();
+    }
     Expression value = context.getParameters().getParameter(number);
     SelectCalls calls = scope.calls();
     if (calls == null

@@ -57,6 +57,7 @@ record OwnershipBinder(StatementContext context) {
       } else if (object instanceof Securable.OfSchema(String name)) {
         relationNames.addAll(
             drop.cascade() ? context.getCatalog().listRelationNames(name) : List.of());
+        changes.addAll(new FunctionBinder(context).dropFunctionsOf(List.of(name), drop.cascade()));
         changes.add(new CatalogChange.DropSchema(name, false));
       }
     }

@@ -38,6 +38,9 @@ final class QueryBinder {
   }
 
   BoundQuery bindQuery(ParsedQuery query, Scope outer) {
+    if (outer.clause() == Clause.FUNCTION) {
+      throw FunctionInliner.createBodyError();
+    }
     context.countRelation();
     return context.bindNested(
         () -> {

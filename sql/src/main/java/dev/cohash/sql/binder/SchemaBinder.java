@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Command;
@@ -67,6 +68,10 @@ record SchemaBinder(StatementContext context) {
           new AlterationBinder(context)
               .createRename(name, new RelationName(rename.newName(), name.localName())));
     }
+    for (SqlFunction function : context.getCatalog().getSchema(rename.name()).functions()) {
+      changes.add(new CatalogChange.DropFunction(function.getName()));
+      changes.add(new CatalogChange.CreateFunction(function.withSchema(rename.newName()), false));
+    }
     changes.add(new CatalogChange.DropSchema(rename.name(), false));
     return changes;
   }
@@ -84,6 +89,7 @@ record SchemaBinder(StatementContext context) {
                   .flatMap(name -> context.getCatalog().listRelationNames(name).stream())
                   .toList(),
               true));
+      changes.addAll(new FunctionBinder(context).dropFunctionsOf(drop.names(), true));
     }
     drop.names().forEach(name -> changes.add(new CatalogChange.DropSchema(name, drop.ifExists())));
     return changes;

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
@@ -30,7 +31,9 @@ import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.PseudoTypeEraser;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -60,6 +63,8 @@ final class StatementContext {
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
   private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
   private final IdentityHashMap<Object, Long> randomSeeds = new IdentityHashMap<>();
+  private final Set<SqlFunction.Signature> functions = new LinkedHashSet<>();
+  private final Deque<SqlFunction> inlinedFunctions = new ArrayDeque<>();
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -193,6 +198,20 @@ final class StatementContext {
 
   List<View.Dependency> getDependencies() {
     return List.copyOf(dependencies);
+  }
+
+  /** Records a SQL function that the statement's own text calls. */
+  void recordFunction(SqlFunction.Signature function) {
+    functions.add(function);
+  }
+
+  List<SqlFunction.Signature> getFunctions() {
+    return List.copyOf(functions);
+  }
+
+  /** Returns the mutable stack of the functions whose bodies are being bound. */
+  Deque<SqlFunction> getInlinedFunctions() {
+    return inlinedFunctions;
   }
 
   void recordColumnNames(RelationName relationName, List<String> columnNames) {

@@ -17,6 +17,7 @@ import dev.cohash.common.catalog.AccessLevel;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Call;
@@ -33,6 +34,7 @@ import dev.cohash.sql.statement.SessionSignal;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.Constraint;
 import dev.cohash.sql.system.Description;
+import dev.cohash.sql.system.FunctionRows;
 import dev.cohash.sql.system.Relation;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.PseudoTypes;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** The system information functions, which clients call to inspect the session and the schema. */
@@ -168,7 +171,37 @@ final class CatalogFunctions {
     table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT, BOOLEAN);
   }
 
+  private static Overloads.Implementation describeFunctions(
+      DataType type, BiFunction<SqlFunction, FunctionContext, Object> description) {
+    return (arguments, context) ->
+        createLookup(
+            arguments.getFirst(),
+            type,
+            Maps.transformValues(
+                new FunctionRows(context.systemCatalog()).listFunctionsByOid(),
+                function -> description.apply(function, context)));
+  }
+
   private static void addDefinitionFunctions(Overloads table) {
+    table.addOverload(
+        "pg_get_function_arguments pg_get_function_identity_arguments",
+        describeFunctions(TEXT, (function, _) -> FunctionRows.formatParameters(function)),
+        BIGINT);
+    table.addOverload(
+        "pg_get_function_result",
+        describeFunctions(
+            TEXT, (function, _) -> Types.describeType(function.signature().returnType())),
+        BIGINT);
+    table.addOverload(
+        "pg_function_is_visible",
+        describeFunctions(
+            BOOLEAN,
+            (function, context) ->
+                context
+                    .systemCatalog()
+                    .listSchemas(false)
+                    .contains(function.getName().schemaName())),
+        BIGINT);
     Overloads.Implementation getConstraint =
         (arguments, context) -> {
           Set<RelationName> visibleNames = context.systemCatalog().listVisibleNames();
@@ -226,18 +259,17 @@ final class CatalogFunctions {
                     item -> item.oid() + "." + item.columnNumber(), Description::text)));
   }
 
-  /** Functions that describe triggers, routines and the like give NULL. */
+  /** Functions that describe triggers, rules and the like give NULL. */
   private static void addAbsentFeatures(Overloads table) {
     Literal noText = createText(null);
     String definitions =
         "pg_get_triggerdef pg_get_ruledef pg_get_partkeydef pg_get_statisticsobjdef_columns"
-            + " pg_get_function_result pg_get_function_arguments pg_get_functiondef"
-            + " pg_get_function_identity_arguments pg_tablespace_location";
+            + " pg_get_functiondef pg_tablespace_location";
     addConstant(table, definitions, noText, BIGINT);
     addConstant(table, definitions, noText, BIGINT, BOOLEAN);
 
     addConstant(table, "pg_get_serial_sequence", noText, TEXT, TEXT);
-    addConstant(table, "pg_function_is_visible pg_relation_is_publishable", Literal.FALSE, BIGINT);
+    addConstant(table, "pg_relation_is_publishable", Literal.FALSE, BIGINT);
     // The catalog does not know sizes, which only the data nodes have.
     addConstant(
         table,

@@ -54,16 +54,21 @@ public final class ScalarFunctions {
       throw Errors.createUnsupportedError(
           "date_trunc of an interval", "Use extract to get its fields.");
     }
-    return OVERLOADS
-        .findCall(name, arguments, context)
-        .or(() -> findPolymorphicCall(name, arguments, context))
-        .or(() -> ArrayFunctions.findCall(name, arguments, context))
+    return findCall(name, arguments, context)
         .orElseThrow(
             () ->
                 UNSUPPORTED_NAME.matcher(name).matches()
                     ? Errors.createUnsupportedError(
                         "function " + name, "docs/functions.md lists the functions.")
                     : createUndefinedError(name, arguments));
+  }
+
+  public static Optional<Expression> findCall(
+      String name, List<Expression> arguments, FunctionContext context) {
+    return OVERLOADS
+        .findCall(name, arguments, context)
+        .or(() -> findPolymorphicCall(name, arguments, context))
+        .or(() -> ArrayFunctions.findCall(name, arguments, context));
   }
 
   public static SqlException createUndefinedError(String name, List<Expression> arguments) {

@@ -142,6 +142,8 @@ final class CommandBuilder {
               readOptionValue(alter.optionValue()));
       case SqlGrammar.AlterSchemaContext rename ->
           new Command.RenameSchema(readName(rename.name(0)), readName(rename.name(1)));
+      case SqlGrammar.CreateFunctionContext create -> FunctionBuilder.buildCreation(create);
+      case SqlGrammar.DropFunctionContext drop -> FunctionBuilder.buildDrop(drop);
       case SqlGrammar.DropSchemaContext drop ->
           new Command.DropSchemas(
               drop.name().stream().map(Tokens::readName).distinct().toList(),

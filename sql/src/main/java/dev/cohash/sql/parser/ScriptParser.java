@@ -176,7 +176,7 @@ public final class ScriptParser {
     }
     return new ParsedStatement(
         Tokens.getSourceText(statement),
-        parameterCount,
+        statement instanceof SqlGrammar.CreateFunctionContext ? 0 : parameterCount,
         new CommandBuilder().buildCommand(statement),
         hasUnqualifiedName(statement));
   }

@@ -129,6 +129,11 @@ final class SyntaxErrors {
     if (DEFINITION_WORDS.contains(first) && Set.of("ROLE", "USER").contains(words.get(1))) {
       return OTHER_ROLE_OPTION;
     }
+    if (DEFINITION_WORDS.contains(first)
+        && words.indexOf("FUNCTION") == (words.get(1).equals("OR") ? 3 : 1)
+        && !words.contains("RETURN")) {
+      return "%s in %s FUNCTION".formatted(Ascii.truncate(last, MAX_QUOTED_LENGTH, "..."), first);
+    }
     if (first.equals("TRUNCATE") && Set.of("ONLY", "RESTART", "CONTINUE").contains(last)) {
       return last + " in TRUNCATE";
     }

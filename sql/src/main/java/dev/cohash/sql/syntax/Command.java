@@ -202,6 +202,35 @@ public sealed interface Command {
     }
   }
 
+  /** {@code parameterNames} has an empty name for a parameter without one. */
+  record CreateFunction(
+      QualifiedName name,
+      boolean orReplace,
+      List<String> parameterNames,
+      List<TypeName> parameterTypes,
+      TypeName returnType,
+      String bodySql,
+      boolean isStrict)
+      implements Administration {
+    @Override
+    public String getTag() {
+      return "CREATE FUNCTION";
+    }
+  }
+
+  /** {@code parameterTypes} is null if the statement has only the name. */
+  record DropFunction(
+      QualifiedName name,
+      @Nullable List<TypeName> parameterTypes,
+      boolean ifExists,
+      boolean cascade)
+      implements Administration {
+    @Override
+    public String getTag() {
+      return "DROP FUNCTION";
+    }
+  }
+
   enum CommentKind {
     SCHEMA,
     TABLE,

@@ -11,6 +11,7 @@ import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.parser.ViewText;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,6 +49,7 @@ final class InformationSchemaRows {
                       view ->
                           setName(new Row(), view.name())
                               .setValue("view_definition", ViewText.formatQuery(view)));
+          case "routines" -> new FunctionRows(catalog).streamRows();
           case "table_constraints" ->
               streamConstraints().map(InformationSchemaRows::describeConstraint);
           case "referential_constraints" ->

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ final class PgCatalogRows {
       case "pg_depend" -> new DependencyRows(catalog).streamDependencies();
       case "pg_rewrite" -> new DependencyRows(catalog).streamRules();
       case "pg_views" -> session.catalog().views().stream().map(this::describeView);
+      case "pg_proc" -> new FunctionRows(catalog).streamRows();
       case "pg_am" ->
           Stream.of(
               createNamedRow(HEAP_OID, "amname", "columnar").setValue("amtype", "t"),

@@ -1,0 +1,166 @@
+package dev.cohash.sql.binder;
+
+import static dev.cohash.sql.syntax.Errors.createError;
+import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+
+import com.google.common.collect.Lists;
+import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.SqlFunction;
+import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.type.DataType;
+import dev.cohash.sql.function.ScalarFunctions;
+import dev.cohash.sql.parser.ScriptParser;
+import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.ParsedStatement;
+import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.type.Types;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Replaces a call of a SQL function, in {@code scope}, by its body. */
+record FunctionInliner(StatementContext context, Scope scope) {
+  /**
+   * Returns the function that {@code name} means on {@code searchPath}, if {@code filter} accepts
+   * it.
+   */
+  static Optional<SqlFunction> findFunction(
+      Catalog catalog, QualifiedName name, List<String> searchPath, Predicate<SqlFunction> filter) {
+    return (name.schemaName() == null ? searchPath : List.of(name.schemaName()))
+        .stream()
+            .flatMap(
+                schemaName ->
+                    catalog.findFunction(new RelationName(schemaName, name.name())).stream())
+            .filter(filter)
+            .findFirst();
+  }
+
+  /** A name in a view keeps the meaning that it had when the view was created. */
+  Optional<SqlFunction> findFunction(QualifiedName name) {
+    Catalog catalog = context.getCatalog();
+    if (catalog.schemas().stream().allMatch(schema -> schema.functions().isEmpty())) {
+      return Optional.empty();
+    }
+    SqlFunction caller = context.getInlinedFunctions().peek();
+    if (caller != null) {
+      return findFunction(catalog, name, caller.searchPath(), _ -> true);
+    }
+    View view = scope.view();
+    return view == null
+        ? findFunction(catalog, name, context.getSystemCatalog().listSchemas(false), _ -> true)
+        : findFunction(
+            catalog,
+            name,
+            view.searchPath(),
+            function -> view.functions().contains(function.signature()));
+  }
+
+  Expression bindCall(SqlFunction function, List<Expression> arguments) {
+    if (scope.clause() == Clause.DEFAULT) {
+      throw createUnsupportedError(
+          "a SQL function in " + scope.clause().getDescription(), "Write out its expression.");
+    }
+    if (scope.view() == null && context.getInlinedFunctions().isEmpty()) {
+
+      context
+          .getAccess()
+          .getAuthorizer()
+          .checkRequirement(
+              context.getAccess().getCurrentRole(),
+              Requirement.createUsage(function.getName().schemaName()));
+      context.recordFunction(function.signature());
+    }
+    List<DataType> types = function.signature().parameterTypes();
+    if (arguments.size() != types.size()
+        || !IntStream.range(0, types.size())
+            .allMatch(
+                index ->
+                    Types.canCast(
+                        arguments.get(index).type(),
+                        types.get(index),
+                        Types.CastContext.IMPLICIT))) {
+      throw ScalarFunctions.createUndefinedError(function.getName().localName(), arguments);
+    }
+    return inlineBody(
+        function,
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index -> context.getCoercer().convertValue(arguments.get(index), types.get(index)))
+            .toList());
+  }
+
+  /** {@code arguments} have the parameter types of {@code function}. */
+  Expression inlineBody(SqlFunction function, List<Expression> arguments) {
+    if (context.getInlinedFunctions().stream()
+        .anyMatch(caller -> caller.getName().equals(function.getName()))) {
+      throw createUnsupportedError(
+          "the recursive function \"" + function.getName() + "\"", "Use WITH RECURSIVE.");
+    }
+    List<Field> parameters =
+        IntStream.range(0, arguments.size())
+            .mapToObj(
+                index -> new Field(function.parameterNames().get(index), arguments.get(index)))
+            .toList();
+    Namespace namespace =
+        Namespace.fromRelation(function.getName().localName(), parameters, List.of());
+    context.getInlinedFunctions().push(function);
+    Expression value =
+        new ExpressionBinder(
+                context, Scope.createRoot(null).enterQuery(namespace, Clause.FUNCTION, null))
+            .bindExpression(parseBody(function));
+    context.getInlinedFunctions().pop();
+    DataType type = function.signature().returnType();
+    if (!Types.canCast(value.type(), type, Types.CastContext.ASSIGNMENT)) {
+      throw createError(
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          "function \"%s\" is declared to return %s, but its body has type %s",
+          function.getName(),
+          Types.describeType(type),
+          Types.describeType(value.type()));
+    }
+    Expression result = context.getCoercer().convertValue(value, type);
+    return function.isStrict() && !arguments.isEmpty()
+        ? Expressions.createCase(
+            Expressions.createAnd(Lists.transform(arguments, Expressions::createIsNotNull)),
+            result,
+            Expressions.createNull(result.type()))
+        : result;
+  }
+
+  static SqlException createBodyError() {
+    return createUnsupportedError(
+        "a function body other than a SELECT of one expression, without a subquery or other clauses,",
+        "Use a view to name a query.");
+  }
+
+  private static ParsedExpression parseBody(SqlFunction function) {
+    List<ParsedStatement> statements = ScriptParser.parseScript(function.bodySql());
+    if (statements.size() == 1
+        && statements.getFirst().command() instanceof Command.Query(ParsedQuery query)
+        && query.hasOnlyBody()
+        && query.body() instanceof ParsedQuery.Select select
+        && select.items().size() == 1
+        && select.from().isEmpty()
+        && select.where() == null
+        && select.having() == null
+        && select.groupingSets().isEmpty()) {
+      if (statements.getFirst().parameterCount() > function.parameterNames().size()) {
+        throw createError(
+            SqlState.UNDEFINED_PARAMETER,
+            "there is no parameter $%d",
+            statements.getFirst().parameterCount());
+      }
+      return select.items().getFirst().expression();
+    }
+    throw createBodyError();
+  }
+}
