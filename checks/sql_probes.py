@@ -188,7 +188,7 @@ PROBES = {
             "UPDATE {p}sites SET site_id = 1",
             "TRUNCATE {p}sites",
             "SELECT clock_timestamp()",
-            "CREATE TABLE {p}other (id integer PRIMARY KEY, n integer CHECK (n > 0))",
+            "CREATE TABLE {p}other (id integer PRIMARY KEY, n integer UNIQUE)",
         ]
     ],
     "limits": [

@@ -19,7 +19,7 @@ merging of roles in a restore, and no role can plant a function in a shared sche
 
 ## Remaining work, in order
 1. Overloaded functions, function bodies with queries, and the type `time`.
-2. The schema changes that [dbt-adapter.md](dbt-adapter.md) lists.
+2. The schema changes that [table-migrations.md](table-migrations.md) lists.
 3. [Padded foreign keys](bugs/char-parent-rejects-padded-key.md).
 4. A vector kernel for the sample's hash, and `SYSTEM` samples that skip buckets.
 5. `EXPLAIN EXECUTE`, `CREATE TABLE AS EXECUTE` and `pg_prepared_statements`.

@@ -19,5 +19,4 @@ dbt replaces a model by renaming the old relation, and Cohash refused to rename 
 
 ## Not done
 - `pg_depend` lists whole relations, not the columns that a view reads. Renaming or dropping any column of a table under a view therefore still fails.
-- `ALTER COLUMN TYPE`, `ADD COLUMN` with a default, `ADD PRIMARY KEY` and `CHECK`.
 - The example has five rows, and has not been timed on large tables. `pip install` has not resolved the dependencies from PyPI; they came from conda-forge.

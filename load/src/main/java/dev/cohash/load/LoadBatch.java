@@ -57,6 +57,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -135,13 +136,17 @@ public final class LoadBatch implements AutoCloseable {
     }
   }
 
-  /** Adds the data of a COPY statement, and returns the count of the rows that it does not skip. */
+  /**
+   * Adds the data of a COPY statement, and returns the count of the rows that it does not skip.
+   * Several threads call {@code rowCheck}, which may reject a page.
+   */
   public long copyRows(
       InputStream input,
       SessionMemory memory,
       Table table,
       List<Integer> columnIndexes,
       ColumnDefaults defaults,
+      Consumer<RowPage> rowCheck,
       CopyOptions options,
       ConflictAction onConflict,
       ZoneId timeZone,
@@ -167,7 +172,8 @@ public final class LoadBatch implements AutoCloseable {
                           context::checkCancellation, () -> block.parseRows(timeZone, dateOrder));
                   return spoolPage(
                       new RowPage(table, onConflict, parsed.rows(), parsed.lineNumbers()),
-                      defaults);
+                      defaults,
+                      rowCheck);
                 });
           });
       tasks.finishTasks();
@@ -662,10 +668,12 @@ public final class LoadBatch implements AutoCloseable {
     }
   }
 
-  private Optional<SpooledPage> spoolPage(RowPage parsed, ColumnDefaults defaults) {
+  private Optional<SpooledPage> spoolPage(
+      RowPage parsed, ColumnDefaults defaults, Consumer<RowPage> rowCheck) {
     digest.addTerm(parsed.table(), ContentDigest.describeRows(parsed, defaults));
     RowPage page = parsed.fillDefaults(defaults);
     page.checkNotNullConstraints();
+    rowCheck.accept(page);
     return page.rows().rowCount() == 0
         ? Optional.empty()
         : Optional.of(new SpooledPage(page, spool));

@@ -117,6 +117,7 @@ final class LoadWarmUp {
           table,
           IntStream.range(0, COLUMNS.size()).boxed().toList(),
           ColumnDefaults.NONE,
+          _ -> {},
           CSV,
           ConflictAction.ERROR,
           ZoneOffset.UTC,

@@ -151,6 +151,7 @@ class LoadBatchTest {
           customers,
           List.of(0, 1),
           ColumnDefaults.NONE,
+          _ -> {},
           options,
           ConflictAction.ERROR,
           ZoneOffset.UTC,

@@ -368,6 +368,7 @@ final class BinderTest {
             schema.getTable("orders"),
             List.of(3, 0),
             ColumnDefaults.NONE,
+            List.of(),
             new CopyOptions(
                 CopyOptions.Format.CSV,
                 CopyOptions.Header.PRESENT,

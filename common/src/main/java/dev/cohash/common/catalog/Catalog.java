@@ -57,15 +57,7 @@ public record Catalog(
         tables.stream()
             .map(
                 table ->
-                    new Table(
-                        table.id(),
-                        table.name(),
-                        table.columns(),
-                        table.primaryKey(),
-                        table.findParentKey().stream().toList(),
-                        table.distribution(),
-                        table.splitThreshold(),
-                        table.onParentDelete()))
+                    table.withColumns(table.columns(), table.findParentKey().stream().toList()))
             .toList();
     return new Catalog(
         partitionCount, reducedTables, views, roles, schemas, acls, comments, savedQueries);

@@ -65,6 +65,17 @@ public sealed interface CatalogChange {
   /** Fails with 2BP01 unless the schema is empty. */
   record DropSchema(String name, boolean ifExists) implements CatalogChange {}
 
+  /** The transaction has checked the stored rows, as for {@link SetChecks}. */
+  record SetNullable(int tableId, int columnIndex, boolean isNullable) implements CatalogChange {}
+
+  record SetChecks(int tableId, List<CheckConstraint> checks) implements CatalogChange {}
+
+  /**
+   * Drops the table {@code name}, whose name, privileges, comments and views pass to {@code
+   * tableId}.
+   */
+  record ReplaceTable(RelationName name, int tableId) implements CatalogChange {}
+
   record CreateFunction(SqlFunction function, boolean orReplace) implements CatalogChange {}
 
   /** Fails with 2BP01 if a view calls the function. */

@@ -45,6 +45,10 @@ public record Column(String name, DataType type, boolean nullable, @Nullable Def
         name, DataType.createNumeric(precision, type.scale()), nullable, defaultValue);
   }
 
+  public Column withNullable(boolean isNullable) {
+    return new Column(name, type, isNullable, defaultValue);
+  }
+
   public Column withName(String newName) {
     return new Column(newName, type, nullable, defaultValue);
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param splitThreshold of a root table, the number of rows in one child table at which a key is
  *     split, or {@link #SPLITTING_DISABLED}; null to derive it from the mean partition size
  * @param onParentDelete applies to the parent key only; every other foreign key restricts
+ * @param ruleVersion counts the alterations that the rows of an earlier, uncommitted batch may
+ *     violate
  */
 public record Table(
     int id,
@@ -26,10 +28,38 @@ public record Table(
     List<ForeignKey> foreignKeys,
     Distribution distribution,
     @Nullable Long splitThreshold,
-    DeleteAction onParentDelete) {
+    DeleteAction onParentDelete,
+    List<CheckConstraint> checks,
+    Integer ruleVersion) {
   public static final long SPLITTING_DISABLED = Long.MAX_VALUE;
 
-  /** {@code onParentDelete} is null in metadata that was stored when every deletion cascaded. */
+  /**
+   * {@code onParentDelete} is null in metadata that was stored when every deletion cascaded, and
+   * the later parameters are in formats 1 to 3.
+   */
+  public Table(
+      int id,
+      RelationName name,
+      List<Column> columns,
+      List<Integer> primaryKey,
+      List<ForeignKey> foreignKeys,
+      Distribution distribution,
+      @Nullable Long splitThreshold,
+      @Nullable DeleteAction onParentDelete,
+      @Nullable List<CheckConstraint> checks,
+      @Nullable Integer ruleVersion) {
+    this.id = id;
+    this.name = name;
+    this.columns = columns.stream().map(Column::declareScale).toList();
+    this.primaryKey = primaryKey;
+    this.foreignKeys = foreignKeys;
+    this.distribution = distribution;
+    this.splitThreshold = splitThreshold;
+    this.onParentDelete = onParentDelete == null ? DeleteAction.CASCADE : onParentDelete;
+    this.checks = checks == null ? List.of() : checks;
+    this.ruleVersion = ruleVersion == null ? 0 : ruleVersion;
+  }
+
   public Table(
       int id,
       RelationName name,
@@ -39,14 +69,17 @@ public record Table(
       Distribution distribution,
       @Nullable Long splitThreshold,
       @Nullable DeleteAction onParentDelete) {
-    this.id = id;
-    this.name = name;
-    this.columns = columns.stream().map(Column::declareScale).toList();
-    this.primaryKey = primaryKey;
-    this.foreignKeys = foreignKeys;
-    this.distribution = distribution;
-    this.splitThreshold = splitThreshold;
-    this.onParentDelete = onParentDelete == null ? DeleteAction.CASCADE : onParentDelete;
+    this(
+        id,
+        name,
+        columns,
+        primaryKey,
+        foreignKeys,
+        distribution,
+        splitThreshold,
+        onParentDelete,
+        List.of(),
+        0);
   }
 
   public Table(
@@ -79,7 +112,9 @@ public record Table(
         foreignKeys,
         distribution,
         splitThreshold,
-        onParentDelete);
+        onParentDelete,
+        checks,
+        ruleVersion);
   }
 
   public Table withName(RelationName newName) {
@@ -91,7 +126,9 @@ public record Table(
         foreignKeys,
         distribution,
         splitThreshold,
-        onParentDelete);
+        onParentDelete,
+        checks,
+        ruleVersion);
   }
 
   public Table withColumns(List<Column> newColumns, List<ForeignKey> newForeignKeys) {
@@ -103,7 +140,31 @@ public record Table(
         newForeignKeys,
         distribution,
         splitThreshold,
-        onParentDelete);
+        onParentDelete,
+        checks,
+        ruleVersion);
+  }
+
+  public Table withChecks(List<CheckConstraint> newChecks) {
+    return withRules(newChecks, ruleVersion);
+  }
+
+  public Table increaseRuleVersion() {
+    return withRules(checks, ruleVersion + 1);
+  }
+
+  private Table withRules(List<CheckConstraint> newChecks, int newVersion) {
+    return new Table(
+        id,
+        name,
+        columns,
+        primaryKey,
+        foreignKeys,
+        distribution,
+        splitThreshold,
+        onParentDelete,
+        newChecks,
+        newVersion);
   }
 
   public Optional<ForeignKey> findParentKey() {

@@ -41,7 +41,8 @@ public final class ManifestTotals {
   /** Returns false if the column is NOT NULL, or if the table has rows and none holds a NULL. */
   public boolean mayContainNull(Table table, int columnIndex) {
     BitSet withoutNull = columnsWithoutNull.get(table.id());
-    return table.columns().get(columnIndex).nullable()
+    // A pinned version may precede the ALTER TABLE that made the column NOT NULL.
+    return (table.columns().get(columnIndex).nullable() || table.ruleVersion() > 0)
         && !table.primaryKey().contains(columnIndex)
         && (withoutNull == null || !withoutNull.get(columnIndex));
   }

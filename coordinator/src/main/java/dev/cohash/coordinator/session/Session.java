@@ -660,16 +660,29 @@ public final class Session implements ClientSession {
       if (parsed.category() == ParsedStatement.Category.WRITE) {
         transaction.recordWrite();
       }
-      return executor.executeStatement(
-          statement,
-          new StatementExecutor.Execution(
-              () ->
-                  ResendGuard.formatStatement(parsed, describeParameters(parameters, receiptNanos)),
-              read,
-              () -> resolveCurrentRole(readRoleState(read, receiptNanos).catalog()),
-              requirements,
-              receiptNanos,
-              inStatementList));
+      StatementResult result =
+          executor.executeStatement(
+              statement,
+              new StatementExecutor.Execution(
+                  () ->
+                      ResendGuard.formatStatement(
+                          parsed, describeParameters(parameters, receiptNanos)),
+                  read,
+                  () -> resolveCurrentRole(readRoleState(read, receiptNanos).catalog()),
+                  requirements,
+                  receiptNanos,
+                  inStatementList));
+      if (statement instanceof Statement.Steps steps) {
+        for (Command command : steps.next()) {
+          currentRead = committedRead;
+          ParsedStatement step =
+              new ParsedStatement(parsed.sql(), 0, command, parsed.usesSearchPath());
+          StatementResult _ =
+              new SessionStatement(step, List.of(), true)
+                  .bindAndExecute(List.of(), receiptNanos, committedRead);
+        }
+      }
+      return result;
     }
 
     /** SET ROLE is not bound against the latest state, but must know an acknowledged GRANT. */

@@ -2,6 +2,7 @@ package dev.cohash.coordinator.session;
 
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
@@ -179,6 +180,9 @@ final class StatementExecutor {
       case Statement.Merge merge -> mergeRows(merge, execution);
       case Statement.Update update -> updateRows(update, execution);
       case Statement.CreateTableAs create -> createTableAs(create, execution);
+      case Statement.Steps steps -> dispatchStatement(steps.first(), execution);
+      case Statement.AddConstraint add -> addConstraint(add, execution);
+      case Statement.RewriteTable rewrite -> rewriteTable(rewrite, execution);
       case Statement.Truncate truncate -> {
         beginWrite("TRUNCATE", execution);
         transaction.truncateTables(truncate.tables(), execution.read().state().getLoadVersion());
@@ -327,6 +331,7 @@ final class StatementExecutor {
                 copy.table(),
                 copy.columnIndexes(),
                 copy.defaults(),
+                new CopyChecker(copy.checks())::checkRows,
                 copy.options(),
                 copy.onConflict(),
                 settings.getTimeZone(),
@@ -405,6 +410,39 @@ final class StatementExecutor {
                 .insertRows(
                     new Statement.Insert(
                         table, create.source(), ColumnDefaults.NONE, ConflictAction.ERROR)));
+  }
+
+  /** The commit fails if another batch writes the table after the version that is checked. */
+  private StatementResult addConstraint(Statement.AddConstraint add, Execution execution) {
+    beginWrite(add.change().tag(), execution);
+    checkPinnedTarget(add.table(), execution);
+    if (queryRunner.runExactQuery(add.violations(), execution.read()).rows().rowCount() > 0) {
+      throw new SqlException(add.violationState(), add.violationMessage());
+    }
+    return changeCatalog(add.change(), execution);
+  }
+
+  private StatementResult rewriteTable(Statement.RewriteTable rewrite, Execution execution) {
+    beginWrite("ALTER TABLE", execution);
+    checkPinnedTarget(rewrite.table(), execution);
+    ClusterState state = execution.read().state();
+    List<String> _ = transaction.changeCatalog(rewrite.copy(), state);
+    Table copy = transaction.getCreatedTable();
+    Catalog withCopy =
+        CatalogEditor.previewChange(state.catalog(), transaction.getLastChange()).catalog();
+    CatalogChange replacement = new CatalogChange.ReplaceTable(rewrite.table().name(), copy.id());
+    // A view or foreign key that prevents the replacement is reported before any row is copied.
+    var _ = CatalogEditor.previewChange(withCopy, replacement);
+    long _ =
+        createWriter(execution)
+            .insertRows(
+                new Statement.Insert(
+                    copy, rewrite.source(), ColumnDefaults.NONE, ConflictAction.ERROR));
+    List<String> _ =
+        transaction.changeCatalog(
+            replacement,
+            new ClusterState(withCopy, state.manifest(), state.placement(), state.nodes()));
+    return new Command("ALTER TABLE");
   }
 
   private WriteExecutor createWriter(Execution execution) {

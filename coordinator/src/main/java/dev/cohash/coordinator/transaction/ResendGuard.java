@@ -64,6 +64,7 @@ public record ResendGuard(
         && !transaction.hasWriteReadTables()
         && !transaction.getAttempt().hasSucceededInMigration(parsed)
         && (failure.getSqlState() == SqlState.NOT_NULL_VIOLATION
+            || failure.getSqlState() == SqlState.CHECK_VIOLATION
             || failure.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS));
   }
 

@@ -137,6 +137,9 @@ final class SchemaChanges {
     if (change instanceof CatalogChange.DropTables drop) {
       dropTables(drop.names(), state, preview.catalog(), batch);
     }
+    if (change instanceof CatalogChange.ReplaceTable replace) {
+      dropTables(List.of(replace.name()), state, preview.catalog(), batch);
+    }
     recordAlteration(change, state.getLoadVersion());
     overlay = overlay.appendChanges(resolveChange(change, before));
     readTables = readTables.followChange(before, preview.catalog());
@@ -216,12 +219,18 @@ final class SchemaChanges {
   TransactionChanges createCommit(boolean hasObservedState, boolean hasBatch) {
     List<CatalogChange> changes = new ArrayList<>(overlay.getChanges());
     List<WrittenTable> extendedTables = List.of();
-    if (!hasBatch && !changes.isEmpty() && changes.getLast() instanceof CatalogChange.AddColumn) {
+    if (!hasBatch
+        && !changes.isEmpty()
+        && addsEmptyColumn(changes.getLast())
+        && changes.stream().noneMatch(SchemaChanges::addsRule)) {
       // Nothing depends on the index of the new column, so only the table's name is checked.
       extendedTables =
           ((CatalogChange.CheckRelations) changes.remove(changes.size() - 2))
               .tables().stream()
-                  .map(table -> new WrittenTable(table.id(), table.name(), List.of()))
+                  .map(
+                      table ->
+                          new WrittenTable(
+                              table.id(), table.name(), List.of(), table.ruleVersion()))
                   .toList();
     }
     return new TransactionChanges(
@@ -247,11 +256,22 @@ final class SchemaChanges {
   private Map<Integer, Long> findMigrationVersions() {
     Set<Integer> alteredIds =
         overlay.getChanges().stream()
-            .filter(change -> !(change instanceof CatalogChange.AddColumn))
+            .filter(change -> !addsEmptyColumn(change))
             .flatMap(change -> findAlteredTableId(change).stream().boxed())
             .collect(Collectors.toSet());
     return Maps.filterKeys(
         firstAccessVersions, id -> alteredIds.contains(id) && readTableIds.contains(id));
+  }
+
+  private static boolean addsEmptyColumn(CatalogChange change) {
+    return change instanceof CatalogChange.AddColumn add && add.column().defaultValue() == null;
+  }
+
+  /** Returns whether {@code change} may increase the {@link Table#ruleVersion} of its table. */
+  private static boolean addsRule(CatalogChange change) {
+    return change instanceof CatalogChange.SetNullable
+        || change instanceof CatalogChange.SetChecks
+        || (change instanceof CatalogChange.AddColumn && !addsEmptyColumn(change));
   }
 
   /** Only for a resend, which is never stored. */
@@ -304,6 +324,9 @@ final class SchemaChanges {
       case CatalogChange.RenameTable rename -> OptionalInt.of(rename.tableId());
       case CatalogChange.RenameColumn rename -> OptionalInt.of(rename.tableId());
       case CatalogChange.SetDefault set -> OptionalInt.of(set.tableId());
+      case CatalogChange.SetNullable set -> OptionalInt.of(set.tableId());
+      case CatalogChange.SetChecks set -> OptionalInt.of(set.tableId());
+      case CatalogChange.ReplaceTable replace -> OptionalInt.of(replace.tableId());
       default -> OptionalInt.empty();
     };
   }
@@ -363,6 +386,8 @@ final class SchemaChanges {
                   names.stream().filter(name -> catalog.findView(name).isPresent()).toList(),
                   ifExists,
                   cascade));
+      case CatalogChange.ReplaceTable replace ->
+          List.of(findRelations(List.of(replace.name()), catalog), change);
       case CatalogChange.ChangeAcls(AclChange acls) ->
           List.of(findRelations(acls.listRelationNames(), catalog), change);
       case CatalogChange.SetComment(Comment(Securable.OfRelation(RelationName name), _, _)) ->

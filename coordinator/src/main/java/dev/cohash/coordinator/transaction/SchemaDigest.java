@@ -73,7 +73,8 @@ record SchemaDigest(
   /** Returns whether the same write may store other values after {@code command} than before. */
   static boolean affectsLaterWrites(Command command) {
     return command instanceof Command.AlterTable alter
-        && !(alter.alteration() instanceof Command.AddColumn);
+        && !(alter.alteration() instanceof Command.AddColumn add
+            && add.column().defaultSql() == null);
   }
 
   /**

@@ -363,8 +363,11 @@ public final class Transaction {
 
   /** Returns the table that the last {@link #changeCatalog} created, with its reserved id. */
   public Table getCreatedTable() {
-    return ((CatalogChange.CreateReservedTable) schemaChanges.getOverlay().getChanges().getLast())
-        .table();
+    return ((CatalogChange.CreateReservedTable) getLastChange()).table();
+  }
+
+  public CatalogChange getLastChange() {
+    return schemaChanges.getOverlay().getChanges().getLast();
   }
 
   public void truncateTables(List<Table> tables, long readVersion) {

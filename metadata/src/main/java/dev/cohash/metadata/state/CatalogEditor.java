@@ -120,6 +120,20 @@ public final class CatalogEditor {
               getTable(set.tableId()),
               set.columnIndex(),
               column -> column.withDefault(set.defaultValue()));
+      case CatalogChange.SetNullable(int tableId, int columnIndex, boolean isNullable) -> {
+        changeColumn(getTable(tableId), columnIndex, column -> column.withNullable(isNullable));
+        tables.replaceAll(
+            table -> table.id() == tableId && !isNullable ? table.increaseRuleVersion() : table);
+      }
+      case CatalogChange.SetChecks(int tableId, var checks) -> {
+        Table table = getTable(tableId);
+        tables.set(
+            tables.indexOf(table),
+            (table.checks().containsAll(checks) ? table : table.increaseRuleVersion())
+                .withChecks(checks));
+      }
+      case CatalogChange.ReplaceTable(RelationName name, int tableId) ->
+          replaceTable(name, getTable(tableId));
       case CatalogChange.Sequence(List<CatalogChange> changes) -> {
         return applyChanges(changes);
       }
@@ -215,7 +229,35 @@ public final class CatalogEditor {
     checkColumnCount(table.columns().size() + 1);
     List<Column> columns = new ArrayList<>(table.columns());
     columns.add(column);
-    tables.set(tables.indexOf(table), table.withColumns(columns, table.foreignKeys()));
+    Table extended = table.withColumns(columns, table.foreignKeys());
+    tables.set(
+        tables.indexOf(table),
+        column.defaultValue() == null ? extended : extended.increaseRuleVersion());
+  }
+
+  private void replaceTable(RelationName name, Table replacement) {
+    Table table =
+        catalog
+            .findTable(name)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name)));
+    for (Table other : tables) {
+      if (other.referencesAny(Set.of(table.id()))) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot change a column type of table \"%s\", which table \"%s\" references"
+                .formatted(name, other.name()),
+            "Add a column of the new type, fill it with UPDATE, and drop the old one.");
+      }
+    }
+    if (!table.getColumnTypes().equals(replacement.getColumnTypes())) {
+      checkNoViews(name, "change a column type of");
+    }
+    tables.remove(table);
+    tables.set(tables.indexOf(replacement), replacement.withName(name));
+    acls.dropRelation(replacement.name());
   }
 
   /** Returns false if the schema is skipped. */
@@ -318,11 +360,16 @@ public final class CatalogEditor {
     }
     checkNoViews(table.name(), "drop a column of");
     Table unconstrained =
-        table.withColumns(
-            table.columns(),
-            table.foreignKeys().stream()
-                .filter(key -> !key.columnIndexes().contains(columnIndex))
-                .toList());
+        table
+            .withColumns(
+                table.columns(),
+                table.foreignKeys().stream()
+                    .filter(key -> !key.columnIndexes().contains(columnIndex))
+                    .toList())
+            .withChecks(
+                table.checks().stream()
+                    .filter(check -> !check.columnIndexes().containsValue(columnIndex))
+                    .toList());
     tables.set(tables.indexOf(table), unconstrained);
     changeColumn(unconstrained, columnIndex, Column::asDropped);
     acls.dropColumn(table.name(), columnIndex);

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.CheckConstraint;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Comment;
 import dev.cohash.common.catalog.RelationName;
@@ -167,6 +168,9 @@ public record StateLimits(long heapByteCount) {
     for (Table table : catalog.tables()) {
       byteCount +=
           OBJECT_BYTES + estimateBytes(table.name().toString()) + estimateBytes(table.columns());
+      for (CheckConstraint check : table.checks()) {
+        byteCount += OBJECT_BYTES + estimateBytes(check.toString());
+      }
     }
     for (View view : catalog.views()) {
       byteCount +=

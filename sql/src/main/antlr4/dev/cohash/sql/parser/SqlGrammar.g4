@@ -123,6 +123,10 @@ alteration
     : ADD COLUMN? (IF NOT EXISTS)? columnDefinition                                # addColumn
     | DROP COLUMN? (IF EXISTS)? name (CASCADE | RESTRICT)?                         # dropColumn
     | ALTER COLUMN? name (SET DEFAULT operand | DROP DEFAULT)                      # setDefault
+    | ALTER COLUMN? name (SET | DROP) NOT NULL                                     # setNotNull
+    | ALTER COLUMN? name (SET DATA)? TYPE typeName (USING expression)?             # setType
+    | ADD ((CONSTRAINT name)? tableConstraint | checkConstraint)                   # addConstraint
+    | DROP CONSTRAINT (IF EXISTS)? name (CASCADE | RESTRICT)?                      # dropConstraint
     | RENAME TO name                                                               # renameTable
     | SET SCHEMA name                                                              # setSchema
     | OWNER TO role                                                                # setOwner
@@ -130,10 +134,11 @@ alteration
     ;
 
 temporary : LOCAL? (TEMP | TEMPORARY);
-tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint | likeClause;
+tableElement : columnDefinition | (CONSTRAINT name)? tableConstraint | checkConstraint | likeClause;
 likeClause : LIKE qualifiedName likeOption*;
 likeOption : (INCLUDING | EXCLUDING) (ALL | name);
-columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint)*;
+columnDefinition : name typeName ((CONSTRAINT name)? columnConstraint | checkConstraint)*;
+checkConstraint : (CONSTRAINT name)? CHECK '(' expression ')';
 columnConstraint : NOT NULL | NULL | DEFAULT operand | PRIMARY KEY | reference;
 tableConstraint : PRIMARY KEY nameList | FOREIGN KEY nameList reference;
 reference : REFERENCES qualifiedName nameList? onDelete?;
@@ -330,7 +335,7 @@ unreservedKeyword
     | HOLD | INDEX | INSENSITIVE | MOVE | PRIOR | RELATIVE | SCROLL | UNLISTEN
     | ADMIN | OPTION | REVOKE | SCHEMA | DATABASE | OWNED | OWNER | PRIVILEGES | REASSIGN
     | SCHEMAS | TABLES | MATCHED | MERGE | COMMENT | DATA | EXCLUDING | INCLUDING | EXECUTE
-    | FUNCTION | LANGUAGE | RETURN | RETURNS
+    | FUNCTION | LANGUAGE | RETURN | RETURNS | TYPE
     ;
 
 reservedKeyword

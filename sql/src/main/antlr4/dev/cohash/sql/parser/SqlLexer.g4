@@ -78,7 +78,7 @@ ADMIN: 'admin'; OPTION: 'option'; REVOKE: 'revoke'; SCHEMA: 'schema'; DATABASE: 
 OWNED: 'owned'; OWNER: 'owner'; PRIVILEGES: 'privileges'; REASSIGN: 'reassign';
 SCHEMAS: 'schemas'; TABLES: 'tables';
 COMMENT: 'comment'; DATA: 'data'; EXCLUDING: 'excluding'; INCLUDING: 'including'; EXECUTE: 'execute';
-FUNCTION: 'function'; LANGUAGE: 'language'; RETURN: 'return'; RETURNS: 'returns';
+FUNCTION: 'function'; LANGUAGE: 'language'; RETURN: 'return'; RETURNS: 'returns'; TYPE: 'type';
 
 SEMICOLON: ';'; COMMA: ','; DOT: '.'; DOUBLE_COLON: '::'; ARROW: '=>'; COLON_EQUAL: ':=';
 LEFT_PARENTHESIS: '('; RIGHT_PARENTHESIS: ')'; LEFT_BRACKET: '['; RIGHT_BRACKET: ']'; COLON: ':';

@@ -46,6 +46,9 @@ record AlterationBinder(StatementContext context) {
       if (alter.isView()) {
         throw createError(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a view", relation);
       }
+      if (actions.stream().anyMatch(MigrationBinder::isMigration)) {
+        return new MigrationBinder(context, table).bindActions(actions);
+      }
       for (Command.Alteration action : actions) {
         if (action instanceof Command.DropColumn(String name, boolean ifExists)
             && ifExists
@@ -66,14 +69,18 @@ record AlterationBinder(StatementContext context) {
   }
 
   /**
-   * As in PostgreSQL, removals run first and additions second, in whatever order they are written.
+   * As in PostgreSQL, removals run first, then conversions, then additions, in whatever order they
+   * are written.
    */
   private static int getPassIndex(Command.Alteration action) {
     return switch (action) {
-      case Command.DropColumn _ -> 0;
+      case Command.DropColumn _, Command.DropConstraint _ -> 0;
+      case Command.SetNotNull set when !set.notNull() -> 0;
       case Command.SetDefault set when set.defaultSql() == null -> 0;
-      case Command.AddColumn _ -> 1;
-      default -> 2;
+      case Command.SetType _ -> 1;
+      case Command.AddColumn _ -> 2;
+      case Command.SetOwner _ -> 4;
+      default -> 3;
     };
   }
 
@@ -139,18 +146,14 @@ record AlterationBinder(StatementContext context) {
         .orElse(new CatalogChange.RenameView(name, newName));
   }
 
-  private CatalogChange bindAddColumn(Table table, Command.AddColumn add) {
+  /** The column is nullable until {@link MigrationBinder} has filled it. */
+  CatalogChange bindAddColumn(Table table, Command.AddColumn add) {
     Limits.COLUMN_COUNT.checkCount(table.columns().size() + 1L);
-    if (add.column().notNull() || add.column().defaultSql() != null) {
-      throw createUnsupportedError(
-          "adding a column with NOT NULL or a DEFAULT",
-          "Existing rows read the new column as NULL. Fill it with UPDATE, and use ALTER COLUMN ... SET DEFAULT.");
-    }
-    return new CatalogChange.AddColumn(
-        table.id(), new TableBinder(context).bindColumn(add.column()), add.ifNotExists());
+    Column column = new TableBinder(context).bindColumn(add.column());
+    return new CatalogChange.AddColumn(table.id(), column.withNullable(true), add.ifNotExists());
   }
 
-  private static int resolveColumn(Table table, String name) {
+  static int resolveColumn(Table table, String name) {
     return SchemaNames.resolveColumns(table, List.of(name)).getFirst();
   }
 }

@@ -15,6 +15,8 @@ enum Clause {
   UPDATE("UPDATE"),
   EXECUTE("EXECUTE parameters"),
   FUNCTION("function bodies"),
+  CHECK("CHECK constraints"),
+  USING("USING expressions"),
   DEFAULT("DEFAULT expressions");
 
   private final String description;

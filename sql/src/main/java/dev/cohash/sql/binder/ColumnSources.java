@@ -1,14 +1,19 @@
 package dev.cohash.sql.binder;
 
+import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.CatalogChange;
+import dev.cohash.common.catalog.CheckConstraint;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Comment;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Limits;
@@ -16,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Binds the column definitions and LIKE clauses of CREATE TABLE. */
@@ -23,6 +29,7 @@ final class ColumnSources {
   private final StatementContext context;
   private final List<Column> columns = new ArrayList<>();
   private final List<Command.PrimaryKey> copiedKeys = new ArrayList<>();
+  private final Map<String, CheckConstraint> copiedChecks = new TreeMap<>();
   private final Map<Integer, String> commentsByIndex = new TreeMap<>();
 
   ColumnSources(StatementContext context, List<Command.ColumnSource> sources) {
@@ -44,6 +51,10 @@ final class ColumnSources {
 
   List<Command.PrimaryKey> getCopiedKeys() {
     return copiedKeys;
+  }
+
+  List<CheckConstraint> getCopiedChecks() {
+    return List.copyOf(copiedChecks.values());
   }
 
   List<CatalogChange> copyComments(RelationName tableName) {
@@ -73,6 +84,25 @@ final class ColumnSources {
                 type,
                 column.nullable(),
                 like.includesDefaults() ? column.defaultValue() : null));
+      }
+    }
+    for (CheckConstraint check :
+        context
+            .getCatalog()
+            .findTable(relation)
+            .filter(_ -> like.includesChecks())
+            .map(Table::checks)
+            .orElse(List.of())) {
+      Map<String, Integer> indexes =
+          ImmutableMap.copyOf(
+              Maps.transformValues(
+                  check.columnIndexes(), index -> Objects.requireNonNull(newIndexes.get(index))));
+      if (copiedChecks.put(
+              check.name(),
+              new CheckConstraint(check.name(), check.condition(), check.tableName(), indexes))
+          != null) {
+        throw createError(
+            SqlState.DUPLICATE_OBJECT, "constraint \"%s\" is copied more than once", check.name());
       }
     }
     if (like.includesKey()) {

@@ -46,10 +46,10 @@ public final class CommandBinder {
   public static Statement bindCommand(
       Command command, BindContext session, Parameters parameters, QueryEvaluator evaluator) {
     boolean definesView = command instanceof Command.CreateView;
-    return new CommandBinder(
-            new StatementContext(
-                session, parameters, definesView ? QueryEvaluator.NO_ROWS : evaluator, definesView))
-        .bindCommand(command);
+    StatementContext context =
+        new StatementContext(
+            session, parameters, definesView ? QueryEvaluator.NO_ROWS : evaluator, definesView);
+    return CheckBinder.guardStatement(context, new CommandBinder(context).bindCommand(command));
   }
 
   /** Returns the values of the arguments of {@code execute}, in {@code types}. */

@@ -61,6 +61,7 @@ final class CopyBinder {
         table,
         columnIndexes,
         new DefaultBinder(context).evaluateOmittedColumns(table, columnIndexes),
+        new CheckBinder(context, table).bindChecks(),
         copyOptions,
         onConflict);
   }

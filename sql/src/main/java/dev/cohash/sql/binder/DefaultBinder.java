@@ -42,17 +42,7 @@ record DefaultBinder(StatementContext context) {
     if (definition == null) {
       return Expressions.createNull(column.type());
     }
-    ParsedStatement statement =
-        ScriptParser.parseScript("VALUES (%s)".formatted(definition.expressionSql())).getFirst();
-    if (statement.parameterCount() > 0) {
-      throw createUnsupportedError(
-          "a parameter in a DEFAULT expression", "Write the value in the statement.");
-    }
-    ParsedExpression parsed =
-        ((ParsedQuery.Values) ((Command.Query) statement.command()).query().body())
-            .rows()
-            .getFirst()
-            .getFirst();
+    ParsedExpression parsed = parseExpression(definition, "a DEFAULT expression");
     ExpressionBinder binder =
         new ExpressionBinder(
             context, Scope.createRoot(null).enterQuery(Namespace.EMPTY, Clause.DEFAULT, null));
@@ -66,6 +56,19 @@ record DefaultBinder(StatementContext context) {
           "a subquery in a DEFAULT expression", "Give the value in INSERT.");
     }
     return value;
+  }
+
+  static ParsedExpression parseExpression(Column.Default definition, String construct) {
+    ParsedStatement statement =
+        ScriptParser.parseScript("VALUES (%s)".formatted(definition.expressionSql())).getFirst();
+    if (statement.parameterCount() > 0) {
+      throw createUnsupportedError(
+          "a parameter in " + construct, "Write the value in the statement.");
+    }
+    return ((ParsedQuery.Values) ((Command.Query) statement.command()).query().body())
+        .rows()
+        .getFirst()
+        .getFirst();
   }
 
   ColumnDefaults evaluateOmittedColumns(Table table, List<Integer> givenIndexes) {

@@ -65,7 +65,7 @@ record FunctionInliner(StatementContext context, Scope scope) {
   }
 
   Expression bindCall(SqlFunction function, List<Expression> arguments) {
-    if (scope.clause() == Clause.DEFAULT) {
+    if (scope.clause() == Clause.DEFAULT || scope.clause() == Clause.CHECK) {
       throw createUnsupportedError(
           "a SQL function in " + scope.clause().getDescription(), "Write out its expression.");
     }

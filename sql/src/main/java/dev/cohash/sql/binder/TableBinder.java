@@ -49,7 +49,13 @@ final class TableBinder {
   Statement bindCreateTable(Command.CreateTable create) {
     RelationName name = context.getResolver().resolveNewName(create.name());
     ColumnSources sources = new ColumnSources(context, create.columns());
-    Table table = bindLayout(bindColumnsAndKey(name, create, sources), create);
+    Table unchecked =
+        bindLayout(bindColumnsAndKey(name, create, sources), create)
+            .withChecks(sources.getCopiedChecks());
+    Table table =
+        unchecked.withChecks(
+            new CheckBinder(context, unchecked)
+                .addChecks(Iterables.filter(create.constraints(), Command.Check.class)));
     List<CatalogChange> changes = new ArrayList<>();
     changes.add(
         new CatalogChange.CreateTable(
@@ -144,11 +150,15 @@ final class TableBinder {
 
   Statement bindTemporaryTable(Command.CreateTable create) {
     checkTemporaryLayout(create);
+    ColumnSources sources = new ColumnSources(context, create.columns());
+    if (!sources.getCopiedChecks().isEmpty()
+        || create.constraints().stream().anyMatch(Command.Check.class::isInstance)) {
+      throw createUnsupportedError(
+          "a CHECK constraint in a temporary table", "Omit it, or use a permanent table.");
+    }
     return new Statement.CreateTemporaryTable(
         bindColumnsAndKey(
-            context.getResolver().resolveTemporaryName(create.name()),
-            create,
-            new ColumnSources(context, create.columns())),
+            context.getResolver().resolveTemporaryName(create.name()), create, sources),
         create.ifNotExists(),
         null);
   }
@@ -182,6 +192,56 @@ final class TableBinder {
     return keyNames.isEmpty()
         ? keyless
         : createTemporaryTable(name, columns, resolveKey(keyless, keyNames));
+  }
+
+  /** Returns {@code table} with a primary key, to which a wider hash key is reduced. */
+  Table addPrimaryKey(Table table, List<String> columnNames) {
+    if (!table.primaryKey().isEmpty()) {
+      throw createError(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"%s\" are not allowed",
+          table.name());
+    }
+    List<Integer> key = resolveKey(table, columnNames);
+    List<Column> columns = new ArrayList<>(table.columns());
+    key.forEach(index -> columns.set(index, columns.get(index).withNullable(false)));
+    Distribution distribution = table.distribution();
+    if (distribution instanceof Distribution.Hashed(List<Integer> hashKey)) {
+      distribution =
+          hashKey.containsAll(key)
+              ? new Distribution.Hashed(key)
+              : checkHashKey(table, key, hashKey);
+    }
+    Table keyed =
+        new Table(
+            table.id(),
+            table.name(),
+            columns,
+            key,
+            table.foreignKeys(),
+            distribution,
+            table.splitThreshold(),
+            table.onParentDelete(),
+            table.checks(),
+            table.ruleVersion());
+    checkKeyColumns(keyed);
+    return keyed;
+  }
+
+  /** Checks the types of the columns of the primary and foreign keys. */
+  void checkKeyColumns(Table table) {
+    for (int index : table.primaryKey()) {
+      checkKeyKind(table.columns().get(index));
+      checkKeyScale(table.columns().get(index));
+    }
+    for (ForeignKey key : table.foreignKeys()) {
+      Table referenced = catalog.getTable(key.referencedTableId());
+      for (int position = 0; position < key.columnIndexes().size(); position++) {
+        checkKeyTypes(
+            table.columns().get(key.columnIndexes().get(position)),
+            referenced.columns().get(referenced.primaryKey().get(position)));
+      }
+    }
   }
 
   Column bindColumn(Command.ColumnDefinition column) {
@@ -229,15 +289,16 @@ final class TableBinder {
   private static List<Integer> resolveKey(Table table, List<String> names) {
     Limits.KEY_COLUMN_COUNT.checkCount(names.size());
     List<Integer> indexes = SchemaNames.resolveColumns(table, names);
-    for (int index : indexes) {
-      Column column = table.columns().get(index);
-      if (column.type().kind().isFloatingPoint()) {
-        throw createUnsupportedError(
-            "the floating-point key column \"" + column.name() + "\"",
-            "Use an integer, numeric, text or date type.");
-      }
-    }
+    indexes.forEach(index -> checkKeyKind(table.columns().get(index)));
     return indexes;
+  }
+
+  private static void checkKeyKind(Column column) {
+    if (column.type().kind().isFloatingPoint()) {
+      throw createUnsupportedError(
+          "the floating-point key column \"" + column.name() + "\"",
+          "Use an integer, numeric, text or date type.");
+    }
   }
 
   private ForeignKey bindForeignKey(Table table, Command.References references) {
@@ -320,7 +381,11 @@ final class TableBinder {
 
   private static Distribution bindHashKey(
       Table table, List<Integer> primaryKey, List<String> columnNames) {
-    List<Integer> hashKey = resolveKey(table, columnNames);
+    return checkHashKey(table, primaryKey, resolveKey(table, columnNames));
+  }
+
+  private static Distribution checkHashKey(
+      Table table, List<Integer> primaryKey, List<Integer> hashKey) {
     if (!primaryKey.isEmpty() && !primaryKey.containsAll(hashKey)) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,

@@ -34,7 +34,7 @@ final class SyntaxErrors {
 
   private static final Set<String> CLAUSE_WORDS =
       splitWords(
-          "check current_time cycle deferrable exclude force generated inherits into localtime"
+          "current_time cycle deferrable exclude force generated inherits into localtime"
               + " placing program returning search unique variadic");
   private static final Set<String> TABLE_CLAUSE_WORDS =
       splitWords("collate like match on partition randomly tablespace using with");
@@ -72,6 +72,8 @@ final class SyntaxErrors {
           .put("SET( LOCAL| SESSION)? SESSION AUTHORIZATION \\S+", "SET SESSION AUTHORIZATION")
           .put("COMMENT ON \\w+", "a comment on this kind of object")
           .put("ANALYZE \\(", "an option of ANALYZE")
+          .put("CHECK \\( .* \\) (NO|NOT VALID|NOT)", "NO INHERIT or NOT VALID")
+          .put("WITH (CHECK|LOCAL|CASCADED)", "WITH CHECK OPTION")
           .put("ROWS FROM", "ROWS FROM")
           .put("DECLARE .* (BINARY|ASENSITIVE)", "this cursor option")
           .put("CREATE INDEX .*", "CREATE INDEX with more than a list of columns")

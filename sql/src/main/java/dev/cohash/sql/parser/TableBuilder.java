@@ -7,6 +7,8 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.DeleteAction;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.sql.syntax.Command;
@@ -42,6 +44,8 @@ final class TableBuilder {
       SqlGrammar.TableConstraintContext constraint = element.tableConstraint();
       if (element.likeClause() != null) {
         columns.add(buildLikeClause(element.likeClause()));
+      } else if (element.checkConstraint() != null) {
+        constraints.add(buildCheck(element.checkConstraint()));
       } else if (constraint == null) {
         columns.add(buildColumn(element.columnDefinition(), constraints));
       } else {
@@ -100,7 +104,8 @@ final class TableBuilder {
         readQualifiedName(clause.qualifiedName()),
         included.contains("defaults"),
         included.contains("indexes"),
-        included.contains("comments"));
+        included.contains("comments"),
+        included.contains("constraints"));
   }
 
   private static Command.Alteration buildAlteration(SqlGrammar.AlterationContext alteration) {
@@ -110,6 +115,22 @@ final class TableBuilder {
           new Command.DropColumn(readName(drop.name()), drop.EXISTS() != null);
       case SqlGrammar.SetDefaultContext set ->
           new Command.SetDefault(readName(set.name()), readDefault(set.operand()));
+      case SqlGrammar.SetNotNullContext set ->
+          new Command.SetNotNull(readName(set.name()), set.SET() != null);
+      case SqlGrammar.SetTypeContext set ->
+          new Command.SetType(
+              readName(set.name()),
+              Tokens.readTypeName(set.typeName()),
+              new QueryBuilder().getExpressionBuilder().buildOptional(set.expression()));
+      case SqlGrammar.AddConstraintContext add ->
+          new Command.AddConstraint(
+              add.checkConstraint() == null
+                  ? buildConstraint(
+                      readNames(add.tableConstraint().nameList()),
+                      add.tableConstraint().reference())
+                  : buildCheck(add.checkConstraint()));
+      case SqlGrammar.DropConstraintContext drop ->
+          new Command.DropConstraint(readName(drop.name()), drop.EXISTS() != null);
       case SqlGrammar.RenameTableContext rename -> new Command.RenameTable(readName(rename.name()));
       case SqlGrammar.SetSchemaContext set -> new Command.SetSchema(readName(set.name()));
       case SqlGrammar.SetOwnerContext set -> new Command.SetOwner(RoleBuilder.readRole(set.role()));
@@ -167,10 +188,14 @@ final class TableBuilder {
   private static Command.Alteration buildAddColumn(SqlGrammar.AddColumnContext add) {
     List<Command.Constraint> constraints = new ArrayList<>();
     Command.ColumnDefinition column = buildColumn(add.columnDefinition(), constraints);
-    if (!constraints.isEmpty()) {
-      throw createUnsupportedError("adding a key column", "Keys are declared by CREATE TABLE.");
+    List<Command.Check> checks =
+        Lists.newArrayList(Iterables.filter(constraints, Command.Check.class));
+    if (checks.size() < constraints.size()) {
+      throw createUnsupportedError(
+          "adding a key column",
+          "Add the column first, and then its PRIMARY KEY. Foreign keys are declared by CREATE TABLE.");
     }
-    return new Command.AddColumn(column, add.EXISTS() != null);
+    return new Command.AddColumn(column, checks, add.EXISTS() != null);
   }
 
   /** Returns null for the default NULL, which every column has. */
@@ -180,7 +205,7 @@ final class TableBuilder {
         : Tokens.getSourceText(value);
   }
 
-  /** Returns the column, and adds its key constraints to {@code constraints}. */
+  /** Returns the column, and adds its keys and checks to {@code constraints}. */
   private static Command.ColumnDefinition buildColumn(
       SqlGrammar.ColumnDefinitionContext column, List<Command.Constraint> constraints) {
     String name = readName(column.name(0));
@@ -194,8 +219,15 @@ final class TableBuilder {
         constraints.add(buildConstraint(List.of(name), constraint.reference()));
       }
     }
+    column.checkConstraint().forEach(check -> constraints.add(buildCheck(check)));
     return new Command.ColumnDefinition(
         name, Tokens.readTypeName(column.typeName()), notNull, defaultSql);
+  }
+
+  private static Command.Check buildCheck(SqlGrammar.CheckConstraintContext check) {
+    return new Command.Check(
+        check.name() == null ? null : readName(check.name()),
+        Tokens.getSourceText(check.expression()));
   }
 
   private static Command.Constraint buildConstraint(

@@ -2,6 +2,7 @@ package dev.cohash.sql.statement;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.CopyOptions;
@@ -9,6 +10,7 @@ import dev.cohash.common.load.RowChange;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.CursorMotion;
 import dev.cohash.sql.context.TemporaryView;
+import dev.cohash.sql.syntax.Command;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,28 @@ public sealed interface Statement {
     }
   }
 
+  /**
+   * Runs {@code first}, and then binds and runs each of {@code next}. Its result is that of {@code
+   * first}.
+   */
+  record Steps(Statement first, List<Command> next) implements Statement {}
+
+  /**
+   * Applies {@code change} to {@code table}, but fails if the exact answer of {@code violations}
+   * has a row.
+   */
+  record AddConstraint(
+      ChangeCatalog change,
+      Table table,
+      QueryPlan violations,
+      SqlState violationState,
+      String violationMessage)
+      implements Statement {}
+
+  /** Replaces {@code table} by {@code copy}, which has the rows of {@code source}. */
+  record RewriteTable(Table table, CatalogChange.CreateTable copy, QueryPlan source)
+      implements Statement {}
+
   /** Creates {@code table} with the rows of {@code source}, which must be answered exactly. */
   record CreateTableAs(CatalogChange.CreateTable table, List<String> notices, QueryPlan source)
       implements Statement {}
@@ -111,6 +135,7 @@ public sealed interface Statement {
       Table table,
       List<Integer> columnIndexes,
       ColumnDefaults defaults,
+      List<BoundCheck> checks,
       CopyOptions options,
       ConflictAction onConflict)
       implements Statement {}

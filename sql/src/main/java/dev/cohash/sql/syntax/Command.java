@@ -127,10 +127,16 @@ public sealed interface Command {
 
   /** {@code includesKey} stands for INCLUDING INDEXES, which copies the primary key. */
   record LikeTable(
-      QualifiedName name, boolean includesDefaults, boolean includesKey, boolean includesComments)
+      QualifiedName name,
+      boolean includesDefaults,
+      boolean includesKey,
+      boolean includesComments,
+      boolean includesChecks)
       implements ColumnSource {}
 
   sealed interface Constraint {}
+
+  record Check(@Nullable String name, String conditionSql) implements Constraint {}
 
   record PrimaryKey(List<String> columnNames) implements Constraint {}
 
@@ -161,7 +167,18 @@ public sealed interface Command {
   /** Several actions, none of which is a rename. */
   record Alterations(List<Alteration> actions) implements Alteration {}
 
-  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Alteration {}
+  record AddColumn(ColumnDefinition column, List<Check> checks, boolean ifNotExists)
+      implements Alteration {}
+
+  record AddConstraint(Constraint constraint) implements Alteration {}
+
+  record DropConstraint(String name, boolean ifExists) implements Alteration {}
+
+  record SetNotNull(String columnName, boolean notNull) implements Alteration {}
+
+  /** {@code value} is the USING expression, if any. */
+  record SetType(String columnName, TypeName type, @Nullable ParsedExpression value)
+      implements Alteration {}
 
   record DropColumn(String name, boolean ifExists) implements Alteration {}
 

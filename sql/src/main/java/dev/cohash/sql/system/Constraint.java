@@ -10,17 +10,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of pg_constraint.
  *
- * @param referencedTable null for a primary key
+ * @param referencedTable null for a primary key or CHECK constraint
+ * @param conditionSql null for a key
  */
 public record Constraint(
     long oid,
     String name,
     Table table,
     List<Integer> columnIndexes,
-    @Nullable Table referencedTable) {
+    @Nullable Table referencedTable,
+    @Nullable String conditionSql) {
 
   /** Returns the text of {@code pg_get_constraintdef}, with {@code visibleNames} unqualified. */
   public String getDefinition(Set<RelationName> visibleNames) {
+    if (conditionSql != null) {
+      return "CHECK (" + conditionSql + ")";
+    }
     String columns = Definitions.listColumns(table, columnIndexes);
     return referencedTable == null
         ? "PRIMARY KEY " + columns

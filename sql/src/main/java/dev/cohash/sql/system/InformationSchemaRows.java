@@ -58,6 +58,7 @@ final class InformationSchemaRows {
                   .map(InformationSchemaRows::describeConstraint);
           case "key_column_usage" ->
               streamConstraints()
+                  .filter(item -> item.conditionSql() == null)
                   .flatMap(item -> describeKeyColumns(item, item.table(), item.columnIndexes()));
           case "constraint_column_usage" ->
               streamConstraints()
@@ -65,7 +66,12 @@ final class InformationSchemaRows {
                       item -> {
                         Table table =
                             Objects.requireNonNullElse(item.referencedTable(), item.table());
-                        return describeKeyColumns(item, table, table.primaryKey());
+                        return describeKeyColumns(
+                            item,
+                            table,
+                            item.conditionSql() == null
+                                ? table.primaryKey()
+                                : item.columnIndexes());
                       });
           default -> Stream.of();
         };
@@ -145,7 +151,11 @@ final class InformationSchemaRows {
         .setValue(
             "unique_constraint_schema", referenced == null ? null : referenced.name().schemaName())
         .setValue("delete_rule", constraint.cascadesDeletes() ? "CASCADE" : null)
-        .setValue("constraint_type", referenced == null ? "PRIMARY KEY" : "FOREIGN KEY")
+        .setValue(
+            "constraint_type",
+            constraint.conditionSql() != null
+                ? "CHECK"
+                : referenced == null ? "PRIMARY KEY" : "FOREIGN KEY")
         .setValue(
             "unique_constraint_name",
             referenced == null ? null : SystemCatalog.getKeyName(referenced));

@@ -99,6 +99,7 @@ final class PgCatalogRows {
     return createNamedRow(relation.oid(), "relname", relation.name().localName())
         .setValue("relnamespace", schemaOids.get(relation.name().schemaName()))
         .setValue("relkind", relation.kind())
+        .setValue("relchecks", table == null ? 0 : table.checks().size())
         .setValue("relowner", acls.getOwnerOid(relation.getSecurable()))
         .setValue("relacl", formatAcl(relation, null))
         .setValue("relpersistence", relation.name().isTemporary() ? "t" : "p")
@@ -180,6 +181,12 @@ final class PgCatalogRows {
             .setValue("connamespace", schemaOids.get(constraint.table().name().schemaName()))
             .setValue("conrelid", SystemCatalog.getTableOid(constraint.table()))
             .setValue("conkey", getColumnNumbers(constraint.columnIndexes()));
+    if (constraint.conditionSql() != null) {
+      return row.setValue("contype", "c")
+          .setValue("conindid", 0)
+          .setValue("connoinherit", false)
+          .setValue("conbin", constraint.conditionSql());
+    }
     return referenced == null
         ? row.setValue("contype", "p")
             .setValue("conindid", SystemCatalog.getIndexOid(constraint.table()))

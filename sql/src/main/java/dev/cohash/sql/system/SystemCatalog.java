@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.CheckConstraint;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.RelationName;
@@ -224,7 +225,8 @@ public final class SystemCatalog {
     for (Table table : session.catalog().tables()) {
       if (!table.primaryKey().isEmpty()) {
         long oid = FIRST_CONSTRAINT_OID + constraints.size();
-        constraints.add(new Constraint(oid, getKeyName(table), table, table.primaryKey(), null));
+        constraints.add(
+            new Constraint(oid, getKeyName(table), table, table.primaryKey(), null, null));
       }
       for (ForeignKey key : table.foreignKeys()) {
         constraints.add(
@@ -235,7 +237,18 @@ public final class SystemCatalog {
                     .collect(joining("_", table.name().localName() + "_", "_fkey")),
                 table,
                 key.columnIndexes(),
-                session.catalog().getTable(key.referencedTableId())));
+                session.catalog().getTable(key.referencedTableId()),
+                null));
+      }
+      for (CheckConstraint check : table.checks()) {
+        constraints.add(
+            new Constraint(
+                FIRST_CONSTRAINT_OID + constraints.size(),
+                check.name(),
+                table,
+                check.columnIndexes().values().stream().sorted().toList(),
+                null,
+                check.condition().expressionSql()));
       }
     }
     return constraints;
