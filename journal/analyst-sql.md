@@ -17,8 +17,11 @@ Only the chosen options were built, and none was timed. PostgreSQL 15 produced t
 A SQL function is stored in its schema, and has no owner or privileges of its own. That needs no changes to `DROP ROLE`, `REASSIGN OWNED` or the
 merging of roles in a restore, and no role can plant a function in a shared schema. Its body cannot read tables, because a view records the relations of its own text only.
 
+A `time` is stored as its output text, as a `uuid` is. The byte order of that text is the order of the values, so sorting, grouping, joins and
+storage needed no change. Microseconds in a long would compute faster and have bounds, but every kernel that tests for a temporal type would have to know them.
+
 ## Remaining work, in order
-1. Overloaded functions, function bodies with queries, and the type `time`.
+1. Overloaded functions, function bodies with queries, and `time` columns in Parquet files.
 2. The schema changes that [table-migrations.md](table-migrations.md) lists.
 3. [Padded foreign keys](bugs/char-parent-rejects-padded-key.md).
 4. A vector kernel for the sample's hash, and `SYSTEM` samples that skip buckets.

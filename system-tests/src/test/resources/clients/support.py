@@ -14,7 +14,7 @@ SAMPLE_STATEMENT = "SET cohash.sample_percent = 50"
 
 TYPED_COLUMNS = """(id integer PRIMARY KEY, flag boolean, small smallint, large bigint,
   price numeric(8,2), ratio real, score double precision, note text, code varchar(5), unit char(3),
-  token uuid, sold_on date, sold_at timestamp, paid_at timestamptz)"""
+  token uuid, sold_on date, sold_at timestamp, paid_at timestamptz, opens_at time)"""
 TYPED_ROWS = [
     (
         1,
@@ -31,6 +31,7 @@ TYPED_ROWS = [
         datetime.date(1999, 12, 31),
         datetime.datetime(2024, 2, 29, 1, 2, 3, 4),
         datetime.datetime(2024, 2, 29, tzinfo=datetime.timezone.utc),
+        datetime.time(9, 30, 0, 50),
     ),
-    (2, *[None] * 13),
+    (2, *[None] * 14),
 ]

@@ -177,7 +177,7 @@ final class DataRowEncoder {
       this.vector = vector;
       this.isBinary = isBinary;
       nulls = vector.nulls();
-      isStoredText = type.kind() != TypeKind.CHAR && !(isBinary && type.kind() == TypeKind.UUID);
+      isStoredText = type.kind() != TypeKind.CHAR && (!isBinary || type.kind().isString());
       isDecimalText =
           !isBinary
               && type.hasLongEncoding()

@@ -53,6 +53,7 @@ public final class BinaryFormat {
                   ? Ints.toByteArray(((Long) value).intValue())
                   : Longs.toByteArray((Long) value));
       case UUID -> output.write(HexFormat.of().parseHex(((String) value).replace("-", "")));
+      case TIME -> output.writeLong(TimeOfDay.toMicros((String) value));
       case NUMERIC -> writeNumeric((BigDecimal) value, output);
       case REAL -> output.writeFloat(((Double) value).floatValue());
       case DOUBLE -> output.writeDouble((Double) value);
@@ -109,6 +110,7 @@ public final class BinaryFormat {
       case BOOLEAN -> input.get() != 0;
       case SMALLINT -> (long) input.getShort();
       case INTEGER -> (long) input.getInt();
+      case TIME -> TimeOfDay.fromMicros(input.getLong());
       case UUID -> new UUID(input.getLong(), input.getLong()).toString();
       case BIGINT ->
           type.equals(DataType.OID) ? Integer.toUnsignedLong(input.getInt()) : input.getLong();

@@ -47,6 +47,9 @@ final class DateTimeParser {
   private static final Pattern TWO_DIGIT_YEAR_FORM =
       compileForm("\\d{1,2}[-/. ](?:\\d{1,2}|[a-z]{3,9})[-/. ]\\d{1,2}(?!\\d)");
 
+  private static final Pattern TIME_FORM =
+      Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\d(?= |t))?" + SUFFIX);
+
   private final DataType type;
   private final String text;
   private final DateOrder dateOrder;
@@ -81,6 +84,21 @@ final class DateTimeParser {
       }
     }
     throw createUnknownFormError(input);
+  }
+
+  /**
+   * Returns the boxed value of a time. An ISO date before it, and a zone after it, have no effect.
+   */
+  String parseTimeOfDay() {
+    Matcher fields = TIME_FORM.matcher(text.strip().toLowerCase(Locale.ROOT));
+    if (!fields.matches() || fields.group("hour") == null) {
+      throw TextFormat.createSyntaxError(type, text);
+    }
+    long micros = getMicrosOfDay(fields);
+    if (fields.group("zone") != null) {
+      ZoneId _ = parseZone(fields.group("zone"), LocalDate.EPOCH.atStartOfDay());
+    }
+    return TimeOfDay.fromMicros(micros);
   }
 
   private boolean isDayFirst(int first, int middle) {

@@ -53,6 +53,7 @@ public final class TextFormat {
           case REAL, DOUBLE -> NumberText.parseFloatingPoint(type, text);
           case TEXT, VARCHAR, CHAR -> text;
           case UUID -> parseUuid(text);
+          case TIME -> new DateTimeParser(type, text, dateOrder).parseTimeOfDay();
           case DATE, TIMESTAMP, TIMESTAMPTZ ->
               new DateTimeParser(type, text, dateOrder).parseValue(zone);
           case INTERVAL -> IntervalText.parseInterval(text);
@@ -77,7 +78,7 @@ public final class TextFormat {
     Checkpoints.passCheckpoint();
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
-      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, UUID -> value.toString();
+      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, UUID, TIME -> value.toString();
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case REAL, DOUBLE ->
           NumberText.formatFloatingPoint((Double) value, type.kind() == TypeKind.REAL);
@@ -101,7 +102,7 @@ public final class TextFormat {
   static SqlException createSyntaxError(DataType type, String text) {
     TypeKind kind = type.kind();
     return new SqlException(
-        kind.isTemporal() || kind == TypeKind.INTERVAL
+        kind.isTemporal() || kind == TypeKind.INTERVAL || kind == TypeKind.TIME
             ? SqlState.INVALID_DATETIME_FORMAT
             : SqlState.INVALID_TEXT_REPRESENTATION,
         "invalid input syntax for type %s: \"%s\"".formatted(kind.getSqlName(), text));

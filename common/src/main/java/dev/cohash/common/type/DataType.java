@@ -2,6 +2,7 @@ package dev.cohash.common.type;
 
 import dev.cohash.common.codec.Interned;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType TIMESTAMPTZ = createPlain(TypeKind.TIMESTAMPTZ);
   public static final DataType INTERVAL = createPlain(TypeKind.INTERVAL);
   public static final DataType UUID = createPlain(TypeKind.UUID);
+  public static final DataType TIME = createPlain(TypeKind.TIME);
 
   /** The id of a catalog object: a bigint whose precision is 32 unsigned bits. */
   public static final DataType OID = new DataType(TypeKind.BIGINT, Integer.SIZE, 0, null);
@@ -77,7 +79,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
       case NUMERIC -> scale != UNSPECIFIED;
-      case REAL, DOUBLE, TEXT, VARCHAR, CHAR, INTERVAL, ARRAY, UUID -> false;
+      case REAL, DOUBLE, TEXT, VARCHAR, CHAR, INTERVAL, ARRAY, UUID, TIME -> false;
     };
   }
 

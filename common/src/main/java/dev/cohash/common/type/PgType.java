@@ -22,6 +22,7 @@ public enum PgType {
   TIMESTAMPTZ("timestamptz", 1184, 1185, 8, DataType.TIMESTAMPTZ),
   INTERVAL("interval", 1186, 1187, 16, DataType.INTERVAL),
   UUID("uuid", 2950, 2951, 16, DataType.UUID),
+  TIME("time", 1083, 1183, 8, DataType.TIME),
   OID("oid", 26, 1028, 4, DataType.OID),
   // Catalog types, accepted from clients and represented by a type above.
   NAME("name", 19, 1003, 64, DataType.TEXT),

@@ -1,5 +1,7 @@
 package dev.cohash.common.type;
 
+import java.util.UUID;
+
 /**
  * SQL types without their modifiers. Each constant names its boxed class, which literals and
  * row-at-a-time code use, and its vector encoding.
@@ -43,7 +45,9 @@ public enum TypeKind {
    * {@code String} in the output format, whose byte order is that of the values; a {@code
    * TextVector}.
    */
-  UUID("uuid");
+  UUID("uuid"),
+  /** {@code String} and {@code TextVector}, as for {@link #UUID}. */
+  TIME("time without time zone");
 
   private final String sqlName;
 
@@ -69,7 +73,7 @@ public enum TypeKind {
 
   /** Returns whether values are {@code String}s in a {@code TextVector}. */
   public boolean isText() {
-    return isString() || this == UUID;
+    return isString() || this == UUID || this == TIME;
   }
 
   /** Returns whether this is one of SQL's character string types. */

@@ -51,7 +51,8 @@ class PartitionerTest {
             DataType.TIMESTAMP,
             DataType.TIMESTAMPTZ,
             DataType.INTERVAL,
-            DataType.UUID)
+            DataType.UUID,
+            DataType.TIME)
         .flatMap(type -> Stream.of(type, DataType.createArray(type)));
   }
 
@@ -236,6 +237,7 @@ class PartitionerTest {
       case TEXT, VARCHAR, CHAR ->
           selectValue("", "a", "ab", "product-", "product-1", "product-2", "é", "～", "😀");
       case UUID -> new UUID(0, random.nextInt(30)).toString();
+      case TIME -> selectValue("00:00:00", "09:30:00", "09:30:00.5", "09:30:00.51", "24:00:00");
       case INTERVAL ->
           new Interval(
               random.nextInt(-1, 2),

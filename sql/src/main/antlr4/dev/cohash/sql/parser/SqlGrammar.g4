@@ -261,7 +261,7 @@ primary
     | PARAMETER                                                                    # parameter
     | INTERVAL string intervalUnit?                                                # intervalLiteral
     | baseType string                                                              # typedLiteral
-    | (CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
+    | (CURRENT_DATE | CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
       | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA ('(' ')')?)         # sessionValue
     | CASE value=expression? (WHEN conditions+=expression THEN results+=expression)+
       (ELSE otherwise=expression)? END                                             # case

@@ -267,7 +267,7 @@ final class TableBinder {
       throw createUnsupportedError(
           "type %s for column \"%s\"".formatted(Types.describeType(type), columnName),
           "The column types are boolean, smallint, integer, bigint, numeric,"
-              + " real, double precision, text, varchar(n), char(n), uuid, date, timestamp and"
+              + " real, double precision, text, varchar(n), char(n), uuid, date, time, timestamp and"
               + " timestamptz.");
     }
   }

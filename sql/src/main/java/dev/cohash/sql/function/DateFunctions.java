@@ -16,6 +16,7 @@ import static dev.cohash.sql.type.Constants.createText;
 
 import com.google.common.collect.Sets;
 import dev.cohash.common.format.DateField;
+import dev.cohash.common.format.TimeOfDay;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -28,6 +29,7 @@ import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Constants;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -60,6 +62,16 @@ final class DateFunctions {
           TEXT,
           type);
     }
+    table.addOverload(
+        "extract",
+        (arguments, context) -> extractNumeric(convertTime(arguments), context),
+        TEXT,
+        DataType.TIME);
+    table.addOverload(
+        "date_part",
+        (arguments, context) -> extractField(DOUBLE, convertTime(arguments), context),
+        TEXT,
+        DataType.TIME);
     table.addCall("date_trunc", TIMESTAMP, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMP);
     table.addZonedCall("date_trunc", TIMESTAMPTZ, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMPTZ);
     table.addOverload("date_trunc", DateFunctions::truncateInZone, TEXT, TIMESTAMPTZ, TEXT);
@@ -113,6 +125,12 @@ final class DateFunctions {
         (_, context) -> new Literal(TIMESTAMPTZ, getInstant(context)));
     table.addOverload(
         "localtimestamp", (_, context) -> new Literal(TIMESTAMP, getLocalTime(context)));
+    table.addOverload(
+        "localtime",
+        (_, context) ->
+            new Literal(
+                DataType.TIME,
+                TimeOfDay.fromMicros(getLocalTime(context).getLong(ChronoField.MICRO_OF_DAY))));
     table.addOverload("current_date", (_, context) -> getCurrentDate(context));
   }
 
@@ -156,6 +174,16 @@ final class DateFunctions {
           "unit \"" + name + "\" for type date", "A date has no time of day.");
     }
     return extractField(field.getResultType(sourceKind), arguments, context);
+  }
+
+  /** Returns the arguments of an extraction, with the time as the interval since midnight. */
+  private static List<Expression> convertTime(List<Expression> arguments) {
+    if (Constants.requireConstant(arguments.getFirst(), "a unit of a time") instanceof String name
+        && DateField.parseField(name) != DateField.EPOCH
+        && !TIME_FIELDS.contains(DateField.parseField(name))) {
+      throw createUnsupportedError("unit \"" + name + "\" for type time", "A time has no date.");
+    }
+    return List.of(arguments.getFirst(), Expressions.createCast(arguments.getLast(), INTERVAL));
   }
 
   private static Expression extractField(

@@ -148,6 +148,9 @@ public final class Operators {
       return Optional.of(
           Expressions.createArithmetic(arithmetic, numbers.getFirst(), numbers.getLast()));
     }
+    if (arithmetic != null && operands.stream().anyMatch(TimeArithmetic::isTime)) {
+      return Optional.of(TimeArithmetic.applyOperator(symbol, operands, context));
+    }
     if (symbol.startsWith("!~")) {
       return findPatternMatch(symbol.substring(1), operands).map(Expressions::createNot);
     }

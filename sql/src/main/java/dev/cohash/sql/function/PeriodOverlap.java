@@ -48,7 +48,8 @@ public final class PeriodOverlap {
       }
     }
     List<Expression> values = context.coercer().unifyTypes("OVERLAPS", endpoints);
-    if (!values.getFirst().type().kind().isTemporal()) {
+    if (!values.getFirst().type().kind().isTemporal()
+        && !TimeArithmetic.isTime(values.getFirst())) {
       throw ScalarFunctions.createUndefinedError("overlaps", arguments);
     }
     Endpoints left = Endpoints.fromValues(values.get(0), values.get(1));

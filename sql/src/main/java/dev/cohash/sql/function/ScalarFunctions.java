@@ -48,6 +48,9 @@ public final class ScalarFunctions {
           "volatile function " + name,
           "Every replica must compute the same result. Use random() or now().");
     }
+    if (name.equals("to_char") && arguments.stream().anyMatch(TimeArithmetic::isTime)) {
+      throw Errors.createUnsupportedError("to_char of a time", "Add it to a date first.");
+    }
     if (name.equals("date_trunc")
         && arguments.size() == 2
         && arguments.getLast().type().equals(DataType.INTERVAL)) {

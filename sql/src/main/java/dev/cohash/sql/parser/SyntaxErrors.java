@@ -34,7 +34,7 @@ final class SyntaxErrors {
 
   private static final Set<String> CLAUSE_WORDS =
       splitWords(
-          "current_time cycle deferrable exclude force generated inherits into localtime"
+          "current_time cycle deferrable exclude force generated inherits into"
               + " placing program returning search unique variadic");
   private static final Set<String> TABLE_CLAUSE_WORDS =
       splitWords("collate like match on partition randomly tablespace using with");
@@ -53,7 +53,8 @@ final class SyntaxErrors {
           .put("SUBSTRING \\( .* (SIMILAR \\S+|FOR .* FROM)", "this form of SUBSTRING")
           .put("(::|AS) .* ARRAY|::.* \\[ \\d+", "this spelling of an array type")
           .put("ARRAY \\[ \\[|\\[ ] \\[", "an array of several dimensions")
-          .put("(CURRENT_TIMESTAMP|LOCALTIMESTAMP) \\(", "a precision of the current time")
+          .put(
+              "(CURRENT_TIMESTAMP|LOCALTIME|LOCALTIMESTAMP) \\(", "a precision of the current time")
           .put("ORDER BY .* USING", "ORDER BY ... USING")
           .put("GROUP BY (ALL|DISTINCT)", "GROUP BY ALL or DISTINCT")
           .put("USING \\( [^()]* \\) AS", "an alias of USING columns")

@@ -138,7 +138,7 @@ final class InformationSchemaRows {
               .setValue("numeric_scale", precision == null ? null : type.scale());
       case VARCHAR, CHAR -> row.setValue("character_maximum_length", precision);
       case DATE -> row.setValue("datetime_precision", 0);
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> row.setValue("datetime_precision", 6);
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> row.setValue("datetime_precision", 6);
       case BOOLEAN, TEXT, ARRAY, UUID -> row;
     };
   }

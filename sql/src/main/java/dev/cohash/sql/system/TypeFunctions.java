@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.cohash.common.type.PgType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +28,7 @@ final class TypeFunctions {
 
   static String getPrefix(PgType type) {
     return switch (type) {
-      case NUMERIC, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID -> type.getTypeName() + "_";
+      case NUMERIC, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL, UUID, TIME -> type.getTypeName() + "_";
       default -> type.getTypeName();
     };
   }

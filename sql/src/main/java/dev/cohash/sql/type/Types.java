@@ -23,7 +23,6 @@ public final class Types {
   private static final Map<String, DataType> TYPES_BY_NAME = createNameMap();
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
-          "time",
           "timetz",
           "json",
           "jsonb",
@@ -130,7 +129,13 @@ public final class Types {
       // TypeKind lists numbers and temporal kinds from the narrowest to the widest.
       return source.compareTo(target) < 0 || context != CastContext.IMPLICIT;
     }
-    if (target.isString()) {
+    boolean convertsTime =
+        target == TypeKind.TIME
+            ? source == TypeKind.TIMESTAMP
+                || source == TypeKind.TIMESTAMPTZ
+                || source == TypeKind.INTERVAL
+            : source == TypeKind.TIME && target == TypeKind.INTERVAL;
+    if (target.isString() || convertsTime) {
       return context != CastContext.IMPLICIT;
     }
     return context == CastContext.EXPLICIT
@@ -156,7 +161,7 @@ public final class Types {
           checkModifier("length for type " + base, precision, MAX_STRING_LENGTH);
           return new DataType(base.kind(), precision, 0, null);
         }
-        case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
+        case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
           if (precision < TIMESTAMP_PRECISION) {
             throw createUnsupportedError(
                 "precision %d for type %s".formatted(precision, base),

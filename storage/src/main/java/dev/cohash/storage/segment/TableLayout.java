@@ -75,7 +75,8 @@ public record TableLayout(
           TypeKind.DATE,
           TypeKind.TIMESTAMP,
           TypeKind.TIMESTAMPTZ,
-          TypeKind.UUID);
+          TypeKind.UUID,
+          TypeKind.TIME);
 
   /**
    * Chooses the layout of {@code table}. A table is sorted by its first date or timestamp column,

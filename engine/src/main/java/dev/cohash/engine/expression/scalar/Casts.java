@@ -7,9 +7,11 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
 import dev.cohash.common.format.TextFormat;
+import dev.cohash.common.format.TimeOfDay;
 import dev.cohash.common.format.TimeZones;
 import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.type.Interval;
 import dev.cohash.common.type.TypeKind;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -18,6 +20,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,12 @@ final class Casts {
           : TextFunctions.sliceText(text, 0, target.precision());
     }
     return switch (value) {
+      case String time when source.kind() == TypeKind.TIME && kind == TypeKind.INTERVAL ->
+          new Interval(0, 0, TimeOfDay.toMicros(time));
+      case Interval interval when kind == TypeKind.TIME ->
+          TimeOfDay.fromMicros(Math.floorMod(interval.micros(), Interval.MICROS_PER_DAY));
+      case Object _ when kind == TypeKind.TIME && source.kind().isTemporal() ->
+          TimeOfDay.fromMicros(toLocalTime(value, zone).getLong(ChronoField.MICRO_OF_DAY));
       case String text -> TextFormat.parseValue(target, text, zone, dateOrder);
       case List<?> array when kind == TypeKind.ARRAY ->
           castArray(array, source, target, zone, dateOrder);

@@ -32,6 +32,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +113,8 @@ public final class ValueEncoding {
     }
     return switch (type.kind()) {
       case BOOLEAN -> selectCase(value, ONE, selectCase(createNot(value), ZERO, NULL_DOUBLE));
-      case TEXT, VARCHAR, CHAR, ARRAY, UUID -> selectCase(createIsNull(value), NULL_DOUBLE, ZERO);
+      case TEXT, VARCHAR, CHAR, ARRAY, UUID, TIME ->
+          selectCase(createIsNull(value), NULL_DOUBLE, ZERO);
       case DATE, TIMESTAMP -> applyFunction(ScalarFunction.EXTRACT, EPOCH, value);
       // The epoch counts a year as 365.25 days, but a comparison as 360.
       case INTERVAL ->
