@@ -631,13 +631,7 @@ public final class Session implements ClientSession {
       if (parsed.usesTables()) {
         transaction.fixAccessMode();
       }
-      StateRead read =
-          parsed.usesTables()
-              ? new StateRead(
-                  transaction.applySchemaChanges(committedRead.state()),
-                  committedRead.linearizable(),
-                  committedRead.incompletePartitionCount())
-              : committedRead;
+      StateRead read = applyOwnChanges(committedRead);
       Binding binding = portalBinding;
       portalBinding = null;
       Statement statement =
@@ -660,6 +654,28 @@ public final class Session implements ClientSession {
       if (parsed.category() == ParsedStatement.Category.WRITE) {
         transaction.recordWrite();
       }
+      return executeBound(statement, parameters, receiptNanos, committedRead, read);
+    }
+
+    private StateRead applyOwnChanges(StateRead committedRead) {
+      return parsed.usesTables()
+          ? new StateRead(
+              transaction.applySchemaChanges(committedRead.state()),
+              committedRead.linearizable(),
+              committedRead.incompletePartitionCount())
+          : committedRead;
+    }
+
+    /**
+     * {@code read} is {@code committedRead} with the schema changes that {@code statement} was
+     * bound against.
+     */
+    private StatementResult executeBound(
+        Statement statement,
+        List<@Nullable Object> parameters,
+        long receiptNanos,
+        StateRead committedRead,
+        StateRead read) {
       StatementResult result =
           executor.executeStatement(
               statement,
@@ -673,13 +689,13 @@ public final class Session implements ClientSession {
                   receiptNanos,
                   inStatementList));
       if (statement instanceof Statement.Steps steps) {
-        for (Command command : steps.next()) {
+        for (Function<BindContext, Statement> binder : steps.next()) {
           currentRead = committedRead;
-          ParsedStatement step =
-              new ParsedStatement(parsed.sql(), 0, command, parsed.usesSearchPath());
+          Statement step = runBinder(receiptNanos, binder);
+          currentRead = null;
           StatementResult _ =
-              new SessionStatement(step, List.of(), true)
-                  .bindAndExecute(List.of(), receiptNanos, committedRead);
+              executeBound(
+                  step, parameters, receiptNanos, committedRead, applyOwnChanges(committedRead));
         }
       }
       return result;

@@ -175,7 +175,7 @@ public record StateLimits(long heapByteCount) {
     for (View view : catalog.views()) {
       byteCount +=
           OBJECT_BYTES + estimateBytes(view.name().toString()) + estimateBytes(view.columns());
-      byteCount += estimateBytes(view.querySql()) + OBJECT_BYTES * view.functions().size();
+      byteCount += estimateBytes(view.querySql()) + OBJECT_BYTES * (long) view.functions().size();
       byteCount +=
           view.listDependencyNames().stream()
               .map(RelationName::toString)

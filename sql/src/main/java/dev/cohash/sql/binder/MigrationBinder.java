@@ -19,10 +19,12 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Subquery;
+import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +77,21 @@ record MigrationBinder(StatementContext context, Table table) {
         steps.add(createStep(new Command.Alterations(List.copyOf(conversions))));
       }
     }
-    return new Statement.Steps(new Statement.NoOperation(TAG, List.of()), steps);
+    return createSteps(new Statement.NoOperation(TAG, List.of()), steps);
+  }
+
+  private static Statement createSteps(Statement first, List<Command> next) {
+    return new Statement.Steps(
+        first,
+        Lists.transform(
+            next,
+            command ->
+                session ->
+                    CommandBinder.bindCommand(
+                        command,
+                        session,
+                        Parameters.fromValues(List.of()),
+                        QueryEvaluator.NO_ROWS)));
   }
 
   private Command createStep(Command.Alteration action) {
@@ -103,7 +119,7 @@ record MigrationBinder(StatementContext context, Table table) {
       steps.add(createStep(new Command.SetNotNull(column.name(), true)));
     }
     add.checks().forEach(check -> steps.add(createStep(new Command.AddConstraint(check))));
-    return new Statement.Steps(
+    return createSteps(
         createChange(new AlterationBinder(context).bindAddColumn(table, add)),
         table.findColumnIndex(column.name()).isPresent() ? List.of() : steps);
   }

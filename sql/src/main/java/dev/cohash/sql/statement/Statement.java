@@ -9,10 +9,11 @@ import dev.cohash.common.load.CopyOptions;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.CursorMotion;
+import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.TemporaryView;
-import dev.cohash.sql.syntax.Command;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A statement whose names and types are resolved. Setting names are in lower case. */
@@ -92,7 +93,7 @@ public sealed interface Statement {
    * Runs {@code first}, and then binds and runs each of {@code next}. Its result is that of {@code
    * first}.
    */
-  record Steps(Statement first, List<Command> next) implements Statement {}
+  record Steps(Statement first, List<Function<BindContext, Statement>> next) implements Statement {}
 
   /**
    * Applies {@code change} to {@code table}, but fails if the exact answer of {@code violations}
