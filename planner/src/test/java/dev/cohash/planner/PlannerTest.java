@@ -271,6 +271,17 @@ final class PlannerTest {
   }
 
   @Test
+  void looksUpADimensionByItsKeyBeforeComparingItByAnInequality() {
+    assertThat(
+            formatPlan(
+                """
+                SELECT count(*) FROM line_items l JOIN orders USING (order_id) JOIN offers f ON day = order_date
+                JOIN products p ON p.product_id = l.product_id JOIN products q ON q.product_id = f.product_id
+                WHERE p.category <> q.category"""))
+        .doesNotContain("Join INNER WHERE");
+  }
+
+  @Test
   void exchangesDistinctValuesOnlyIfTheExchangeDividesThem() {
     String sql = "SELECT sum(DISTINCT product_id)%s FROM line_items";
     assertThat(needsShuffle(sql.formatted(""))).isTrue();

@@ -187,7 +187,10 @@ public final class JoinOrderer {
             relation ->
                 !getKeys(tree, relation).isEmpty()
                     && canJoinInPlace(tree, relation, getKeys(tree, relation)),
-            relation -> !estimator.isLocal(relation) && isConnected(tree, relation),
+            relation ->
+                !estimator.isLocal(relation)
+                    && isConnected(tree, relation)
+                    && !isLaterLookup(tree, relation),
             relation -> !getKeys(tree, relation).isEmpty(),
             relation -> isConnected(tree, relation),
             _ -> true);
@@ -200,6 +203,14 @@ public final class JoinOrderer {
                     .stream())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Returns whether another relation, which has keys with {@code tree}, can look it up. */
+  private boolean isLaterLookup(PlanNode tree, PlanNode relation) {
+    return graph.relations.stream()
+        .filter(other -> !other.equals(relation) && !getKeys(tree, other).isEmpty())
+        .map(other -> Joins.getRightKeys(getKeys(other, relation)))
+        .anyMatch(keys -> !keys.isEmpty() && context.getProperties(relation).isUnique(keys));
   }
 
   /** Removes {@code relation} from the graph, and filters it by what needs no other relation. */
