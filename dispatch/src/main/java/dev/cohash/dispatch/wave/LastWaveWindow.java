@@ -1,32 +1,60 @@
 package dev.cohash.dispatch.wave;
 
 /**
- * How many times all data the optional last waves of one coordinator may read at a time. A cluster
- * of many nodes has several coordinators, whose full windows together exceed what the nodes finish
- * by a deadline. There the window starts small, and follows the latency of the nodes, which all
- * coordinators observe. Confined to the event loop.
+ * How many times all data the optional last waves of one coordinator may read at a time. The full
+ * windows of several coordinators exceed what the nodes finish by a deadline, so the size follows
+ * the latency of the nodes, which all coordinators observe. Confined to the event loop.
  */
 final class LastWaveWindow {
   static final int MAX_SIZE = 12;
-  private static final int MIN_SIZE = 4;
-  private static final double DECREASE_FACTOR = 0.8;
+  private static final int MIN_SIZE_ON_MANY_NODES = 4;
+  private static final double GROWTH_PER_NANO = 1e-9;
 
-  private double size = MIN_SIZE;
+  /** The size at which first waves still finish in time. */
+  private double safeSize = MAX_SIZE;
+
+  /** The size that last waves on many nodes have recently needed, and finished in time. */
+  private double provenSize = MIN_SIZE_ON_MANY_NODES;
+
+  private long updateNanos;
+
+  LastWaveWindow(long nowNanos) {
+    updateNanos = nowNanos;
+  }
 
   /** Long scans are ordered by the nodes, which therefore must see all of them. */
   double getSize(ScanSize scanSize) {
-    return scanSize.hasManyNodes() && !scanSize.isScanBound() ? size : MAX_SIZE;
+    if (scanSize.isScanBound()) {
+      return MAX_SIZE;
+    }
+    return scanSize.hasManyNodes() ? Math.min(safeSize, provenSize) : safeSize;
+  }
+
+  /** Grows the window by 1 a second, so that it recovers without any last wave. */
+  void advanceTime(long nowNanos) {
+    safeSize = Math.min(MAX_SIZE, safeSize + GROWTH_PER_NANO * (nowNanos - updateNanos));
+    updateNanos = nowNanos;
   }
 
   /**
-   * Records the end of a last wave. The window grows only while it is used, so that a burst after a
-   * light load finds it small.
+   * Records a first wave that is slow although the nodes give it precedence. Last waves then starve
+   * the processes that share the cores, or the nodes are still compiling.
+   */
+  void recordSlowFirstWave() {
+    safeSize = Math.max(1, safeSize / 2);
+  }
+
+  /**
+   * Records the end of a last wave. On many nodes the window grows only while it is used, so that a
+   * burst after a light load finds it small.
    *
    * @param wasOverloaded whether much of its sample was still on the nodes after half of its time
    * @param openCount the open queries of the coordinator
    */
-  void recordWave(boolean wasOverloaded, int openCount) {
-    double targetSize = wasOverloaded ? DECREASE_FACTOR * size : size + 1;
-    size = Math.clamp(Math.min(targetSize, 2.0 * openCount), MIN_SIZE, MAX_SIZE);
+  void recordLastWave(boolean wasOverloaded, int openCount) {
+    safeSize = Math.min(MAX_SIZE, safeSize + (wasOverloaded ? 0 : 1 / safeSize));
+    double targetSize = wasOverloaded ? 0.8 * provenSize : provenSize + 1;
+    provenSize =
+        Math.clamp(Math.min(targetSize, 2.0 * openCount), MIN_SIZE_ON_MANY_NODES, MAX_SIZE);
   }
 }

@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.rpc.EventLoop;
+import java.time.Duration;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,6 +62,9 @@ public final class ScheduledQuery<T> {
     }
   }
 
+  /** About ten times the latency of a first wave on idle nodes. */
+  private static final long SLOW_FIRST_WAVE_NANOS = Duration.ofMillis(600).toNanos();
+
   final Demand demand;
   final ScanSize scanSize;
   final Run firstWave = new Run();
@@ -83,6 +87,7 @@ public final class ScheduledQuery<T> {
   private boolean startsWithFirstWave;
   private double lastWaveShare;
   private boolean hasOverloadedNodes;
+  private boolean hasSlowFirstWave;
   private boolean keepsGroupSample;
   private @Nullable SqlException lastWaveError;
   private volatile @Nullable WaveAnswer<T> keptAnswer;
@@ -133,6 +138,17 @@ public final class ScheduledQuery<T> {
             ? "its first wave %s, and its last wave %s"
                 .formatted(firstWave.describeState(), lastWave.describeState())
             : "its execution " + lastWave.describeState());
+  }
+
+  /** Returns true once, if the first wave is still active after {@link #SLOW_FIRST_WAVE_NANOS}. */
+  boolean detectSlowFirstWave(long nowNanos) {
+    if (hasSlowFirstWave
+        || !firstWave.isActive(nowNanos, Long.MAX_VALUE)
+        || nowNanos - firstWave.startNanos < SLOW_FIRST_WAVE_NANOS) {
+      return false;
+    }
+    hasSlowFirstWave = true;
+    return true;
   }
 
   /** Returns whether much of the last wave was on the nodes after half of its time. */

@@ -70,7 +70,7 @@ public final class WaveScheduler {
   private final int coreCount;
   private final AdmissionRule admission;
   private final PlanningQueue planning;
-  private final LastWaveWindow window = new LastWaveWindow();
+  private final LastWaveWindow window;
   private final List<ScheduledQuery<?>> queries = new ArrayList<>();
 
   private EventLoop.@Nullable Timer passTimer;
@@ -95,6 +95,7 @@ public final class WaveScheduler {
     this.eventLoop = eventLoop;
     this.coreCount = coreCount;
     overloadNanos = eventLoop.getTimeNanos();
+    window = new LastWaveWindow(overloadNanos);
     planning = new PlanningQueue(coreCount);
     admission = new AdmissionRule(coreCount, eventLoop.getTimeNanos());
   }
@@ -187,9 +188,13 @@ public final class WaveScheduler {
   private void runPass() {
     passTimer = null;
     long nowNanos = eventLoop.getTimeNanos();
+    window.advanceTime(nowNanos);
     for (ScheduledQuery<?> query : queries) {
       query.timeline.recordLoopDelay(nowNanos - passNanos);
       query.advanceState(nowNanos);
+      if (query.detectSlowFirstWave(nowNanos)) {
+        window.recordSlowFirstWave();
+      }
     }
     removeFinishedQueries();
     openCount = queries.size();
@@ -229,7 +234,7 @@ public final class WaveScheduler {
       if (query.getResult().isDone()) {
         iterator.remove();
         if (query.getLastWaveShare() > 0 && !query.isLastWaveUnstarted()) {
-          window.recordWave(query.hasOverloadedNodes(), openCount);
+          window.recordLastWave(query.hasOverloadedNodes(), openCount);
         }
       }
     }

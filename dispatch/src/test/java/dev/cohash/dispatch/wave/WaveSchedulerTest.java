@@ -156,6 +156,19 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void slowFirstWavesShrinkTheWindowUntilItRecovers() {
+    List<FakeQuery> slow = submitQueries("analyst", 20);
+    clock.runFor(ofMillis(2_100));
+    slow.forEach(query -> query.result.cancel(false));
+    List<FakeQuery> later = submitQueries("analyst", 12);
+    assertThat(selectStarted(later)).hasSizeBetween(1, 3);
+
+    later.forEach(query -> query.result.cancel(false));
+    clock.runFor(ofSeconds(12));
+    assertThat(selectStarted(submitQueries("analyst", 12))).hasSize(12);
+  }
+
+  @Test
   void windowOnManyNodesFollowsTheirLatency() {
     scanSize = new ScanSize(4_000, 1_000, 2_000);
     List<FakeQuery> fast = submitQueries("analyst", 30);
@@ -165,6 +178,7 @@ class WaveSchedulerTest {
     assertThat(selectStarted(fast)).hasSize(4 + 8);
 
     fast.forEach(query -> query.activityListener.accept(Activity.NODES));
+    fast.forEach(query -> query.finishFirstWave(1));
     clock.runFor(timeout);
     assertThat(selectStarted(submitQueries("analyst", 30))).hasSize(4);
   }
