@@ -103,17 +103,22 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     scheduledQuery = query;
     var _ = exchangeRequest.thenRun(query::startFirstWaveEarly);
     var _ = cancellation.thenAccept(query.getResult()::completeExceptionally);
-    try {
-      Uninterruptibles.getUninterruptibly(
-          query.getResult(),
-          demand.budget().deadlineNanos() - System.nanoTime(),
-          TimeUnit.NANOSECONDS);
-    } catch (TimeoutException _) {
-      query.expireQuery(); // The scheduler's thread has not had a core in time.
-    } catch (ExecutionException _) {
-      // awaitResult throws the cause.
+    if (!awaitEnd(query, demand.budget().getKeptAnswerDueNanos())
+        && (query.hasAnswer() || !awaitEnd(query, demand.budget().deadlineNanos()))) {
+      query.expireQuery(); // The scheduler's thread may not get a core in time.
     }
     return QueryFutures.awaitResult(query.getResult());
+  }
+
+  /** Returns whether {@code query} has ended by {@code timeNanos}. */
+  private static boolean awaitEnd(ScheduledQuery<Answer> query, long timeNanos) {
+    try {
+      Uninterruptibles.getUninterruptibly(
+          query.getResult(), timeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException | ExecutionException _) {
+      // The caller reads the result.
+    }
+    return query.getResult().isDone();
   }
 
   /** See {@link ScheduledQuery#formatTimeline}. Call it on the thread of {@link #awaitAnswer}. */

@@ -38,10 +38,6 @@ final class PrunedRequest {
     return includesSample ? relevant.plus(sample) : relevant;
   }
 
-  boolean hasOneRelevantPartition() {
-    return relevant.getCount() == 1;
-  }
-
   /** Returns whether partitions were pruned, and {@code results} count all others in full. */
   boolean isComplete(List<PartialResult> results) {
     return !pruned.isEmpty() && findIncomplete(results).isEmpty();

@@ -8,6 +8,7 @@ import dev.cohash.dispatch.attempt.UnavailablePartitions;
 import dev.cohash.dispatch.coordinator.Topology.Cell;
 import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
+import dev.cohash.dispatch.protocol.SchedulingPolicy.Goal;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.dispatch.wave.Demand;
@@ -58,6 +59,10 @@ final class TreeDispatch implements Dispatch {
   private final int minIncludedCount;
   private final int maxSampleSize;
   private final int fragmentBytes;
+
+  /** Whether this is a first wave that a larger sample can follow. */
+  private final boolean needsOnlyMinimum;
+
   private PartitionSet requested = PartitionSet.EMPTY;
   private PartitionSet inFlight = PartitionSet.EMPTY;
 
@@ -66,6 +71,7 @@ final class TreeDispatch implements Dispatch {
 
   private @Nullable BackupSample backup;
   private boolean hasCheckedShortfall;
+  private long nextShortfallCheckNanos;
   private boolean hasCheckedResults;
 
   TreeDispatch(
@@ -88,11 +94,14 @@ final class TreeDispatch implements Dispatch {
     pruning = new PrunedRequest(pruned, query.getPartitionCount(), demand.requiresExact());
     fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
+    nextShortfallCheckNanos = budget.getProbeNanos();
     requiresExact = demand.requiresExact();
     detector = query.requester().getDetector();
     minIncludedCount =
         query.countPartitions(demand.requiresExact() ? 1 : ScanSize.MIN_INCLUDED_FRACTION);
     maxSampleSize = query.countPartitions(demand.maxFraction());
+    needsOnlyMinimum =
+        task.policy().goal().equals(Goal.FIRST_WAVE) && sample.getSize() < maxSampleSize;
     IntToLongFunction contentIds =
         partitionIndex -> query.state().manifest().getEntry(partitionIndex).contentId();
     backupGroupFactory =
@@ -135,6 +144,9 @@ final class TreeDispatch implements Dispatch {
       return false;
     }
     long nowNanos = query.getTimeNanos();
+    if (needsOnlyMinimum && nowNanos - budget.getStallDeadlineNanos() > 0) {
+      return true;
+    }
     long heldBytes =
         group.getResults().stream()
             .flatMap(result -> result.held().stream())
@@ -273,10 +285,8 @@ final class TreeDispatch implements Dispatch {
     unavailable.addPartitions(
         disputed.confirmUnavailable(
             reported.plus(disputed.getPartitions()).intersectWith(getAwaited()), downNodeIds));
-    if (!hasCheckedShortfall
-        && query.getTimeNanos() - budget.getHalfTimeNanos() > 0
-        && !requiresExact
-        && !isDelayedByLoad()) {
+    if (!requiresExact && isShortfallCheckDue()) {
+      nextShortfallCheckNanos = query.getTimeNanos() + budget.getTimeoutNanos() / 4;
       hasCheckedShortfall = true;
       replaceAggregators();
       coverShortfall();
@@ -289,6 +299,20 @@ final class TreeDispatch implements Dispatch {
       requestBackup();
     }
     requestSample();
+  }
+
+  /** Spare cells are idle even in a burst, so they are asked early and repeatedly. */
+  private boolean isShortfallCheckDue() {
+    long nowNanos = query.getTimeNanos();
+    return hasSpareCells()
+        ? nowNanos - nextShortfallCheckNanos > 0
+        : !hasCheckedShortfall && nowNanos - budget.getHalfTimeNanos() > 0 && !isDelayedByLoad();
+  }
+
+  /** Returns whether the sample continues with blocks of cells that have had no part in it. */
+  private boolean hasSpareCells() {
+    return needsOnlyMinimum
+        && query.topology().getCells().size() > 2 * WaveSample.DEFAULT_BLOCK_COUNT;
   }
 
   private boolean isDelayedByLoad() {
@@ -330,12 +354,14 @@ final class TreeDispatch implements Dispatch {
    * Otherwise it continues beside a backup sample.
    */
   private void coverShortfall() {
-    int shortfallCount = minIncludedCount - countContributing();
+    int shortfallCount = minIncludedCount - (hasSpareCells() ? getIncludedCount() : countContributing());
     if (shortfallCount <= 0) {
       return;
     }
+    if (!hasSpareCells()) {
     sample.reorderRemainder(
         query.state().placement(), Math.ceilDiv(shortfallCount, 2), query.requester().getRandom());
+    }
     sample.deferPartitions(this::isOnRecoveringNode);
     Set<Integer> lateNodeIds = new HashSet<>();
     for (int partitionIndex : group.getPending().toIndexes()) {
@@ -420,7 +446,8 @@ final class TreeDispatch implements Dispatch {
         group.getActiveAttempts().stream()
             .filter(attempt -> attempt.getPartitions().intersects(partitions))
             .toList();
-    if (!silentAttempts.isEmpty() && probedCells.add(cell.addresses().getFirst())) {
+    // In a burst, the pings of all queries would saturate the event loop.
+    if (!silentAttempts.isEmpty() && !query.scheduler().isSaturated() && probedCells.add(cell.addresses().getFirst())) {
       // Most of the cell may have stopped, so find a live member in one round trip.
       cell.addresses().forEach(detector::probePeer);
     }
@@ -444,14 +471,15 @@ final class TreeDispatch implements Dispatch {
     return true;
   }
 
-  /** The first attempt on the only relevant partition goes to its replica, which saves a hop. */
+  /** A request of only one node's partitions first goes to that node, which saves a hop. */
   private Optional<Address> findOwnAggregator(PartitionSet partitions) {
-    if (!pruning.hasOneRelevantPartition()
-        || !group.getAllAttempts().isEmpty()
-        || partitions.getCount() > 1) {
+    if (!group.getAllAttempts().isEmpty() || !partitions.equals(requested)) {
       return Optional.empty();
     }
-    return Optional.of(query.state().getNode(getFirstReplicaId(partitions.toIndexes()[0])))
+    int[] indexes = partitions.toIndexes();
+    int nodeId = getFirstReplicaId(indexes[0]);
+    return Optional.of(query.state().getNode(nodeId))
+        .filter(_ -> Arrays.stream(indexes).allMatch(index -> getFirstReplicaId(index) == nodeId))
         .filter(node -> !query.health().wasRecentlyDown(node))
         .map(NodeInfo::getAddress)
         .filter(node -> !detector.isSilent(node) && !query.lostHolders().contains(node));

@@ -30,6 +30,11 @@ final class LastWaveWindow {
     return scanSize.hasManyNodes() ? Math.min(safeSize, provenSize) : safeSize;
   }
 
+  /** Scales {@code maxCount} with the window, down to a quarter. */
+  double scaleCount(int maxCount) {
+    return maxCount * Math.max(0.25, safeSize / MAX_SIZE);
+  }
+
   /** Grows the window by 1 a second, so that it recovers without any last wave. */
   void advanceTime(long nowNanos) {
     safeSize = Math.min(MAX_SIZE, safeSize + GROWTH_PER_NANO * (nowNanos - updateNanos));
@@ -37,10 +42,10 @@ final class LastWaveWindow {
   }
 
   /**
-   * Records a first wave that is slow although the nodes give it precedence. Last waves then starve
+   * Responds to first waves that are slow although the nodes give them precedence. Last waves then starve
    * the processes that share the cores, or the nodes are still compiling.
    */
-  void recordSlowFirstWave() {
+  void halveSize() {
     safeSize = Math.max(1, safeSize / 2);
   }
 

@@ -166,7 +166,8 @@ public final class ScheduledQuery<T> {
         });
   }
 
-  boolean hasAnswer() {
+  /** Returns whether a wave has finished. */
+  public boolean hasAnswer() {
     return keptAnswer != null;
   }
 

@@ -46,6 +46,9 @@ public final class WaveScheduler {
   /** More runnable threads would starve the event loop, which then takes busy nodes for down. */
   private static final int FIRST_WAVES_PER_CORE = 4;
 
+  /** Slower first waves start in smaller numbers, since their polls and pings take cores too. */
+  private static final long TARGET_FIRST_WAVE_NANOS = Duration.ofMillis(500).toNanos();
+
   /** At this ratio the active first waves of a coordinator have about 4 tasks on each node. */
   private static final int NODES_PER_FIRST_WAVE = 8;
 
@@ -53,7 +56,7 @@ public final class WaveScheduler {
   private static final long FIRST_WAVE_CORE_NANOS = Duration.ofMillis(40).toNanos();
 
   /** Older waves no longer count as active, so that slow ones cannot block the queue. */
-  private static final long MAX_FIRST_WAVE_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_FIRST_WAVE_AGE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long MAX_LAST_WAVE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -63,8 +66,11 @@ public final class WaveScheduler {
 
   private static final long TICK_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** An event loop that is this late delays every first wave. */
+  private static final long MAX_LOOP_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   /** A pass visits every query, so a long queue handles several events in one pass. */
-  private static final long PASS_DELAY_NANOS_PER_QUERY = 4_000;
+  private static final long PASS_DELAY_NANOS_PER_QUERY = 15_000;
 
   private final EventLoop eventLoop;
   private final int coreCount;
@@ -189,11 +195,14 @@ public final class WaveScheduler {
     passTimer = null;
     long nowNanos = eventLoop.getTimeNanos();
     window.advanceTime(nowNanos);
+    if (openCount > WINDOW_SIZE && nowNanos - passNanos > MAX_LOOP_DELAY_NANOS) {
+      window.halveSize();
+    }
     for (ScheduledQuery<?> query : queries) {
       query.timeline.recordLoopDelay(nowNanos - passNanos);
       query.advanceState(nowNanos);
       if (query.detectSlowFirstWave(nowNanos)) {
-        window.recordSlowFirstWave();
+        window.halveSize();
       }
     }
     removeFinishedQueries();
@@ -261,14 +270,18 @@ public final class WaveScheduler {
     RoleLoads backlog = sumLoads(query -> query.isFirstWaveDue(nowNanos) ? 1 : 0);
     boolean hasWaitingWave = false;
     for (ScheduledQuery<?> query : due) {
-      int maxLoad = Math.max(maxCoreLoad, query.scanSize.nodeCount() / NODES_PER_FIRST_WAVE);
+      double maxLoad =
+          Math.max(
+              maxCoreLoad * Math.min(1, (double) TARGET_FIRST_WAVE_NANOS / Math.max(1, meanFirstWaveNanos)),
+              query.scanSize.nodeCount() / NODES_PER_FIRST_WAVE);
       if (loads.hasCapacity(query.demand.user(), 1, maxLoad)
           && coreLoads.hasCapacity(query.demand.user(), 1, maxCoreLoad)) {
         loads.addLoad(query.demand.user(), 1);
         coreLoads.addLoad(query.demand.user(), 1);
         query.startFirstWave(
             queries.size() > 2 * WINDOW_SIZE,
-            backlog.hasCapacity(query.demand.user(), 0, PREEMPTION_BACKLOG_COUNT),
+            backlog.hasCapacity(
+                query.demand.user(), 0, window.scaleCount(PREEMPTION_BACKLOG_COUNT)),
             this::recordFirstWaveLatency);
       } else {
         hasWaitingWave = true;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -87,6 +88,20 @@ class WaveSimulationTest {
         cluster.scheduleQueries(3_000, ofMillis(100), index -> "user" + index, fragment);
     cluster.simulation.runFor(cluster.timeout.plusMillis(100));
     assertThat(queries).hasSizeGreaterThan(250).allMatch(WaveSimulationTest::hasAnswer);
+  }
+
+  /** Slow nodes answer pings, so only a sample from other cells can replace theirs. */
+  @Test
+  void firstWavesOfABurstAvoidSlowCells() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 440, 880, 1);
+    cluster.setCapacity(20, 200_000);
+    for (int cellIndex = 0; cellIndex < 2; cellIndex++) {
+      for (int nodeId : cluster.state.placement().cells().get(cellIndex)) {
+        cluster.backends[nodeId].stepNanos = _ -> ofSeconds(5).toNanos();
+      }
+    }
+    cluster.usefulShare = 1;
+    assertThat(runArrivals(cluster, 150, 1)).filteredOn(query -> query.getIncludedCount() < 9).isEmpty();
   }
 
   /** The nodes complete 20 queries a second, and the coordinator 800 waves. */

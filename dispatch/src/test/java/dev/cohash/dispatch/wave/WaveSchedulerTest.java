@@ -160,8 +160,9 @@ class WaveSchedulerTest {
     List<FakeQuery> slow = submitQueries("analyst", 20);
     clock.runFor(ofMillis(2_100));
     slow.forEach(query -> query.result.cancel(false));
+    clock.runFor(ofMillis(20));
     List<FakeQuery> later = submitQueries("analyst", 12);
-    assertThat(selectStarted(later)).hasSizeBetween(1, 3);
+    assertThat(selectStarted(later)).hasSizeBetween(1, 6);
 
     later.forEach(query -> query.result.cancel(false));
     clock.runFor(ofSeconds(12));
