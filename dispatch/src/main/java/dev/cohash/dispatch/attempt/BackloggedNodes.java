@@ -13,14 +13,22 @@ final class BackloggedNodes {
   /** A few ticks of the waiting task. A longer time moves the backlog to the other replicas. */
   private static final long EXPIRY_NANOS = Duration.ofMillis(50).toNanos();
 
-  private final Map<Address, Long> backlogNanosByNode = new HashMap<>();
+  private record Backlog(long startNanos, long observationNanos) {}
 
-  void recordBacklog(Address node, long nowNanos) {
-    backlogNanosByNode.put(node, nowNanos);
+  private final Map<Address, Backlog> backlogs = new HashMap<>();
+
+  /** Records that a task from {@code startNanos} is still queued. The oldest task counts. */
+  void recordBacklog(Address node, long startNanos, long nowNanos) {
+    if (nowNanos - startNanos >= getDelayNanos(node, nowNanos)) {
+      backlogs.put(node, new Backlog(startNanos, nowNanos));
+    }
   }
 
-  boolean hasBacklog(Address node, long nowNanos) {
-    Long backlogNanos = backlogNanosByNode.get(node);
-    return backlogNanos != null && nowNanos - backlogNanos < EXPIRY_NANOS;
+  /** Returns the age of the oldest task that is queued on {@code node}; 0 without a backlog. */
+  long getDelayNanos(Address node, long nowNanos) {
+    Backlog backlog = backlogs.get(node);
+    return backlog != null && nowNanos - backlog.observationNanos() < EXPIRY_NANOS
+        ? nowNanos - backlog.startNanos()
+        : 0;
   }
 }

@@ -35,6 +35,9 @@ public final class CellAggregation implements ResultSource {
   private static final int COLD_RANK = 1;
   private static final int LATE_RANK = 2;
 
+  /** Of two replicas with backlogs, the one whose tasks approach their deadlines is avoided. */
+  private static final long BACKLOG_NANOS_PER_RANK = Duration.ofSeconds(1).toNanos();
+
   /** Spreads the partitions of a member evenly over the load percentages. */
   private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
 
@@ -187,7 +190,9 @@ public final class CellAggregation implements ResultSource {
         PartitionSet partitions = attempt.getPartitions().minus(attempt.getProgress().stalled());
         progressing.add(partitions);
         if (hasStragglers && isQueued(attempt)) {
-          requester.getBackloggedNodes().recordBacklog(attempt.getPeer(), eventLoop.getTimeNanos());
+          requester
+              .getBackloggedNodes()
+              .recordBacklog(attempt.getPeer(), startNanos, eventLoop.getTimeNanos());
         }
         if (status == PeerStatus.RESPONSIVE) {
           // A partition that runs and progresses is large, and would be no faster elsewhere.
@@ -416,10 +421,11 @@ public final class CellAggregation implements ResultSource {
   /** Returns a lower number for a better member, and the maximum for one that must not be asked. */
   private int rankMember(Address member) {
     return switch (group.getPeerStatus(member)) {
-      case RESPONSIVE ->
-          requester.getBackloggedNodes().hasBacklog(member, eventLoop.getTimeNanos())
-              ? COLD_RANK
-              : 0;
+      case RESPONSIVE -> {
+        long delayNanos =
+            requester.getBackloggedNodes().getDelayNanos(member, eventLoop.getTimeNanos());
+        yield (int) Math.min(LATE_RANK, Math.ceilDiv(delayNanos, BACKLOG_NANOS_PER_RANK));
+      }
       case LATE -> LATE_RANK;
       case SUSPECTED -> {
         detector.probePeer(member);

@@ -354,13 +354,16 @@ final class TreeDispatch implements Dispatch {
    * Otherwise it continues beside a backup sample.
    */
   private void coverShortfall() {
-    int shortfallCount = minIncludedCount - (hasSpareCells() ? getIncludedCount() : countContributing());
+    int shortfallCount =
+        minIncludedCount - (hasSpareCells() ? getIncludedCount() : countContributing());
     if (shortfallCount <= 0) {
       return;
     }
     if (!hasSpareCells()) {
-    sample.reorderRemainder(
-        query.state().placement(), Math.ceilDiv(shortfallCount, 2), query.requester().getRandom());
+      sample.reorderRemainder(
+          query.state().placement(),
+          Math.ceilDiv(shortfallCount, 2),
+          query.requester().getRandom());
     }
     sample.deferPartitions(this::isOnRecoveringNode);
     Set<Integer> lateNodeIds = new HashSet<>();
@@ -447,7 +450,9 @@ final class TreeDispatch implements Dispatch {
             .filter(attempt -> attempt.getPartitions().intersects(partitions))
             .toList();
     // In a burst, the pings of all queries would saturate the event loop.
-    if (!silentAttempts.isEmpty() && !query.scheduler().isSaturated() && probedCells.add(cell.addresses().getFirst())) {
+    if (!silentAttempts.isEmpty()
+        && !query.scheduler().isSaturated()
+        && probedCells.add(cell.addresses().getFirst())) {
       // Most of the cell may have stopped, so find a live member in one round trip.
       cell.addresses().forEach(detector::probePeer);
     }

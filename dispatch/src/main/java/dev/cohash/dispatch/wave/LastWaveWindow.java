@@ -42,8 +42,8 @@ final class LastWaveWindow {
   }
 
   /**
-   * Responds to first waves that are slow although the nodes give them precedence. Last waves then starve
-   * the processes that share the cores, or the nodes are still compiling.
+   * Responds to first waves that are slow although the nodes give them precedence. Last waves then
+   * starve the processes that share the cores, or the nodes are still compiling.
    */
   void halveSize() {
     safeSize = Math.max(1, safeSize / 2);

@@ -272,8 +272,9 @@ public final class WaveScheduler {
     for (ScheduledQuery<?> query : due) {
       double maxLoad =
           Math.max(
-              maxCoreLoad * Math.min(1, (double) TARGET_FIRST_WAVE_NANOS / Math.max(1, meanFirstWaveNanos)),
-              query.scanSize.nodeCount() / NODES_PER_FIRST_WAVE);
+              maxCoreLoad
+                  * Math.min(1, (double) TARGET_FIRST_WAVE_NANOS / Math.max(1, meanFirstWaveNanos)),
+              (double) query.scanSize.nodeCount() / NODES_PER_FIRST_WAVE);
       if (loads.hasCapacity(query.demand.user(), 1, maxLoad)
           && coreLoads.hasCapacity(query.demand.user(), 1, maxCoreLoad)) {
         loads.addLoad(query.demand.user(), 1);

@@ -101,7 +101,9 @@ class WaveSimulationTest {
       }
     }
     cluster.usefulShare = 1;
-    assertThat(runArrivals(cluster, 150, 1)).filteredOn(query -> query.getIncludedCount() < 9).isEmpty();
+    assertThat(runArrivals(cluster, 150, 1))
+        .filteredOn(query -> query.getIncludedCount() < 9)
+        .isEmpty();
   }
 
   /** The nodes complete 20 queries a second, and the coordinator 800 waves. */
