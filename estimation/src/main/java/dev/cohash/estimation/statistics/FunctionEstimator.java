@@ -166,7 +166,7 @@ final class FunctionEstimator {
       double resolution =
           Math.max(ValueEncoding.getMinimumMargin(estimate), ROUNDING_ERROR * Math.abs(estimate));
       return widened
-          .addRange(computeCutOffMargins())
+          .addRange(computeCutOffMargins().scaleRange(sample.getCutOffWeight()))
           .addRange(
               lacksStratum ? computeStratumMargins(group, stratumLimits, interval) : Range.ZERO)
           .scaleRange(leverage)

@@ -7,6 +7,7 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import dev.cohash.estimation.bounds.value.Range;
@@ -42,6 +43,7 @@ public final class PartitionSample {
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
   private final boolean representsCutOffPartitions;
+  private final double cutOffWeight;
   private final int @Nullable [] namedKeyCounts;
   private final PartitionSummary missingSummary;
   private final PartitionSummary includedSummary;
@@ -83,6 +85,11 @@ public final class PartitionSample {
         cutOff.cardinality() <= MAX_CUT_OFF_SHARE * units.size()
             || (!units.isEmpty()
                 && units.stream().allMatch(unit -> unit.bucketCount() < Buckets.COUNT));
+    cutOffWeight =
+        limitCutOffWeight(
+            cutOff.cardinality(),
+            included.cardinality(),
+            subtractSets(missing, included).cardinality() - cutOff.cardinality());
     ManifestProfile profile = source.getProfile();
     missingSummary = profile.summarizePartitions(missing);
     includedSummary = profile.summarizePartitions(included);
@@ -91,6 +98,17 @@ public final class PartitionSample {
     ordinaryMissingSummary = profile.summarizePartitions(ordinaryMissing);
     ordinaryMissingRanking = profile.rankPartitions(ordinaryMissing);
     rowWeights = getWeights(source.getRowCovariate());
+  }
+
+  /** The partitions that never started are as often costly as those that did. */
+  private static double limitCutOffWeight(int cutOffCount, int includedCount, int unstartedCount) {
+    if (cutOffCount == 0) {
+      return 1;
+    }
+    double ratio = (double) unstartedCount / (includedCount + cutOffCount);
+    double costlyCount =
+        new ScoreInterval(BoundingContext.ERROR_RATE).computeCountLimit(cutOffCount, ratio, 1);
+    return 1 + Math.min(costlyCount, unstartedCount) / cutOffCount;
   }
 
   public RowSource getSource() {
@@ -148,6 +166,11 @@ public final class PartitionSample {
     return cutOff.cardinality();
   }
 
+  /** Returns an upper limit of the missing partitions that each cut-off one stands for. */
+  double getCutOffWeight() {
+    return cutOffWeight;
+  }
+
   /** Returns whether the cut-off partitions, if any, resemble the largest counted ones. */
   boolean representsCutOffPartitions() {
     return representsCutOffPartitions;
@@ -173,10 +196,11 @@ public final class PartitionSample {
     return cutOffSummary;
   }
 
-  /** Returns the sum of a quantity over the largest family of each cut-off partition. */
+  /** Returns the sum of a quantity over the largest families of the cut-off partitions, by weight. */
   Range sumCutOffFamilies(BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
     return listMissingFamilies(cutOff, rangeOfRows, Set.of()).stream()
-        .reduce(Range.ZERO, Range::addRange);
+        .reduce(Range.ZERO, Range::addRange)
+        .scaleRange(cutOffWeight);
   }
 
   PartitionSummary getTypicalSummary() {
