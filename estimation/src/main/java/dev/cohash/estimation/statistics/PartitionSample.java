@@ -196,7 +196,9 @@ public final class PartitionSample {
     return cutOffSummary;
   }
 
-  /** Returns the sum of a quantity over the largest families of the cut-off partitions, by weight. */
+  /**
+   * Returns the sum of a quantity over the largest families of the cut-off partitions, by weight.
+   */
   Range sumCutOffFamilies(BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
     return listMissingFamilies(cutOff, rangeOfRows, Set.of()).stream()
         .reduce(Range.ZERO, Range::addRange)

@@ -56,7 +56,10 @@ final class CutOffPartitionTest {
         LabeledAnswer answer =
             query.runQuery(Map.of(MissingReason.LATE, late, MissingReason.CUT_OFF, cutOff));
         coveredCount +=
-            new AnswerCheck(answer, truth).getIntervals().stream().allMatch(AnswerCheck.CheckedInterval::coversTruth) ? 1 : 0;
+            new AnswerCheck(answer, truth)
+                    .getIntervals().stream().allMatch(AnswerCheck.CheckedInterval::coversTruth)
+                ? 1
+                : 0;
       }
       assertThat(coveredCount).isGreaterThanOrEqualTo(93);
     }
