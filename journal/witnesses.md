@@ -112,3 +112,10 @@ Refusing `ACCEPT METADATA` until R is decommissioned was considered. It leaves t
 
 Quorums count nodes, not zones. `cohash.cluster` says whether the loss of a zone leaves a write quorum of the current and of the next witnesses. If a zone has exactly half of them, its loss leaves no read quorum.
 `ACCEPT PARTITIONS` has no version of its own. A log without it labels answers `incomplete`, which is never wrong.
+
+## An independent check of the remaining limit
+
+A model that had not written the code restored the coordinator and two of three nodes to their disks from before a batch. With the third node down, that state is byte for byte a legitimate restart with one node down.
+Only waiting for every node would tell them apart, and nothing would if all were restored. With the third node running, it is distinguishable, but answers were `exact` without the batch in each of four runs, three of them after a pause of that node.
+`cluster start` had given the node a new port since the copy, so the coordinator's poll failed, and the node registers again only after 15 to 30 s without a poll. Answers then became approximate and writes got `55000`.
+This is open. A coordinator that cannot reach a node could wait 30 s before it trusts its log, at the cost of that much time without exact answers after each such restart; that was not built.
