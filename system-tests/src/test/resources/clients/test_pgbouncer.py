@@ -20,7 +20,8 @@ PGBOUNCER = shutil.which("pgbouncer", path=os.environ["PATH"] + ":/usr/sbin")
 @unittest.skipIf(PGBOUNCER is None, "pgbouncer is not installed")
 class PgBouncerTest(unittest.TestCase):
     def start_pooler(self, pool_mode: str) -> None:
-        self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory(dir="/tmp")))
+        self.directory = pathlib.Path(tempfile.mkdtemp(dir="/tmp"))
+        self.addCleanup(shutil.rmtree, self.directory)
         user = "nobody" if os.getuid() == 0 else getpass.getuser()  # It refuses to run as root.
         shutil.chown(self.directory, user)
         password = urllib.parse.unquote(URL_PARTS.password or "unused")
@@ -32,7 +33,8 @@ class PgBouncerTest(unittest.TestCase):
             f"pool_mode = {pool_mode}\ndefault_pool_size = 1\nserver_tls_sslmode = prefer\n"
             "server_connect_timeout = 300\nclient_login_timeout = 300\n"
         )
-        process = self.enterContext(subprocess.Popen([str(PGBOUNCER), str(config_path)]))
+        process = subprocess.Popen([str(PGBOUNCER), str(config_path)])
+        self.addCleanup(process.wait)
         self.addCleanup(process.kill)
         while process.poll() is None and not self.is_pooler_ready():
             time.sleep(0.05)
