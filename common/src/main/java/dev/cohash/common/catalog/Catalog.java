@@ -123,6 +123,13 @@ public record Catalog(
         .toList();
   }
 
+  public List<SqlFunction> listCallingFunctions(SqlFunction function) {
+    return schemas.stream()
+        .flatMap(schema -> schema.functions().stream())
+        .filter(caller -> caller.functions().contains(function.signature()))
+        .toList();
+  }
+
   public boolean containsRelation(RelationName name) {
     return findTable(name).isPresent() || findView(name).isPresent();
   }

@@ -1,7 +1,9 @@
 package dev.cohash.common.catalog;
 
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.type.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named expression, bound again at each call. It belongs to the owner of its schema.
@@ -10,13 +12,17 @@ import java.util.List;
  * @param bodySql a SELECT of one expression
  * @param isStrict whether a NULL argument gives NULL
  * @param searchPath that of its creation, by which it finds the functions that it calls
+ * @param functions those that its body called at its creation, the only ones that it may find
+ * @param inputSettings by which its literals are read; null for those of the caller
  */
 public record SqlFunction(
     Signature signature,
     List<String> parameterNames,
     String bodySql,
     boolean isStrict,
-    List<String> searchPath) {
+    List<String> searchPath,
+    List<Signature> functions,
+    @Nullable InputSettings inputSettings) {
   /** What the callers of a function depend on, and a replacement must therefore keep. */
   public record Signature(RelationName name, List<DataType> parameterTypes, DataType returnType) {}
 
@@ -33,8 +39,13 @@ public record SqlFunction(
         parameterNames,
         bodySql,
         isStrict,
-        searchPath.stream()
-            .map(name -> name.equals(getName().schemaName()) ? schemaName : name)
-            .toList());
+        searchPath,
+        functions,
+        inputSettings);
+  }
+
+  public SqlFunction withFunctions(List<Signature> calledFunctions) {
+    return new SqlFunction(
+        signature, parameterNames, bodySql, isStrict, searchPath, calledFunctions, inputSettings);
   }
 }

@@ -411,7 +411,7 @@ public final class CatalogEditor {
     }
     checkKind("view", view.name());
     catalog.checkSchema(view.name().schemaName());
-    new FunctionEditor(catalog).checkCalls(view);
+    new FunctionEditor(catalog).checkCalls(view.functions());
     Set<RelationName> dependents = findDependents(Set.of(view.name()));
     for (RelationName dependency : view.listDependencyNames()) {
       if (findKind(dependency).isEmpty() && !Schema.isReservedName(dependency.schemaName())) {

@@ -5,7 +5,6 @@ import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.SqlFunction;
-import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ record FunctionEditor(Catalog catalog) {
   Schema createFunction(CatalogChange.CreateFunction create) {
     SqlFunction function = create.function();
     Schema schema = catalog.getSchema(function.getName().schemaName());
+    checkCalls(function.functions());
     List<SqlFunction> functions = new ArrayList<>(schema.functions());
     SqlFunction existing = catalog.findFunction(function.getName()).orElse(null);
     if (existing != null) {
@@ -30,22 +30,23 @@ record FunctionEditor(Catalog catalog) {
   /** Returns the schema of the function {@code name} without it. */
   Schema dropFunction(RelationName name) {
     SqlFunction function = catalog.findFunction(name).orElseThrow(() -> createUndefinedError(name));
-    List<RelationName> viewNames = catalog.listCallingViews(function);
-    if (!viewNames.isEmpty()) {
+    List<RelationName> callerNames = new ArrayList<>(catalog.listCallingViews(function));
+    catalog.listCallingFunctions(function).forEach(caller -> callerNames.add(caller.getName()));
+    if (!callerNames.isEmpty()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop or move function \"%s\" because the views %s depend on it"
-              .formatted(name, viewNames),
-          "Drop the views first, or use CREATE OR REPLACE FUNCTION.");
+          "cannot drop or move function \"%s\" because the views or functions %s depend on it"
+              .formatted(name, callerNames),
+          "Drop them first, or use CREATE OR REPLACE FUNCTION.");
     }
     Schema schema = catalog.getSchema(name.schemaName());
     return schema.withFunctions(
         schema.functions().stream().filter(other -> !other.equals(function)).toList());
   }
 
-  /** Fails if another transaction has dropped a function that {@code view} was bound against. */
-  void checkCalls(View view) {
-    for (SqlFunction.Signature signature : view.functions()) {
+  /** Fails if another transaction has dropped a function that a definition was bound against. */
+  void checkCalls(List<SqlFunction.Signature> signatures) {
+    for (SqlFunction.Signature signature : signatures) {
       if (catalog
           .findFunction(signature.name())
           .filter(found -> found.signature().equals(signature))

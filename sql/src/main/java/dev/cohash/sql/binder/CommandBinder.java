@@ -377,7 +377,7 @@ public final class CommandBinder {
     if (!Types.removePrecision(storedType).toString().equals(type.toString())) {
       return false;
     }
-    BoundQuery query = FromBinder.bindViewQuery(context, view);
+    BoundQuery query = FromBinder.bindViewQuery(context, view, FromBinder.parseView(view));
     return columnIndex < query.fields().size()
         && query.fields().get(columnIndex).value().type().toString().equals(type.toString());
   }

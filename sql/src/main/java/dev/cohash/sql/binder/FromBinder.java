@@ -32,6 +32,7 @@ import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.syntax.TableReference.JoinKind;
@@ -157,6 +158,7 @@ final class FromBinder {
     Optional<List<String>> originalNames = findOriginalColumnNames(dependency.name());
     Source source =
         bindRelation(
+            name,
             dependency.name(),
             originalNames.isPresent() ? Integer.MAX_VALUE : dependency.columnCount());
     Namespace.Relation relation = source.namespace().relations().getFirst();
@@ -207,7 +209,7 @@ final class FromBinder {
   }
 
   /** Binds the first {@code maxColumnCount} columns of a relation of any kind. */
-  private Source bindRelation(RelationName name, int maxColumnCount) {
+  private Source bindRelation(QualifiedName reference, RelationName name, int maxColumnCount) {
     if (name.isTemporary()) {
       context.recordTemporaryTable();
     }
@@ -215,7 +217,7 @@ final class FromBinder {
     return catalog
         .findTable(name)
         .map(table -> bindTable(table, maxColumnCount))
-        .or(() -> catalog.findView(name).map(view -> bindView(view, maxColumnCount)))
+        .or(() -> catalog.findView(name).map(view -> bindView(reference, view, maxColumnCount)))
         .or(
             () ->
                 context
@@ -225,7 +227,7 @@ final class FromBinder {
                         table ->
                             table.view() == null
                                 ? bindSystemTable(table)
-                                : bindView(table.view().definition(), maxColumnCount)))
+                                : bindView(reference, table.view().definition(), maxColumnCount)))
         .orElseThrow(
             () -> createError(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
   }
@@ -289,12 +291,13 @@ final class FromBinder {
                 .toList()));
   }
 
-  static BoundQuery bindViewQuery(StatementContext context, View view) {
-    Command command = ScriptParser.parseScript(view.querySql()).getFirst().command();
+  static ParsedQuery parseView(View view) {
+    return ((Command.Query) ScriptParser.parseScript(view.querySql()).getFirst().command()).query();
+  }
+
+  static BoundQuery bindViewQuery(StatementContext context, View view, ParsedQuery query) {
     Supplier<BoundQuery> binding =
-        () ->
-            new QueryBinder(context)
-                .bindQuery(((Command.Query) command).query(), Scope.createRoot(view));
+        () -> new QueryBinder(context).bindQuery(query, Scope.createRoot(view));
     return context
         .getCoercer()
         .applyInputSettings(
@@ -302,9 +305,10 @@ final class FromBinder {
             () -> context.getSystemCatalog().applyConstantPath(view.searchPath(), binding));
   }
 
-  private Source bindView(View view, int maxColumnCount) {
+  private Source bindView(QualifiedName reference, View view, int maxColumnCount) {
     int columnCount = Math.min(maxColumnCount, view.columns().size());
-    BoundQuery query = bindViewQuery(context, view);
+    BoundQuery query =
+        bindViewQuery(context, view, context.getViewQuery(reference, () -> parseView(view)));
     // The catalog does not know a temporary view, so it lets the view's tables change.
     if (view.name().isTemporary()
         && !Lists.transform(

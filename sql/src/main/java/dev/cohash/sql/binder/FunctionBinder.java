@@ -15,6 +15,7 @@ import dev.cohash.sql.syntax.TypeName;
 import dev.cohash.sql.type.PseudoTypes;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -45,20 +46,25 @@ record FunctionBinder(StatementContext context) {
           parameterNames);
     }
     List<DataType> types = resolveTypes(create.parameterTypes());
-    SqlFunction function =
+    SqlFunction definition =
         new SqlFunction(
             new SqlFunction.Signature(name, types, resolveType(create.returnType())),
             create.parameterNames(),
             create.bodySql(),
             create.isStrict(),
-            context.getSystemCatalog().listSchemas(false));
-    Expression _ =
-        new FunctionInliner(context, Scope.createRoot(null))
-            .inlineBody(
-                function,
-                types.stream()
-                    .<Expression>map(type -> context.createVariable("parameter", type))
-                    .toList());
+            context.getSystemCatalog().listSchemas(false),
+            List.of(),
+            create.hasReturnBody()
+                ? context.getFunctionContext().session().getInputSettings()
+                : null);
+    List<Expression> parameters =
+        types.stream().<Expression>map(type -> context.createVariable("parameter", type)).toList();
+    FunctionInliner inliner = new FunctionInliner(context, Scope.createRoot(null));
+    // Bound as the statement's own text, the body has its calls authorized and recorded.
+    var _ = inliner.bindBody(definition, parameters);
+    SqlFunction function = definition.withFunctions(context.getFunctions());
+    // A replacement may be recursive.
+    var _ = inliner.inlineBody(function, parameters);
     return new CatalogChange.CreateFunction(function, create.orReplace());
   }
 
@@ -93,19 +99,37 @@ record FunctionBinder(StatementContext context) {
   }
 
   private List<CatalogChange> dropFunctions(List<SqlFunction> functions, boolean cascade) {
+    List<SqlFunction> dropped = new ArrayList<>();
+    Set<SqlFunction> visited = new HashSet<>();
+    functions.forEach(function -> addDroppedFunction(function, cascade, visited, dropped));
     List<CatalogChange> changes = new ArrayList<>();
-    if (cascade && !functions.isEmpty()) {
+    if (cascade && !dropped.isEmpty()) {
       changes.add(
           new CatalogChange.DropViews(
-              functions.stream()
+              dropped.stream()
                   .flatMap(function -> context.getCatalog().listCallingViews(function).stream())
                   .distinct()
                   .toList(),
               true,
               true));
     }
-    functions.forEach(function -> changes.add(new CatalogChange.DropFunction(function.getName())));
+    dropped.forEach(function -> changes.add(new CatalogChange.DropFunction(function.getName())));
     return changes;
+  }
+
+  /** Appends {@code function} to {@code dropped}, after its callers if {@code cascade} is set. */
+  private void addDroppedFunction(
+      SqlFunction function, boolean cascade, Set<SqlFunction> visited, List<SqlFunction> dropped) {
+    if (!visited.add(function)) {
+      return;
+    }
+    if (cascade) {
+      context
+          .getCatalog()
+          .listCallingFunctions(function)
+          .forEach(caller -> addDroppedFunction(caller, true, visited, dropped));
+    }
+    dropped.add(function);
   }
 
   private static List<DataType> resolveTypes(List<TypeName> names) {

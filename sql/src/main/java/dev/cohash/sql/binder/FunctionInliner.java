@@ -44,7 +44,7 @@ record FunctionInliner(StatementContext context, Scope scope) {
             .findFirst();
   }
 
-  /** A name in a view keeps the meaning that it had when the view was created. */
+  /** A name in a view or function keeps the meaning that it had at the creation of that object. */
   Optional<SqlFunction> findFunction(QualifiedName name) {
     Catalog catalog = context.getCatalog();
     if (catalog.schemas().stream().allMatch(schema -> schema.functions().isEmpty())) {
@@ -52,7 +52,11 @@ record FunctionInliner(StatementContext context, Scope scope) {
     }
     SqlFunction caller = context.getInlinedFunctions().peek();
     if (caller != null) {
-      return findFunction(catalog, name, caller.searchPath(), _ -> true);
+      return findFunction(
+          catalog,
+          name,
+          caller.searchPath(),
+          function -> caller.functions().contains(function.signature()));
     }
     View view = scope.view();
     return view == null
@@ -70,7 +74,6 @@ record FunctionInliner(StatementContext context, Scope scope) {
           "a SQL function in " + scope.clause().getDescription(), "Write out its expression.");
     }
     if (scope.view() == null && context.getInlinedFunctions().isEmpty()) {
-
       context
           .getAccess()
           .getAuthorizer()
@@ -105,6 +108,17 @@ record FunctionInliner(StatementContext context, Scope scope) {
       throw createUnsupportedError(
           "the recursive function \"" + function.getName() + "\"", "Use WITH RECURSIVE.");
     }
+    context.getInlinedFunctions().push(function);
+    Expression result =
+        context
+            .getCoercer()
+            .applyInputSettings(function.inputSettings(), () -> bindBody(function, arguments));
+    context.getInlinedFunctions().pop();
+    return result;
+  }
+
+  /** Finds the functions that the body calls as the enclosing function or statement does. */
+  Expression bindBody(SqlFunction function, List<Expression> arguments) {
     List<Field> parameters =
         IntStream.range(0, arguments.size())
             .mapToObj(
@@ -112,12 +126,10 @@ record FunctionInliner(StatementContext context, Scope scope) {
             .toList();
     Namespace namespace =
         Namespace.fromRelation(function.getName().localName(), parameters, List.of());
-    context.getInlinedFunctions().push(function);
     Expression value =
         new ExpressionBinder(
                 context, Scope.createRoot(null).enterQuery(namespace, Clause.FUNCTION, null))
             .bindExpression(parseBody(function));
-    context.getInlinedFunctions().pop();
     DataType type = function.signature().returnType();
     if (!Types.canCast(value.type(), type, Types.CastContext.ASSIGNMENT)) {
       throw createError(

@@ -25,6 +25,8 @@ import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.function.FunctionContext;
 import dev.cohash.sql.function.Operators;
 import dev.cohash.sql.syntax.Limits;
+import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.system.CatalogNames;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
@@ -63,6 +65,7 @@ final class StatementContext {
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
   private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
   private final IdentityHashMap<Object, Long> randomSeeds = new IdentityHashMap<>();
+  private final IdentityHashMap<QualifiedName, ParsedQuery> viewQueries = new IdentityHashMap<>();
   private final Set<SqlFunction.Signature> functions = new LinkedHashSet<>();
   private final Deque<SqlFunction> inlinedFunctions = new ArrayDeque<>();
   private int evaluationCount;
@@ -107,6 +110,14 @@ final class StatementContext {
   /** Returns the seed of {@code syntaxNode}. All references to a WITH query bind the same nodes. */
   long getRandomSeed(Object syntaxNode) {
     return randomSeeds.computeIfAbsent(syntaxNode, _ -> SEED_SOURCE.get().nextLong());
+  }
+
+  /**
+   * Returns the query of the view that {@code reference} names. Each reference has its own syntax
+   * nodes, and so its own seeds, however often a WITH query that contains it is bound.
+   */
+  ParsedQuery getViewQuery(QualifiedName reference, Supplier<ParsedQuery> parser) {
+    return viewQueries.computeIfAbsent(reference, _ -> parser.get());
   }
 
   Parameters getParameters() {

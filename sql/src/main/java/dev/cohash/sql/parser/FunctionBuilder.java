@@ -60,6 +60,7 @@ final class FunctionBuilder {
         bodies.isEmpty()
             ? "SELECT " + Tokens.getSourceText(create.expression())
             : bodies.getFirst(),
+        bodies.isEmpty(),
         isStrict);
   }
 

@@ -219,7 +219,10 @@ public sealed interface Command {
     }
   }
 
-  /** {@code parameterNames} has an empty name for a parameter without one. */
+  /**
+   * {@code parameterNames} has an empty name for a parameter without one. {@code hasReturnBody} is
+   * false for a body in a string.
+   */
   record CreateFunction(
       QualifiedName name,
       boolean orReplace,
@@ -227,6 +230,7 @@ public sealed interface Command {
       List<TypeName> parameterTypes,
       TypeName returnType,
       String bodySql,
+      boolean hasReturnBody,
       boolean isStrict)
       implements Administration {
     @Override
