@@ -70,6 +70,21 @@ The join of lines costs about 200 ns per input row, including scans and the join
 
 `lag` by product over 5 million lines ran alternately through `WindowShuffle` and through the exchange: 7.8, 5.5 and 6.1 CPU seconds against 5.8, 5.8 and 5.9. Commit `c68fafe0` therefore deleted that class.
 
+### 100 million lines
+
+Four nodes and a coordinator with 1 GiB heaps, 16 partitions and two split customers, on 4 cores of a shared machine. Each query ran once, and every answer equals DuckDB's, which had the same
+cores and 6 GB. The joins equate `order_id + 1` and the line number. 200 million lines did not fit on the available disk. The queries of the table above were not kept, so the two are no scaling series.
+
+| Query | Seconds | DuckDB 1.5.1 |
+|---|--:|--:|
+| Lines joined to lines | 7.5 | 5.5 |
+| Anti-join of lines with lines | 7.1 | 27.4 |
+| `lag` by product | 10.7 | 7.5 |
+| `lag` by brand | 16.9 | 9.4 |
+| `ntile` over all lines | 6.7 | 4.6 |
+
+At the default deadline, all five returned bounds from their first waves. [tpc-ds.md](tpc-ds.md) has the TPC-DS queries.
+
 ### Plans of the pricing mix
 
 `PricingPlanTest` scales the statistics of the retail tables, and lists the queries of the 59 that the estimates send to an exchange. A pilot may still cancel that.
@@ -91,6 +106,10 @@ The suspected cause, a distinct count of the distribution key, was one of four:
 | `row_number() = 1` leaves a row per group and bucket | `first_order_channel` |
 
 `days_between_orders` and `repurchase_price_ratio` remain. Their `lag` needs every row of the split customers, and the exchange replaced `WindowShuffle` for that.
+
+On the slice at peak load, `repurchase_price_ratio` is never useful. With 095798ba it was exact in none of 12 runs either. In exact mode it takes 2.0 to 3.4 s there, of which the split customers take
+1.0 to 1.6 s. A sample does not help: with all their rows and 62 to 80% of the other buckets, the upper bound was 31 to 45% above the estimate, because an unseen customer may have any price ratio.
+Giving the exchange three quarters of the time instead of half changed nothing on 100 million lines (three alternated rounds, deadlines of 1.1 to 2.5 s), where it usually needs less than half. That was not tried under load.
 
 ### Traffic
 
@@ -116,7 +135,7 @@ to every node of 2,000. The simulated network has latency but no bandwidth, so i
 
 ### Commands and connections on 2,000 nodes
 
-On 2,000 real nodes, the join with 5.4 million prices took 4.7 s, of which its three stages took 2.6 s. Three changes followed, and **their effect on elapsed time is not measured**.
+On 2,000 real nodes, the join with 5.4 million prices took 4.7 s, of which its three stages took 2.6 s. Three changes followed.
 
 - An aggregator forwards each command to its cell. The coordinator repeats it directly to a node that does not confirm it, so an aggregator that is cut off blames no other node.
 - Consecutive ranges share relays, and successive shuffles have the same consumers, spread over the hosts.
@@ -130,6 +149,10 @@ On 2,000 real nodes, the join with 5.4 million prices took 4.7 s, of which its t
 The scans of a join's two inputs now run concurrently, and are committed together. On 60 nodes in two cells, all on 4 cores of a shared machine, the join of 2 million lines
 with 1.1 million prices took a median of 2.17, 1.83 and 1.53 s with successive scans, and alternately 1.86, 1.58 and 1.07 s with concurrent ones. The nodes kept
 compiling throughout, which explains much of each difference. Opening and committing took 20 to 100 ms each. The first run on cold nodes took 20 s, and lost three nodes for their silence.
+
+With all four changes (1b811b1b), the join on 2,000 real nodes took 1.75, 0.84 and 0.91 s in exact mode, and then was exact in 0.89, 1.14 and 0.76 s with default settings. That is one
+series on other machines, not alternated, and the changes were not timed separately there. The run of 1.14 s waited 105 ms for the key sample, 746 ms for opening and scanning, 123 ms for the commits and 83 ms for the ranges.
+The first run meets the target of 2 s. Repeated ones miss the 0.5 s that assumes a cached broadcast.
 
 ### Faults
 
@@ -147,7 +170,8 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 - A range request had no timeout, so one lost message stalled the query. The first seed with message loss found it.
 - After two nodes with common partitions had restarted in turn, a query reran until its deadline, apparently at their old ports. A rerun now takes the current addresses. No test covers that.
 - A shuffle omitted nodes by id, so a restarted node that the heartbeat summaries still listed kept the dead holder of its other replicas from being omitted.
-  In a rolling restart of four nodes, queries retried with the dead node for 3 s, which is the default deadline. Nodes that are silent now come first, and addresses no longer wait for a heartbeat.
+  Nodes that are silent now come first, and addresses no longer wait for a heartbeat. In one rolling restart of four processes under two sessions, the reruns fell from 34 to 4; before, they twice continued for a second.
+  A first measurement of 3 s was wrong: it killed the next node before the previous one had started.
 - Exchanges that missed a deadline of 3 s starved the first wave, so three of five queries were refused that the usual plan answers with bounds. The first wave now runs first.
   That has a price: its two rounds take about a second here, after which the join with prices, once exact in 2.2 s, is approximate.
 - The rounds after a shuffle had to be exact, which cost a large scan its estimate because of a small branch of split keys.
@@ -158,11 +182,11 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 
 1. **Make the first wave cheap for large joins.** For lines joined to lines it can itself miss 3 s. A light exchange assumes a tenth of a core per node, and should consider the load too.
 2. **Estimates across an exchange,** for a join whose build input is complete. Today a late shuffle gives only the first wave's bounds.
-3. **2,000 nodes.** Time the join again, and add an exchange to the warm-up of a node. Merge the counting pilot with the key sample.
+3. Add an exchange to the warm-up of a node, and merge the counting pilot with the key sample. Start the scans that follow an exchange beside it.
 4. **The scattered and cached broadcast, and filters on join keys.** Neither is started. A broadcast into ranges is also sent and indexed once per range.
 5. **Delete the range merge.** It still runs `best_effort` groupings, because its group sample has no replacement, and exact ones of under 3.2 million groups. `SplitRowSampler` likewise remains as the estimate of a window over split keys.
 6. Close an exchange after its last consumer, and do not hedge a producer that only waits for credit: a fifth of the producers were hedged on saturated cores.
 7. Divide the remaining heavy keys: `FULL JOIN`, build inputs, percentiles, equal rows and the peers of a rank. `lag` by brand sorts by text, and takes twice as long as by product.
 8. Calibrate the cost of 2.5 broadcast rows per exchanged row, which is a guess. Count every bucket before the choice if the pilot is near the threshold.
 9. Run 200 million lines, TPC-DS at scale factor 10, and Trino on the same cores.
-10. Fix the three known issues on exchanges, of which two lack a script, and store temporary tables on the nodes.
+10. Size ranges, key samples and edge rows by the measured width of text, which is the known issue with long values. Store temporary tables on the nodes.
