@@ -180,7 +180,7 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 
 ## Remaining work, in order
 
-1. **Make the first wave cheap for large joins.** For lines joined to lines it can itself miss 3 s. A light exchange assumes a tenth of a core per node, and should consider the load too.
+1. **Make the first wave cheap for large joins.** For 100 million lines joined to lines it takes 1.3 s, and without a selective equality it misses the deadline (`one_partition_outlasts_deadline`). A light exchange assumes a tenth of a core per node, and should consider the load too.
 2. **Estimates across an exchange,** for a join whose build input is complete. Today a late shuffle gives only the first wave's bounds.
 3. Add an exchange to the warm-up of a node, and merge the counting pilot with the key sample. Start the scans that follow an exchange beside it.
 4. **The scattered and cached broadcast, and filters on join keys.** Neither is started. A broadcast into ranges is also sent and indexed once per range.
