@@ -3,7 +3,7 @@
 Trigger: the smallest sample is itself too costly. Among 2 million rows in 16 partitions, a join without an equality
 compares billions of pairs in each partition, and an OFFSET sorts and sends 400,000 texts of 2 KB.
 
-Expected: an answer to both queries. With the bug, they get 53000.
+Expected: an answer to both queries. With the bug, the join gets 53000, and the OFFSET 53000 or 54000.
 Control: the table has 1,000 rows, and the deadline is a minute.
 """
 
