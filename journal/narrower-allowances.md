@@ -63,3 +63,45 @@ Each row is one change, on the data of `ProvenLimitWidthTest`:
 | An uncertain tile belongs only to nearby groups | 99.8% | 8.7% | 2.6% | 0.10% |
 
 The first and the fourth were found on the equipment rental workload, after its first sweep (seed 901). That sweep covered at least 96.4% with no false certain claim.
+
+## Missed targets
+
+At 99.5% no lift, elasticity or correlation may be over 5 times as wide as its true error. On 20 million lines in 4,000 partitions (data seed 931), the three named questions meet that, and four other questions do not:
+
+| Question | Draws | Half-width | Ratio | Remaining term |
+|---|---:|---:|---:|---|
+| `lift_against_control_stores` | 100 | 24% | 1.9 | |
+| `weekly_elasticity` | 100 | 26% | 3.4 | A quarter of its values have only bounds. |
+| `product_correlation` | 100 | 0.07% | 2.6 | |
+| `first_order_revenue` | 20 | 0.37% | 4.6 | It was 249 on another seed, before the binomial limit. |
+| `frequent_customer_revenue` | 40 | 0.81% | 14 | The split keys are added at their worst ends. |
+| `large_store_revenue` | 40 | 0.34% | 14 | Probably the common shift of compared groups. |
+| `list_revenue_of_product_totals` | 20 | 0.82% | 18 | Too many groups for block totals. |
+| `price_against_product_mean` | 20 | 0.05% | 83 | The nodes put all estimates at their worst ends. |
+
+With half of 20 million lines, the targets are a median ratio of 2, a 90th percentile of 10, and 70% within ±5%. With the stratum, the pricing mix has 1.2, 30 and 66%, where 81% would be possible.
+Its `period_revenue` covered 93.3% of 240 draws, and 94.9% of 3,000 further ones.
+
+| Query | Ratio | Remaining term |
+|---|---:|---|
+| `category_margin_rate`, `loyalty_discount`, `below_cost_sales` | 30 to 34 | The largest missing families, times the largest value of another factor. |
+| `weekly_product_price` | 201 | Those families lie wholly inside the filter, at the highest price. |
+| `line_price_spread`, `repurchase_price_ratio` | 64,300; no estimate | Their rows have the largest dividend and the smallest divisor. |
+| `abc_classes`, `best_day_by_category` | 16, 37 | Simultaneous intervals, each with the whole allowance. |
+
+For the first three rows, the sample and the manifest look the same whether or not such families exist, so no estimator can drop the term. Only more statistics, or a stratum of families, can.
+
+`category_elasticity` has about 480,000 groups on 10 million lines, and is ±5.1%, ±6.0% and ±9.9% with 1, 2 and 4 of 4,000 partitions missing (four draws each). Its margin for independent groups is over ten times narrower.
+The assumed correlation (a design effect of 90 to 200) and the common shift are about equally large, so removing one gains little. Block totals would replace both, but would add 16 columns to the heaviest result of the mix, also when it is exact.
+I tried no variant of them. Widths on 200 million lines were not measured.
+
+## What is left, in order
+
+1. Block totals for over 25,000 groups, with the jackknife on the range owners.
+2. A stratum of families with further copies, and the same by bucket.
+3. Each family's largest sum of the products that queries use, and the range of a quotient of two columns. The rental workload needs these most.
+4. Comparisons of rows with their group's estimate. Only a few groups can lack a large family, but the worst case lets all of them lack one: ±980% with one partition of 1,000 missing.
+5. Filters on ranks, and the outer end of a signed sum or ratio under a `LIMIT`.
+6. A Poisson limit in place of the step count at low error rates. By calculation it is two to three times narrower when little is missing.
+7. A group key that is a tile is shown as 3 to 4 unless it is proven, so such a row never counts as within ±5%.
+8. Items 3 and 6 to 9 of [the stratum's list](certainty-stratum.md#what-is-left-in-order). `TermMutationCheck` also has no entries for the terms on this page.
