@@ -1,4 +1,4 @@
-"""Writes the files of ParquetSourceTest to the working directory, with pandas 2.3.3 and pyarrow 24.0.0.
+"""Writes the files of ParquetSourceTest to the working directory, with pandas 2.3.3 and pyarrow 24.0.0 or 25.0.0.
 
 The footers of Spark, Hive, Avro, arrow-rs and fastparquet are imitated: those programs did not write these files.
 """
@@ -86,3 +86,13 @@ write_file("spark-3.0", calendar_columns, {"org.apache.spark.version": "3.0.3"},
 write_file("spark-2.4", calendar_columns, {"org.apache.spark.version": "2.4.8"})
 write_file("spark-unversioned", calendar_columns, {"org.apache.spark.sql.parquet.row.metadata": "{}"})
 write_file("hive", calendar_columns, {"writer.date.proleptic": "false"})
+
+write_file(
+    "times",
+    {
+        "millis": pyarrow.array([3_723_004], pyarrow.time32("ms")),
+        "micros": pyarrow.array([3_600_000_000], pyarrow.time64("us")),
+        "nanos": pyarrow.array([3_723_000_000_004], pyarrow.time64("ns")),
+    },
+    {},
+)

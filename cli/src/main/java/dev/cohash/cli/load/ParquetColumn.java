@@ -18,6 +18,7 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
@@ -90,7 +91,7 @@ final class ParquetColumn {
           timestamp.toString();
       case Instant instant when instant.get(ChronoField.NANO_OF_SECOND) % 1000 != 0 ->
           instant.atZone(zone.get()).toOffsetDateTime().toString();
-      case String _, Number _, Boolean _, UUID _ -> value.toString();
+      case String _, Number _, Boolean _, UUID _, LocalTime _ -> value.toString();
       case LocalDate _ -> TextFormat.formatValue(DataType.DATE, value, ZoneOffset.UTC);
       case LocalDateTime _ -> TextFormat.formatValue(DataType.TIMESTAMP, value, ZoneOffset.UTC);
       case Instant _ -> TextFormat.formatValue(DataType.TIMESTAMPTZ, value, zone.get());

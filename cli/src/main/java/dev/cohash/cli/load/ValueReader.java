@@ -39,6 +39,8 @@ final class ValueReader {
   private static final Pattern ISO_LOCAL_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(?:\\.\\d*+)?");
 
+  private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)T?[\\d:]++(?:[.,]\\d*+)? *+(?:[AP]M)?");
+
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");
   private static final Pattern YEAR_LAST_DATE =
@@ -81,6 +83,9 @@ final class ValueReader {
       text = numberReader.readNumber(type, text);
     }
     Object value = parseValue(type, text);
+    if (type.kind() == TypeKind.TIME && !rounds) {
+      checkTimeOfDay(text);
+    }
     if (type.kind().isTemporal() && dateOrder == DateOrder.UNSPECIFIED) {
       checkDateOrder(text);
     }
@@ -146,6 +151,16 @@ final class ValueReader {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT, message, "Write dates as YYYY-MM-DD.");
     }
+  }
+
+  private static void checkTimeOfDay(String text) {
+    if (!TIME_OF_DAY.matcher(text).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "a time column would lose the date or the time zone",
+          "Pass --round to allow that.");
+    }
+    checkMicroseconds(text);
   }
 
   private static void checkMicroseconds(String text) {

@@ -26,6 +26,7 @@ class ParquetSourceTest {
     "pandas-only, zoned_time, 2024-01-01 18:00:00+09 | 2024-07-01 18:00:00+09",
     "extensions, document, {}",
     "integers, plain, 14",
+    "times, millis micros nanos, 01:02:03.004 01:00 01:02:03.000000004",
     "spark-legacy, day, 0001-01-01 | 9999-12-31",
     "spark-legacy, instant, 0001-01-01 00:00:00.000001+00 | 9999-12-31 00:00:00.000001+00",
     "spark-legacy-int96, instant, 0001-01-01 00:00:00.000001+00 | 9999-12-31 00:00:00.000001+00",

@@ -39,6 +39,26 @@ class ValueReaderTest {
     assertThat(readTimestamp(text, timeZoneName)).isEqualTo(text);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10:00:00+02", "10:00 UTC", "2024-01-31 10:00", "10:00:00.0000001"})
+  void refusesATimeThatWouldLosePartOfItsValue(String text) {
+    assertThatThrownBy(() -> readTime(text, false)).hasMessageContaining("would lose");
+    assertThat(readTime(text, true)).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7:05 pm", "24:00", "040506", "10:00:00.123456000"})
+  void acceptsATimeOfDay(String text) {
+    assertThat(readTime(text, false)).isEqualTo(text);
+  }
+
+  private static @Nullable String readTime(String text, boolean rounds) {
+    FileOptions options = new FileOptions();
+    options.round = rounds;
+    return new ValueReader(options, RowSource.NumberStyle.TYPED)
+        .readValue(new Column("opening_time", DataType.TIME, true), text);
+  }
+
   private static @Nullable String readTimestamp(String text, String timeZoneName) {
     FileOptions options = new FileOptions();
     options.timeZoneName = timeZoneName;
