@@ -39,7 +39,8 @@ final class ValueReader {
   private static final Pattern ISO_LOCAL_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d[ T]\\d\\d:\\d\\d:\\d\\d(?:\\.\\d*+)?");
 
-  private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)T?[\\d:]++(?:[.,]\\d*+)? *+(?:[AP]M)?");
+  private static final Pattern TIME_OF_DAY =
+      Pattern.compile("(?i)T?[\\d:]++(?:[.,]\\d*+)? *+(?:[AP]M)?");
 
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");

@@ -9,6 +9,7 @@ import dev.cohash.common.load.ColumnDefaults;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.type.DataType;
 import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;
@@ -16,6 +17,7 @@ import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.type.Coercer;
+import dev.cohash.sql.type.Types;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,29 @@ record DefaultBinder(StatementContext context) {
           "a subquery in a DEFAULT expression", "Give the value in INSERT.");
     }
     return value;
+  }
+
+  /**
+   * Returns the default of {@code column} for when it gets another type, which could read an
+   * untyped literal as another value: a date ignores the offset that a timestamptz applies.
+   */
+  static Column.@Nullable Default castDefault(Column column, DataType newType) {
+    Column.Default definition = column.defaultValue();
+    if (definition == null
+        || column.type().kind().isString()
+        || column.type().kind() == newType.kind()
+        || !(parseExpression(definition, "a DEFAULT expression")
+                instanceof ParsedExpression.UntypedLiteral literal
+            && literal.text() != null)) {
+      return definition;
+    }
+    return new Column.Default(
+        "%s::%s"
+            .formatted(
+                definition.expressionSql(),
+                Types.describeType(Types.removeModifiers(column.type()))),
+        definition.timeZoneId(),
+        definition.dateOrder());
   }
 
   static ParsedExpression parseExpression(Column.Default definition, String construct) {

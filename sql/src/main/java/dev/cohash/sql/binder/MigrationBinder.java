@@ -19,6 +19,7 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Subquery;
+import dev.cohash.common.type.DataType;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
@@ -226,12 +227,10 @@ record MigrationBinder(StatementContext context, Table table) {
     for (Command.SetType conversion : conversions) {
       int index = AlterationBinder.resolveColumn(table, conversion.columnName());
       Column stored = columns.get(index);
+      DataType type = Types.resolveType(conversion.type());
       Column column =
           new Column(
-              stored.name(),
-              Types.resolveType(conversion.type()),
-              stored.nullable(),
-              stored.defaultValue());
+              stored.name(), type, stored.nullable(), DefaultBinder.castDefault(stored, type));
       TableBinder.checkColumnType(column.name(), column.type());
       Expression _ = new DefaultBinder(context).bindDefault(column);
       Expression value =
