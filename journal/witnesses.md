@@ -118,4 +118,7 @@ Quorums count nodes, not zones. `cohash.cluster` says whether the loss of a zone
 A model that had not written the code restored the coordinator and two of three nodes to their disks from before a batch. With the third node down, that state is byte for byte a legitimate restart with one node down.
 Only waiting for every node would tell them apart, and nothing would if all were restored. With the third node running, it is distinguishable, but answers were `exact` without the batch in each of four runs, three of them after a pause of that node.
 `cluster start` had given the node a new port since the copy, so the coordinator's poll failed, and the node registers again only after 15 to 30 s without a poll. Answers then became approximate and writes got `55000`.
-This is open. A coordinator that cannot reach a node could wait 30 s before it trusts its log, at the cost of that much time without exact answers after each such restart; that was not built.
+
+Waiting 30 s for unreachable nodes would have cost that much time without exact answers after most restarts of a large cluster. Instead a node now registers again as soon as the connection to its coordinator closes,
+and then at least every 2 s, and a coordinator that misses a node trusts its log no earlier than 2.5 s after its start. No finite wait covers a node that is paused or cut off, or whose coordinator's machine vanished without
+closing the connection and returned before the node's next idle check. Such a node counts as down, which is the limit above. Only the nodes of the lost coordinator register, not all of them.

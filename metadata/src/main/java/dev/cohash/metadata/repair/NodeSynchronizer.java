@@ -45,6 +45,13 @@ public final class NodeSynchronizer {
   private static final Duration STARTUP_POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
 
+  /**
+   * A node that does not answer the poll may run at an address that a restored log lacks. Within
+   * this time of the coordinator's start it registers, and can contradict the log.
+   */
+  private static final Duration REGISTRATION_WAIT =
+      AssignmentRequest.MAX_RETRY_DELAY.plusMillis(500);
+
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
   private static final Duration HEALTH_POLL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -60,11 +67,13 @@ public final class NodeSynchronizer {
   private final CoalescedTask<ReplicaInventory> inventory;
   private final Map<Integer, MetadataVersion> storedVersions = new HashMap<>();
   private final PendingRegistrations pendingRegistrations = new PendingRegistrations();
+  private final long startNanos;
   private @Nullable AssignmentIndex assignmentIndex;
 
   public NodeSynchronizer(Consensus consensus, Transport transport) {
     this.consensus = consensus;
     this.transport = transport;
+    startNanos = transport.getEventLoop().getTimeNanos();
     latestState = new CoalescedTask<>(this::readLatestState);
     inventory =
         new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
@@ -259,7 +268,11 @@ public final class NodeSynchronizer {
     collectReports(nodes, state, STARTUP_POLL_TIMEOUT)
         .thenRun(
             () -> {
-              if (canConfirm) {
+              long elapsedNanos = transport.getEventLoop().getTimeNanos() - startNanos;
+              if (canConfirm
+                  && (elapsedNanos > REGISTRATION_WAIT.toNanos()
+                      || nodes.stream()
+                          .allMatch(node -> rollbackDetector.hasConfirmed(node.id())))) {
                 rollbackDetector.finishPoll(state.membership().nodes().keySet());
               }
               transport.getEventLoop().scheduleTask(interval, this::pollUntilTrusted);

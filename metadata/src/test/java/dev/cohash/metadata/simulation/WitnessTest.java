@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.metadata.state.Command;
 import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.AssignmentRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,6 +30,17 @@ class WitnessTest {
     IntStream.range(0, lostCount).forEach(this::startWipedNode);
     restartCoordinators();
     assertLogTrusted(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void restartWaitsForAnUnreachableNodeToRegister(int stoppedCount, boolean expected) {
+    startCluster(3);
+    IntStream.range(0, stoppedCount).forEach(cluster::stopNode);
+    restartCoordinators();
+    cluster.simulation.runFor(AssignmentRequest.MAX_RETRY_DELAY);
+    assertThat(isLogTrusted()).isEqualTo(expected);
+    assertLogTrusted(true);
   }
 
   @Test
@@ -171,7 +183,10 @@ class WitnessTest {
 
   private void assertLogTrusted(boolean expected) {
     cluster.simulation.runFor(OBSERVATION_DURATION);
-    assertThat(cluster.coordinators.get(0).submitter().publisher().getSynchronizer().isLogTrusted())
-        .isEqualTo(expected);
+    assertThat(isLogTrusted()).isEqualTo(expected);
+  }
+
+  private boolean isLogTrusted() {
+    return cluster.coordinators.get(0).submitter().publisher().getSynchronizer().isLogTrusted();
   }
 }

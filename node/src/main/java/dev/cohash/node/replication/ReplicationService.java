@@ -47,7 +47,6 @@ public final class ReplicationService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationService.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MAX_VERSION_WAIT = Duration.ofMinutes(1);
   private static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(2);
 
@@ -132,6 +131,7 @@ public final class ReplicationService implements AutoCloseable {
         CheckBackup.class,
         request -> context.disk().runRead(() -> backupSource.checkBackup(request)));
     transport.registerRequestHandler(CheckRestoreEnded.class, this::checkRestoreEnded);
+    transport.addDisconnectListener(this::handleDisconnect);
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
   }
@@ -377,6 +377,17 @@ public final class ReplicationService implements AutoCloseable {
     if (coordinatorIndex == askedIndex) {
       coordinatorIndex = (askedIndex + 1) % coordinatorAddresses.size();
     }
+    scheduleRetry();
+  }
+
+  /** The coordinator may restart from an earlier log, which lacks this node's address. */
+  private void handleDisconnect(Address address) {
+    if (isRegistered && address.equals(coordinatorAddresses.get(coordinatorIndex))) {
+      scheduleRetry();
+    }
+  }
+
+  private void scheduleRetry() {
     if (isRetryScheduled) {
       return;
     }
@@ -391,7 +402,8 @@ public final class ReplicationService implements AutoCloseable {
               refreshAndApply();
             });
     retryDelay =
-        Duration.ofNanos(Math.min(MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos() * 3 / 2));
+        Duration.ofNanos(
+            Math.min(AssignmentRequest.MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos() * 3 / 2));
   }
 
   private void checkIdle() {

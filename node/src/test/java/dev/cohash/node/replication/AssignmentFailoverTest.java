@@ -13,9 +13,10 @@ import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.storage.ReplicaStore;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,16 +40,7 @@ class AssignmentFailoverTest {
       ReplicationService service;
       try (Transport killed = openTransport()) {
         killed.registerBlockingHandler(AssignmentRequest.class, _ -> assignment);
-        service =
-            ReplicationService.start(
-                new ReplicationContext(
-                    0,
-                    Location.NONE,
-                    node,
-                    new DiskReplicaStorage(0, directory.resolve("identity"), store),
-                    node.getEventLoop(),
-                    new SplittableRandom(1)),
-                List.of(killed.getLocalAddress(), survivor.getLocalAddress()));
+        service = startService(directory, store, node, killed, survivor);
         assertThat(service.awaitVersion(0)).succeedsWithin(TIMEOUT);
       }
 
@@ -56,6 +48,46 @@ class AssignmentFailoverTest {
           .succeedsWithin(TIMEOUT)
           .isEqualTo(true);
     }
+  }
+
+  @Test
+  void nodeRegistersAgainWhenItsCoordinatorDisconnects(@TempDir Path directory) {
+    NodeAssignment assignment = NodeAssignment.createEmpty(new MetadataVersion(1, 1, 1, 0));
+    CompletableFuture<Void> registration = new CompletableFuture<>();
+    try (ReplicaStore store = ReplicaStore.open(directory);
+        Transport survivor = openTransport();
+        Transport node = openTransport()) {
+      survivor.registerBlockingHandler(
+          AssignmentRequest.class,
+          request -> {
+            // Only a later request has the version of the first assignment.
+            if (request.version().equals(assignment.version())) {
+              registration.complete(null);
+            }
+            return assignment;
+          });
+      try (Transport killed = openTransport()) {
+        killed.registerBlockingHandler(AssignmentRequest.class, _ -> assignment);
+        ReplicationService service = startService(directory, store, node, killed, survivor);
+        assertThat(service.awaitVersion(0)).succeedsWithin(TIMEOUT);
+      }
+
+      // An idle node registers after 15 s in any case.
+      assertThat(registration).succeedsWithin(Duration.ofSeconds(10));
+    }
+  }
+
+  private static ReplicationService startService(
+      Path directory, ReplicaStore store, Transport node, Transport... coordinators) {
+    return ReplicationService.start(
+        new ReplicationContext(
+            0,
+            Location.NONE,
+            node,
+            new DiskReplicaStorage(0, directory.resolve("identity"), store),
+            node.getEventLoop(),
+            new SplittableRandom(1)),
+        Stream.of(coordinators).map(Transport::getLocalAddress).toList());
   }
 
   private static Transport openTransport() {

@@ -2,6 +2,7 @@ package dev.cohash.rpc.replication;
 
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.NodeInfo;
+import java.time.Duration;
 import java.util.Map;
 
 /**
@@ -25,4 +26,7 @@ public record AssignmentRequest(
     long minLoadVersion,
     Map<Integer, Long> contentIds,
     long heldVersion)
-    implements Request<NodeAssignment> {}
+    implements Request<NodeAssignment> {
+  /** A node that has lost its coordinator repeats this request at least this often. */
+  public static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+}
