@@ -80,7 +80,8 @@ At 99.5% no lift, elasticity or correlation may be over 5 times as wide as its t
 | `price_against_product_mean` | 20 | 0.05% | 83 | The nodes put all estimates at their worst ends. |
 
 With half of 20 million lines, the targets are a median ratio of 2, a 90th percentile of 10, and 70% within ±5%. With the stratum, the pricing mix has 1.2, 30 and 66%, where 81% would be possible.
-Its `period_revenue` covered 93.3% of 240 draws, and 94.9% of 3,000 further ones.
+The 33 hard questions (seed 961, 10 draws) have 5.6, 152 and 61%; [the stratum's page](certainty-stratum.md#missed-targets) names their terms. `mean_daily_revenue` went from 91 to 2.4 by the rule for text keys.
+The mix's `period_revenue` covered 93.3% of 240 draws, and 94.9% of 3,000 further ones.
 
 | Query | Ratio | Remaining term |
 |---|---:|---|
