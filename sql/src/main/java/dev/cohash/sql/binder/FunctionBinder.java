@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Binds CREATE FUNCTION and DROP FUNCTION, which only the owner of the schema may run. */
 record FunctionBinder(StatementContext context) {
@@ -101,7 +102,8 @@ record FunctionBinder(StatementContext context) {
   private List<CatalogChange> dropFunctions(List<SqlFunction> functions, boolean cascade) {
     List<SqlFunction> dropped = new ArrayList<>();
     Set<SqlFunction> visited = new HashSet<>();
-    functions.forEach(function -> addDroppedFunction(function, cascade, visited, dropped));
+    Predicate<SqlFunction> isDropped = caller -> cascade || functions.contains(caller);
+    functions.forEach(function -> addDroppedFunction(function, isDropped, visited, dropped));
     List<CatalogChange> changes = new ArrayList<>();
     if (cascade && !dropped.isEmpty()) {
       changes.add(
@@ -117,18 +119,15 @@ record FunctionBinder(StatementContext context) {
     return changes;
   }
 
-  /** Appends {@code function} to {@code dropped}, after its callers if {@code cascade} is set. */
+  /** Appends {@code function} to {@code dropped}, after its callers that pass {@code isDropped}. */
   private void addDroppedFunction(
-      SqlFunction function, boolean cascade, Set<SqlFunction> visited, List<SqlFunction> dropped) {
+      SqlFunction function, Predicate<SqlFunction> isDropped, Set<SqlFunction> visited, List<SqlFunction> dropped) {
     if (!visited.add(function)) {
       return;
     }
-    if (cascade) {
-      context
-          .getCatalog()
-          .listCallingFunctions(function)
-          .forEach(caller -> addDroppedFunction(caller, true, visited, dropped));
-    }
+    context.getCatalog().listCallingFunctions(function).stream()
+        .filter(isDropped)
+        .forEach(caller -> addDroppedFunction(caller, isDropped, visited, dropped));
     dropped.add(function);
   }
 
