@@ -16,12 +16,14 @@ Only the chosen options were built, and none was timed. PostgreSQL 15 produced t
 
 A SQL function is stored in its schema, and has no owner or privileges of its own. That needs no changes to `DROP ROLE`, `REASSIGN OWNED` or the
 merging of roles in a restore, and no role can plant a function in a shared schema. Its body cannot read tables, because a view records the relations of its own text only.
+A body first found its callees by the stored search path at each call. A test showed that the owner of an earlier schema on that path could then plant one, and read
+a column that a view masks. So a function records its callees, as a view does. The cost is that a schema whose functions call each other cannot be renamed.
 
 A `time` is stored as its output text, as a `uuid` is. The byte order of that text is the order of the values, so sorting, grouping, joins and
 storage needed no change. Microseconds in a long would compute faster and have bounds, but every kernel that tests for a temporal type would have to know them.
 
 ## Remaining work, in order
-1. Overloaded functions, function bodies with queries, and `time` columns in Parquet files.
+1. Overloaded functions, and function bodies with queries.
 2. The schema changes that [table-migrations.md](table-migrations.md) lists.
 3. [Padded foreign keys](bugs/char-parent-rejects-padded-key.md).
 4. A vector kernel for the sample's hash, and `SYSTEM` samples that skip buckets.

@@ -223,3 +223,5 @@ only prints: the check counts a refusal that starvation causes as a violation, a
 
 The editor is no longer a text area. `ConsoleFaultTest`, `console_blank_selection_runs_editor` and `console_export_omits_row_status` now set, select and
 read its text through CodeMirror. Their statements, faults, limits and assertions are unchanged.
+
+An independent review of the three diffs found them as strict: they select the same ranges, and compare the same text.

@@ -19,3 +19,5 @@ Only the chosen options were built. PostgreSQL 15 produced the expected results 
 2. Type changes under a view that does not read the column. Views record no columns.
 3. A stored default for existing rows, so that `ADD COLUMN` is instant.
 4. Adding and dropping foreign keys, and `CHECK` in temporary tables.
+5. Errors about the rows of a copy name the table `cohash_rewrite_N`. A `CHECK` is read again with the new types, where PostgreSQL keeps the types of its literals.
+6. A child table that is created beside a copy of its parent fails with `42P01`, and should with `40001`.

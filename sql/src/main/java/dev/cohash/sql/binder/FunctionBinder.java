@@ -121,7 +121,10 @@ record FunctionBinder(StatementContext context) {
 
   /** Appends {@code function} to {@code dropped}, after its callers that pass {@code isDropped}. */
   private void addDroppedFunction(
-      SqlFunction function, Predicate<SqlFunction> isDropped, Set<SqlFunction> visited, List<SqlFunction> dropped) {
+      SqlFunction function,
+      Predicate<SqlFunction> isDropped,
+      Set<SqlFunction> visited,
+      List<SqlFunction> dropped) {
     if (!visited.add(function)) {
       return;
     }
