@@ -1,4 +1,4 @@
-"""Batches whose rows the server computes: INSERT ... SELECT, UPDATE, DELETE, MERGE and CREATE TABLE AS.
+"""Batches whose rows the server computes: INSERT ... SELECT, UPDATE, DELETE, MERGE, CREATE TABLE AS and ALTER TABLE.
 
 An operation is {"action": "sql", "sql", "oracle_sql"}. Only these batches write the ledger's tables, and each starts
 after the outcome of the previous one is known, so the rows that a statement reads follow from the commit order.
@@ -47,7 +47,7 @@ class LedgerGenerator:
         ]
 
     def create_batches(self) -> list[list[dict]]:
-        """Returns one batch, or two that commute and are to be sent concurrently. Each kind occurs once per cycle."""
+        """Returns one batch, or two concurrent ones that commute or conflict. Each kind occurs once per cycle."""
         kinds = [
             self._copy_invoices,
             self._copy_accounts,
@@ -63,6 +63,8 @@ class LedgerGenerator:
             self._reload_postings,
             self._race_balances,
             self._race_postings,
+            self._race_type_change,
+            self._race_added_column,
         ]
         self._pending_kinds = self._pending_kinds or self._random.sample(kinds, len(kinds))
         return self._pending_kinds.pop()()
@@ -171,6 +173,24 @@ class LedgerGenerator:
 
     def _race_postings(self) -> list[list[dict]]:
         return self._race_updates("postings", "amount")
+
+    def _race_type_change(self) -> list[list[dict]]:
+        """The change copies the table, and must not lose the rows of the other batch."""
+        column_type = self._random.choice(["bigint", "numeric(18,0)"])
+        sql = f"ALTER TABLE {{prefix}}postings ALTER COLUMN amount TYPE {column_type} USING amount + 1"
+        return [[create_statement(sql, ["UPDATE postings SET amount = amount + 1"])], self._insert_posting()]
+
+    def _race_added_column(self) -> list[list[dict]]:
+        statements = [
+            "ALTER TABLE {prefix}postings ADD COLUMN bonus bigint DEFAULT 2",
+            "UPDATE {prefix}postings SET amount = amount + bonus",
+            "ALTER TABLE {prefix}postings DROP COLUMN bonus",
+        ]
+        return [list(map(create_statement, statements)), self._insert_posting()]
+
+    def _insert_posting(self) -> list[dict]:
+        account_id, amount = self._random.randint(1, self._account_count), self._random.randint(1, MAXIMUM_AMOUNT)
+        return [create_statement(f"INSERT INTO {{prefix}}postings VALUES ({account_id}, 0, {amount})")]
 
     def _race_updates(self, table: str, column: str) -> list[list[dict]]:
         update = f"UPDATE {{prefix}}{table} SET {column} = {column} + 1 WHERE "

@@ -21,6 +21,7 @@ class Template:
     `selection` is the HAVING clause; without it and `limit`, the query returns the true value of every group.
     `has_proven_groups` is false if a row's existence depends on an estimate even without them.
     The reader role runs a query with `is_restricted`. Over a view that `hides_rows`, its answer must be exact.
+    `can_pin_version` is false if batches replace one of its tables, or a grant postdates the first versions.
     """
 
     sql: str
@@ -242,6 +243,7 @@ TEMPLATES = {
                                                  EXCEPT SELECT amount FROM {prefix}postings) weights""",
         0,
         _create_weight,
+        can_pin_version=False,
     ),
     "distinct_weights": Template(
         """SELECT handling, count(DISTINCT weight_grams) AS weight_count FROM {prefix}parcels
@@ -256,7 +258,6 @@ TEMPLATES = {
         0,
         _create_lane_limit,
     ),
-    # Batches replace this table, which ends its earlier versions.
     "statement_totals": Template(
         "SELECT count(*) AS statement_count, sum(total) AS grand_total FROM {prefix}statements WHERE lane_id < $1",
         0,
