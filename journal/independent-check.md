@@ -152,6 +152,8 @@ On three cores of a shared AMD EPYC machine, runs of 240 to 300 s:
 | `--seed 5 --nodes 4 --faults kill_nodes,pause_nodes,restore_node,rebuild_node,fill_node_disks,corrupt_node,replace_dead_node` | 574 | 3,084 / 1,969 | Passed |
 | `--seed 6` (four cores) | 584 | 2,771 / 1,885 | Passed |
 
+The [check of release 0.4.0](independent-check-of-0.4.md) has its own entry, and closes several of the gaps below.
+
 ## Mistakes in the check itself
 
 - The first timeline ended a restart when `cluster start-process` returned, which is before the process listens: 1,294
