@@ -66,15 +66,18 @@ The table has the refusals of single runs on a shared machine, with heaps of 1 G
 | Build | 30 a second | 80 a second | Burst of 300 |
 |---|--:|--:|--:|
 | 66d470fa | 218 of 421 | 843 of 931, with 512 MiB | 160 |
-| Slow first waves halve the window | 0 of 421, 1 of 360 | 889 of 931 | 0 |
+| Slow first waves halve the window, dc893dea | 0 of 421, 1 of 360 | 889 of 931 | 0 |
 | Also at most 8 active first waves at the smallest window, and no aggregator for one node | 21 of 286, after a restart | 101 of 931 | 2 |
+| The final policy, 0d0c7a72, while other work took about one of the cores | 32 of 333 | 28 of 931 | 110, 21 |
 
 At 80 a second only first waves ran, and still collapsed: a wave stopped counting after 1 s, so hundreds were open, each with its polls, ticks and pings.
 The limit of 8 left simulated nodes idle, and failed three cases of `OverloadTest`. The limit now follows the mean time of first waves.
+The final run also had 18 late answers in those four phases, by up to about 0.1 s, and was exact again right after them. In its first 12 s after the load of the data, it refused 31 of 46 queries.
+The runs were not alternated, so it is unknown whether the last two rows are worse than the second at 30 a second and in a burst, or only had less CPU.
 Making all first waves due at once at the smallest window showed no gain above the noise, and was dropped.
 
 ## What is left, in order
-1. A query under overload costs about 90 ms of CPU on that cluster, so 80 a second is at its limit. Results with many groups repeat the first wave's round.
+1. Alternate dc893dea with 0d0c7a72 on idle cores. A query under overload costs about 90 ms of CPU on that cluster, so 80 a second is at its limit. Results with many groups repeat the first wave's round.
 2. Cold processes need about 100 s of CPU in all before they are fast, and refuse queries meanwhile. These runs had no AOT cache.
 3. A coordinator's event loop is one thread. A simulated burst shows no single hot method: passes, reports and drawing samples take 38%, 28% and 8%.
 4. Bound the tasks that a node starts by its heap, since their first buffers are not charged.
