@@ -1,6 +1,7 @@
 package dev.cohash.estimation.types;
 
-import com.google.common.collect.Sets;
+import static java.util.stream.Collectors.toSet;
+
 import dev.cohash.common.analysis.ConstantComparison;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -12,6 +13,8 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.types.ValueType.Kind;
 import dev.cohash.estimation.types.ValueType.Trait;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -93,8 +96,8 @@ record ExpressionTypes(RelationType input) {
   }
 
   /**
-   * A variance subtracts a square from other differences, and R² divides one by them. Their
-   * estimators validate each row instead.
+   * A variance subtracts a square from other differences, and R² divides one by their product.
+   * Their estimators validate each row instead.
    */
   private boolean hasSquaredDifference(Call call, List<ValueType> operands) {
     boolean areDifferences =
@@ -105,21 +108,45 @@ record ExpressionTypes(RelationType input) {
       case MULTIPLY ->
           isInherited
               || (areDifferences
-                  && Sets.intersection(
-                          listFactors(call.arguments().getFirst()),
-                          listFactors(call.arguments().getLast()))
-                      .stream()
-                      .anyMatch(factor -> deriveType(factor).hasTrait(Trait.DIFFERENCE)));
-      case SUBTRACT, DIVIDE -> isInherited && !areDifferences;
+                  && !Collections.disjoint(
+                      listDifferences(call.arguments().getFirst()),
+                      listDifferences(call.arguments().getLast())));
+      case SUBTRACT -> isInherited && !areDifferences;
+      case DIVIDE ->
+          isInherited
+              && !Expressions.containsMatch(call.arguments().getLast(), this::multipliesDifferences);
       default -> isInherited;
     };
   }
 
-  private static Set<Expression> listFactors(Expression expression) {
-    return expression instanceof Call call && call.function() == ScalarFunction.MULTIPLY
-        ? Sets.union(
-            listFactors(call.arguments().getFirst()), listFactors(call.arguments().getLast()))
-        : Set.of(expression);
+  private boolean multipliesDifferences(Expression expression) {
+    return expression instanceof Call call
+        && call.function() == ScalarFunction.MULTIPLY
+        && call.arguments().stream().noneMatch(factor -> listDifferences(factor).isEmpty());
+  }
+
+  /**
+   * Returns the estimated variables of each difference in {@code expression}, so that {@code a - b}
+   * and {@code b - a} are equal. Divisors are omitted, because they are not factors.
+   */
+  private Set<Set<Variable>> listDifferences(Expression expression) {
+    Set<Set<Variable>> differences = new HashSet<>();
+    if (expression instanceof Variable variable
+        && input.getValueType(variable).hasTrait(Trait.DIFFERENCE)) {
+      differences.add(Set.of(variable));
+    } else if (expression instanceof Call call && call.function() == ScalarFunction.DIVIDE) {
+      return listDifferences(call.arguments().getFirst());
+    } else if (expression instanceof Call call) {
+      call.arguments().forEach(argument -> differences.addAll(listDifferences(argument)));
+      if (call.function() == ScalarFunction.SUBTRACT) {
+        differences.add(
+            Expressions.getVariables(call).stream()
+                .filter(variable -> !input.getValueType(variable).isExact())
+                .collect(toSet()));
+      }
+    }
+    differences.remove(Set.<Variable>of());
+    return differences;
   }
 
   /** A function of exact operands is exact, and any other has at best {@code estimateKind}. */
