@@ -13,6 +13,7 @@ import time
 import psycopg
 from harness import IS_CONTROL, fetch_records, report_result, start_cluster
 
+STARTUP_TIMEOUT_SECONDS = 180
 OBSERVATION_SECONDS = 20
 
 
@@ -46,7 +47,11 @@ with start_cluster(3, 6) as cluster:
         if not IS_CONTROL:
             shutil.move(process["data_directory"] + ".old", process["data_directory"])
     cluster.start_process(*processes)
-    answers = set()
+    # start-process returns before the coordinator accepts connections.
+    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+    while (first_answer := fetch_answer(cluster))[1] is None and time.monotonic() < deadline:
+        time.sleep(0.05)
+    answers = {first_answer}
     deadline = time.monotonic() + OBSERVATION_SECONDS
     while time.monotonic() < deadline:
         answers.add(fetch_answer(cluster))

@@ -114,7 +114,8 @@ record ExpressionTypes(RelationType input) {
       case SUBTRACT -> isInherited && !areDifferences;
       case DIVIDE ->
           isInherited
-              && !Expressions.containsMatch(call.arguments().getLast(), this::multipliesDifferences);
+              && !Expressions.containsMatch(
+                  call.arguments().getLast(), this::multipliesDifferences);
       default -> isInherited;
     };
   }

@@ -234,7 +234,19 @@ final class ApproximateAnswerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"power(d, 2)", "d * d", "d * d / m", "0.5 * (m - 24) * (m - 24)", "sqrt(d * d)", "-d * d", "d / 2 * d", "d * (d / m)", "round(d, 4) * d", "(m - 24) * (24 - m)", "d * d / (m - 1)"})
+      strings = {
+        "power(d, 2)",
+        "d * d",
+        "d * d / m",
+        "0.5 * (m - 24) * (m - 24)",
+        "sqrt(d * d)",
+        "-d * d",
+        "d / 2 * d",
+        "d * (d / m)",
+        "round(d, 4) * d",
+        "(m - 24) * (24 - m)",
+        "d * d / (m - 1)"
+      })
   void squareOfADifferenceHasOnlyBounds(String square) {
     BitSet missing = new BitSet();
     missing.set(0, PARTITION_COUNT / 2);
