@@ -225,3 +225,8 @@ The editor is no longer a text area. `ConsoleFaultTest`, `console_blank_selectio
 read its text through CodeMirror. Their statements, faults, limits and assertions are unchanged.
 
 An independent review of the three diffs found them as strict: they select the same ranges, and compare the same text.
+
+## A moved node and a restored log
+
+`moved_node_contradicts_restored_log.py` observed for 20 s from the return of `cluster start-process`, and a coordinator on busy cores needed 22 s to start. The 20 s now begin
+with the first answer, which is checked too. The fault and the assertion are unchanged. The script fails on 50b6ba63 and passes on 45aba644, once each. The review is pending.
