@@ -3,11 +3,18 @@
 ## Problem
 The pricing mix saturates the cores at full depth. The targets were half the arithmetic mean CPU of 095798ba, and 8 times DuckDB on untuned queries.
 
-**Both are missed by far.** Three alternating passes of the mix took 24.3, 24.8 and 23.9 CPU seconds on 095798ba, and 23.3, 29.6 and 22.2 on fbd6326a; the second probably met the [digest](#what-failed).
-Queries on text gained 1.3 to 4 times, and windows and groupings by a parent 10 to 25%. Plain scans gained nothing. `category_share` and `store_category_revenue` cost 14 to 40% more in
-each of three comparisons; the cause was not isolated, and the build has other changes.
+**Both are missed by far.** [performance.md](../docs/performance.md#depth) has the commands of these figures. Each was measured three times, on a shared machine.
 
-Single runs against DuckDB gave 6.2 for the mix (095798ba: 5.3, after a shorter warm-up), 1.9 for TPC-H, and 3.0 for the parcel queries (3.1), of which a third apparently met the digest. All 382 answers were right.
+| Target | Measured | Roofline | Remaining gap | Attempts that failed |
+|---|---|---|---|---|
+| The pricing mix at half the CPU of 095798ba | 0.94, 0.93, 0.92 | The wait for memory is 5% of the profile. No method has more, so the limit is the instruction count of many passes. | 1.9 times | Chunks of 4,096 rows: 87.5 s against 87.7. [Checksums in place](#what-failed): 0.30 ns against 0.29. Two words in one loop: 1.96 ns against 2.04. |
+| A plain scan at 0.7 ns a line | 2.3 (`discount_cost`), 3.1 (`overall_margin`) | 0.9 for the memory and checksums of three columns; 2.7 with a lookup and a grouped sum | 3.3 times; the target is below the roofline | [Stripes and masked indexes](#roofline): 0.96 to 1.07 ns against 1.02 to 1.10 |
+| Untuned workloads at 8 times DuckDB, no query slower | Rentals 3.1, with 5 slower; parcels (profiled) 4.4, with 3 slower | Not computed. The coordinator alone takes 9 to 65 ms a rental query. | 2.6 and 1.8 times | None on the rentals, which stay untuned. Exact sums of doubles (`cost_curve`) remain at 0.9. |
+| TPC-H at 4 times, no query slower | 2.4; q2 0.4 and q11 0.5 | The coordinator's 37 and 23 ms cap q2 and q11 at 1.7 and 2.7. | 1.6 times | SIMD probes of key bitmaps, and shorter runs: within the noise, [below](#a-third-attempt) |
+| Three shapes at 4 times ClickHouse 26.7 | At least 4.5, 8.5 and 3.5 | Not computed | 1.1 times on the subquery | None |
+| The rates of the slice | [The slice](../docs/performance.md#full-depth-slice) | Its nodes are 80 to 85% busy. | See there | |
+
+Materialized views, real indexes, stored page checksums, text compression and shared scans were not built. The sections below are in the order of the work.
 
 ## Method
 One partition of 40 million rows (TPC-H: 12 million), two nodes, through the protocol, on 4 vCPUs of a Sapphire Rapids with AVX-512. The machine was shared, at a load average of 15 to 190 on 32 vCPUs.
@@ -91,11 +98,42 @@ These were not kept. Ratios are to 095798ba.
 
 So `store_category_revenue` still costs about a tenth more than on 095798ba, and `category_share` 1 to 9% more. Profiles of the first on both builds show the same loops in nearly the same proportions.
 
+## A third attempt
+The data had 80 million lines in one partition, and later 48 million in eight partitions with two split customers. Queries ran with default settings on 5 shared vCPUs, with AVX-512 and with `-XX:UseAVX=2`.
+No query showed a regression against 095798ba beyond the noise of about 15% per query; `store_category_revenue` (0.94, 1.02, 1.12) is the most doubtful.
+With all changes, the first pass after a start took 62 s against 67, and 22 s of compilers on both. Earlier pairs were 88 against 80, 80 against 79, and 90 against 95.
+
+**One partition was the wrong model of the slice.** A recording of a node there had 13% of its samples in boxed evaluation, which no exact query uses: the plans of approximate answers
+hash nullable keys and take `greatest` of doubles for every row. Split customers also make `two_distinct_counts` cost 28 ns a line instead of 14.
+
+| Change (60196fa0, 2213eaf5, f2f7e4c5) | Measure | Before | After |
+|---|---|---|---|
+| Kernels for nullable key hashes and for extremes of doubles | Share of boxed evaluation | 13.4% on the slice | 0.4% in a local overload; not recorded on the slice |
+| A generated loop's time limit triples after about a second. With AVX2, a loop at 1.4 to 3 ns a row was never used, and five more were within 12% of the limit. | `price_bands` over 095798ba, AVX2 | 0.91 | 0.73 |
+| Histogram bins from floats, and IN lists, in 32-bit lanes | `price_percentile` over 095798ba, AVX2 | 0.86 | 0.65; 0.82 with AVX-512 |
+| Generated loops multiply unsigned ints with one instruction | ns a row of a product, AVX2 | 0.67 | 0.30 |
+| A packed range filter compares signed values, and counts afterwards | ns a row in isolation, AVX2; the prototype did not merge earlier flags | 0.55 | 0.31 |
+| Gathers of repeated indexes permute one vector | ns a row in isolation, AVX2 | 0.48 | 0.22 |
+| A window does not buffer integer partition keys; a sort packs by block, and trusts narrow bounds | `repurchase_price_ratio` over 095798ba: **unclear** | 0.70, 0.93 | 0.79 |
+| Nullable parent keys are gathered as offsets; filtered calls compact by flags; short runs are not expanded | `two_distinct_counts`, ms: **unclear**, since other queries fell as much | 1,347 | 1,233 |
+| Key bitmaps use the SIMD probe; large indexes collapse shorter runs; a LIKE prefix is not searched | q17, q21 and q20 over the unchanged q13: **unclear** | 0.23, 0.68, 0.23 | 0.21, 0.65, 0.22 |
+
+| Not kept | Result |
+|---|---|
+| Chunks of 4,096 rows | 87.5 s against 87.7 for three alternating passes, with 2 MiB of L2 cache |
+| Compaction by a table of permutations, with AVX2 | 0.46 ns against 0.49; 0.37 if selections were bitmaps, which every operator would have to follow |
+| `bit_or` tests a word before it stores it | 11.4% of `two_distinct_counts` against 7.2%: in a small sampling unit the branch is not predictable |
+| Narrowing two vectors of longs at once | 0.48 ns against 0.34; a plain loop takes 0.22, and is now used |
+
+`HashIndex.insertExactTags` stores each row's key at the next free index before it knows whether the key is new. That index is below the key count plus the row count,
+which `PackedKeyIndex.insertKeys` reserves before every call, whatever the size of the table.
+
 ## Remaining work, in order
-1. Large groupings. One partition is cut into over 32 sampling units, whose groups are each buffered, split, packed and merged: about 15% of the mix, from profiles. Fewer units would change the intervals, and help only clusters with few partitions.
-2. Planning costs the coordinator 15 to 40 ms, so the shortest queries stay slower than DuckDB. TPC-H q15 runs its grouping twice.
+1. Profile the slice again, or an overload with split keys: the plans of approximate answers differ from those that `bench depth` times.
+2. Split customers. A distinct count evaluates their bitmap expressions for all rows, and a grouping by customer scans the lines twice.
+3. Large groupings. Each sampling unit's groups are buffered, split, packed and merged: about 12% of the mix on one partition, and most of `category_elasticity`.
+4. Windows whose input is already in order need no sort, and `row_number() = 1` is an extreme.
+5. Planning costs the coordinator 10 to 40 ms, so the shortest queries stay slower than DuckDB. TPC-H q15 runs its grouping twice.
    A join on `fact.day = a.start + b.offset` is planned as a cross join of the fact table with `a`, and takes 250 times the CPU of DuckDB.
-3. The warm-up after a start. `ReplicaDigest` needs its own thread before it can pause for queries. Exact answers still compute the jackknife's blocks. Foreign keys have no index.
-4. Offsets for nullable columns: a nullable parent key still goes through 64-bit passes.
-5. Sums per parent before the lookup of its attributes (estimated from the roofline: 2% of the mix), and `row_number() = 1` as an extreme.
-6. Numeric division and `price_percentile` are unchanged. Text and floating-point columns skip no blocks.
+6. The warm-up after a start. `ReplicaDigest` needs its own thread before it can pause for queries. Exact answers still compute the jackknife's blocks. Foreign keys have no index.
+7. Scans have no offsets for nullable columns. Numeric division is unchanged. Text is copied row by row, and neither it nor floating-point columns skip blocks.
