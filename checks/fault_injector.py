@@ -10,7 +10,8 @@ from dataclasses import dataclass
 from client import Connection
 from partitionable_cluster import PartitionableCluster, get_segment
 
-# A new file of this name in a node's directory shows that a batch has reached the step (docs/storage-format.md).
+# A new file of this name in a node's directory shows that a batch has reached the step
+# (docs/internals/storage-format.md).
 COMMIT_STEP_FILES = {"staging": "staged/*", "staged": "staged/*.deltas", "applying": "data/*.data"}
 COMMIT_STEP_TIMEOUT_SECONDS = 10
 CONVERSION_TIMEOUT_SECONDS = 120

@@ -14,7 +14,7 @@ from verdict import Verdict
 
 # Under a shorter deadline even a healthy partition may not respond, so `judge_short_deadlines` applies.
 MINIMUM_ANSWER_DEADLINE_SECONDS = 1
-# docs/dispatch.md: a round with too few partitions lasts until 9/10 of the time before the session's abort.
+# docs/internals/dispatch.md: a round with too few partitions lasts until 9/10 of the time before the session's abort.
 MINIMUM_REFUSAL_DEADLINE_SHARE = 0.85
 # Under a shorter deadline, a failover or overload may cost an exact query its answer.
 MINIMUM_EXACT_DEADLINE_SECONDS = 20

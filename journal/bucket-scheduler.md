@@ -3,7 +3,7 @@
 This entry was written afterwards, from the code, javadoc and tests of commit 6556cce, and not by its author. The author's own
 attempts and measurements were not recorded, so it cannot say which alternatives were built, how the constants were chosen, or what
 each part gained alone. No test was run for it: the simulation figures are asserted limits, not results. The results on real
-machines are in [full-depth-slice.md](full-depth-slice.md), and the manual is [docs/dispatch.md](../docs/dispatch.md).
+machines are in [full-depth-slice.md](full-depth-slice.md), and the manual is [docs/internals/dispatch.md](../docs/internals/dispatch.md).
 
 ## Problem
 Commit bd0cb08 had been tuned on small partitions. There it worked: on 2,000 nodes, none of 1,715 queries in the peak scenario was late,

@@ -1,6 +1,6 @@
 # An answer when the merge of a large grouping runs out of time
 
-The manual is [docs/dispatch.md](../docs/dispatch.md#waves).
+The manual is [docs/internals/dispatch.md](../docs/internals/dispatch.md#waves).
 
 ## Problem
 P3 was broken by the [range merge](range-merge.md): a query got 53000 although its partitions had answered, whenever the merge or the intervals of 100,000 or more

@@ -8,7 +8,7 @@ added error code made every `Report` undecodable. The replacement must also be c
 ## Options
 
 1. **Protobuf 4.32.1**, with `protoc`'s classes and generated code that converts to and from the records. Commit 5f35d403 has it, in `bench/protobuf`. It ran only in the benchmark.
-2. **`WireCodec` with a mask of the components that are present**, and hashed names for constants and subtypes. Chosen; docs/messages.md has the rules.
+2. **`WireCodec` with a mask of the components that are present**, and hashed names for constants and subtypes. Chosen; docs/internals/messages.md has the rules.
 
 The inputs are all values of these types that `cohash bench` encoded on 6 nodes with 12 partitions: the warm-up, 74 measured queries and the loads.
 Times are microseconds of thread CPU time per value, the median of five alternating rounds, with the worst decoding round in parentheses. Other work saturated the machine.

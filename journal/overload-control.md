@@ -17,7 +17,7 @@ The `timeline` of the query log now records each wave and that delay.
 | An overloaded node preempted a task after one of its two partitions, and started old tasks just before their deadlines. | A short task is not interrupted, and an overdue one goes last. |
 | A round waited 2/3 of its time for a few blocked partitions. | It waits 1/4. |
 
-These were measured only together, at 1b811b1b, in one run on other machines than before. That build also reports [fewer partitions as cut off](../docs/dispatch.md#the-deadline).
+These were measured only together, at 1b811b1b, in one run on other machines than before. That build also reports [fewer partitions as cut off](../docs/internals/dispatch.md#the-deadline).
 
 | 2,000 nodes | 06706072 | 1b811b1b |
 |---|---|---|

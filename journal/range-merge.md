@@ -1,6 +1,6 @@
 # Merging large groupings by hash ranges
 
-The manual is [docs/dispatch.md](../docs/dispatch.md#large-results). All figures here are from one machine with 32 vCPUs and a load average of
+The manual is [docs/internals/dispatch.md](../docs/internals/dispatch.md#large-results). All figures here are from one machine with 32 vCPUs and a load average of
 35 to 130 from other work, so only the bytes are exact, and the wall times mean little.
 
 ## Problem

@@ -1,6 +1,6 @@
 # Explicit stages and exchanges
 
-The manual is [docs/architecture.md](../docs/architecture.md#stages-and-exchanges).
+The manual is [docs/internals/architecture.md](../docs/internals/architecture.md#stages-and-exchanges).
 
 ## Problem
 The physical plan existed only as a recursion. `RoundScheduler`, in the module `estimation`, searched the logical plan for `Gather` and `Broadcast` nodes while it ran them,

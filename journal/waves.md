@@ -7,7 +7,7 @@ P3 rested on three controllers that did not know of each other: `AdmissionContro
 `PlanThreads` slept on real threads, so the simulation never ran the code that decided about the deadline. At three times the capacity, under 5% of the answers were exact, and in a burst busy nodes were reported as down.
 
 ## Design
-`dispatch.wave.ScheduledQuery` is the state machine of a query, and `WaveScheduler` the coordinator's queue, both on the injected event loop. `execution.QueryWaves` runs what they start. [dispatch.md](../docs/dispatch.md#waves) has the policy on one page.
+`dispatch.wave.ScheduledQuery` is the state machine of a query, and `WaveScheduler` the coordinator's queue, both on the injected event loop. `execution.QueryWaves` runs what they start. [dispatch.md](../docs/internals/dispatch.md#waves) has the policy on one page.
 
 - The *first wave* reads 1.5% of the partitions, drawn from few nodes, with capped groups. Nodes run it first, by deadline. It starts only when the query's age or the backlog requires it, so a query that is exact in time computes no estimate.
 - The *last wave* reads everything, or the share that the first wave predicts to be useful. A window bounds the active ones, and the least useful share goes first.

@@ -5,7 +5,7 @@
 - **Cause.** Admission bounded the nodes' work, but not the coordinator's. The smallest admitted sample had 8 partitions, and cost the coordinator 300 ms of CPU to merge and
   estimate, where 6 cores have 60 ms for each query. On the nodes, a backlog of merges counted as occupying every core, so no first sample started.
 - **Fix.** `OverloadDetector` compares the open queries with the cores, the timeout and the completion rate. `PlanThreads` then adds the smallest sample, or runs only that
-  ([dispatch.md](../../docs/dispatch.md#waves)). `CoreScheduler` leaves one core to first samples.
+  ([dispatch.md](../../docs/internals/dispatch.md#waves)). `CoreScheduler` leaves one core to first samples.
 - **Tests.** `OverloadDetectorTest`, `PlanThreadsTest`, `OverloadTest.answersEverySmallestSampleWithinCapacity`, `CoreSchedulerTest.backlogOfMergesLeavesOneCoreToFirstSamples`, and the script `burst_misses_deadline.py`.
 - **What failed.**
   - One threshold left bursts just under it refused, so the smallest sample now also runs beside the full query.

@@ -3,7 +3,7 @@
 - **Found by** the independent check; a model, testing independently, wrote the script.
 - **Symptom.** With one slow node of four, 7 of 32 queries with `cohash.sample_percent = 1` failed with "0 of 100 partitions responded (1 late while running)".
 - **Cause.** A running partition was neither hedged nor replaced, since it may just be large, and the sample had no room for another. An aggregator that merged slowly had the same effect at any sample size.
-- **Fix.** [The backup sample](../../docs/dispatch.md#the-backup-sample), in `BackupSample`.
+- **Fix.** [The backup sample](../../docs/internals/dispatch.md#the-backup-sample), in `BackupSample`.
 - **Tests.** `SlowNodeTest`, and the script `sample_on_slow_node_is_refused.py`.
 - **What failed.** A backup of exactly 1%, polled on both replicas, still failed when both replicas of one of its partitions were slow. It now asks more partitions than it needs.
   A tester found that it sent many copies of a 20 MB broadcast, so their total is now at most 16 MiB.

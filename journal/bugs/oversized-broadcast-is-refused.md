@@ -2,7 +2,7 @@
 
 - **Found by** comparing the manual with the deadline promise; a model wrote the script.
 - **Symptom.** A join that broadcasts 64 MB failed with `54000` in `best_effort` mode, although every partition responded. With `cohash.sample_percent = 25` it was answered.
-- **Cause.** Only `53000` made a query return its [fallback answer](../../docs/dispatch.md#waves).
+- **Cause.** Only `53000` made a query return its [fallback answer](../../docs/internals/dispatch.md#waves).
 - **Fix.** A `54000` in the rounds of a query that broadcasts partitioned rows releases those rounds and starts the smallest sample. If that fails too, the first error is returned.
 - **Tests.** `BroadcastLimitTest.estimatesAnOversizedBroadcastFromTheSmallestSample`, `PlanThreadsTest`, and the script `oversized_broadcast_is_refused.py`.
   `OversizedQueryTest` required the refusal of one such query. It now does so in `exact` mode, and otherwise accepts a valid estimate too.

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The time of one query from its receipt to its deadline, and every share of that time; {@link
  * RoundBudget} divides the share of a round. All values are {@link System#nanoTime} values, and
- * none is past the deadline. See docs/dispatch.md.
+ * none is past the deadline. See docs/internals/dispatch.md.
  */
 public record QueryBudget(long startNanos, long deadlineNanos) {
   /** Past this timeout, the shares that are kept for the end no longer grow. */

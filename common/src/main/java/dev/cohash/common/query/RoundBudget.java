@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * The time of one round, as one process sees it, and every share of that time. All values are
- * {@link System#nanoTime} values of that process. See docs/dispatch.md.
+ * {@link System#nanoTime} values of that process. See docs/internals/dispatch.md.
  */
 public record RoundBudget(long startNanos, long endNanos) {
   private static final long MAX_DOWN_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The queue of a coordinator's queries. It bounds the waves that run at a time, so their rate
  * follows the capacity without an estimate of it. First waves precede last waves, and the last
  * waves that need the least data for a useful answer precede the others. The public methods are
- * thread-safe; all state is confined to the event loop. See docs/dispatch.md.
+ * thread-safe; all state is confined to the event loop. See docs/internals/dispatch.md.
  */
 public final class WaveScheduler {
   private static final int WINDOW_SIZE = LastWaveWindow.MAX_SIZE;

@@ -29,7 +29,7 @@ class MessageCompatibilityTest {
 
     assertThat(CURRENT_SCHEMA.protocolVersion()).isGreaterThanOrEqualTo(released.protocolVersion());
     assertThat(CURRENT_SCHEMA.findIncompatibleTypes(released))
-        .as("types whose changes since %s break the rules of docs/messages.md", FILE_NAME)
+        .as("types whose changes since %s break the rules of docs/internals/messages.md", FILE_NAME)
         .isEmpty();
   }
 

@@ -33,7 +33,7 @@ import org.postgresql.PGConnection;
 /**
  * Opens a cluster directory of each released format version, which the script {@code
  * format-fixture/write-fixture} archived. An archive is never rewritten: see
- * docs/storage-format.md.
+ * docs/internals/storage-format.md.
  */
 class FormatCompatibilityTest {
   @TempDir Path directory;
