@@ -156,7 +156,19 @@ A third model read the diff of `RecoveryGuardTest` and `RaftDurabilityTest`. The
 ## The minimum deadline
 
 `planning_outlasts_deadline.py` required an answer under a deadline that is shorter than planning, and was expected to fail. [No system can promise that](waves.md#the-minimum-deadline).
-It now requires the documented behavior for the same query and deadline: the error that names planning, within 1 s, and the exact count under a longer deadline. This is a weaker promise, not a fix. The review is pending.
+It now requires the documented behavior for the same query and deadline: the error that names planning, within 1 s, and the exact count under a longer deadline. This is a weaker promise, not a fix.
+
+An independent review, by reading, agrees that it is **looser**: it accepts the refusal that was the bug. It adds a time limit and the exact count. It also accepts an answer, so it does not prove that the planning error occurs.
+
+## The lookup in a burst
+
+`lookup_in_burst_has_no_value.py` moved from the open bugs (66d470fa) to `timing_dependent` (1b811b1b). An independent review, by reading, found the script unchanged, and so as strict when it is named. CI is **looser**:
+it runs only `FullDepthSimulationTest.firstWaveOfALookupReadsAllBucketsOfItsPartition`, which checks the cause for one lookup on an idle simulated cluster, and not the 95% under overload.
+
+## The rerun after a failed spill
+
+An independent review of 03113ef9, by reading, found no double counting. A disk failure ends the whole shuffle, and the rerun opens a new one with new exchange ids and new stages, so no row or result of the failed attempt is read.
+The gather plan that estimates the answer also starts from the stored partitions. A node's second failure, or a fourth node's, ends the reruns.
 
 ## The restarts of `RandomWriteTest`
 
@@ -180,7 +192,9 @@ The test was wrong to require a loss there. It now requires the rerun of exactly
 `lostNodeCostsARerunOfTheRangesThatItRelays` still requires a rerun after a pause inside a stream. Two wrong guesses, a later restart (605edb56) and a longer pause, changed nothing.
 
 Review: that was **looser**, since no test required a rerun after a pause among 2,000 nodes. The test now has a second case, which pauses the relay when it has its second peer, inside the first hop, and
-requires all 150 ranges again. A pause at its first peer of the second hop still reran only 100. The reviewer wrote that case, and nobody else has reviewed it.
+requires all 150 ranges again. A pause at its first peer of the second hop still reran only 100. The reviewer wrote that case.
+
+A second review, by reading, found the pair **as strict** as the original: one case keeps its faults and timing, and the other its 150 ranges. `runAtPeerCount(5, 4, ...)` is the previous condition of over three peers.
 
 ## The estimator's tests
 
@@ -205,7 +219,7 @@ Two tests of `StageSchedulerTest` mocked held rows for the fragment of a window.
 The product lost one fallback: the hash sample of complete window partitions, in which ranks and `lag` were exact. A window whose exchange fails is now estimated from a sample of rows or buckets,
 so an aggregate of ranks, `lag` or `lead` can have wider or open intervals. The difference was not measured.
 
-A model that had not changed them reviewed these, and repaired the first. Nobody else has reviewed the repair.
+A model that had not changed them reviewed these, and repaired the first. A second review, by reading, agrees with the table. The mock's timeout expires at once, so the test proves that a timeout below the deadline is set, but not that it leaves time for the fallback.
 
 | Fault | Verdict |
 |---|---|
@@ -217,7 +231,10 @@ A model that had not changed them reviewed these, and repaired the first. Nobody
 
 `VerifyCommandTest` ran that command for 15 s on three nodes, with and without bucket order, while a node lost its disk. `regressions/data-loss/history_survives_wiped_node.py` runs the
 [independent check](independent-check.md) in its place, with the same fault and more workloads. It enforces P1, P4, P5, the minimum of 1%, the recovery and the restores. It is **looser** for P2 and for needless refusals, which it
-only prints: the check counts a refusal that starvation causes as a violation, and CI runs on saturated cores. `HistoryCheckerTest` went with its class; `checks/test_judge.py` plants violations of the same promises. The review is pending.
+only prints: the check counts a refusal that starvation causes as a violation, and CI runs on saturated cores. `HistoryCheckerTest` went with its class; `checks/test_judge.py` plants violations of the same promises.
+
+An independent review, by reading, found it stricter in its workloads and its fault, and **looser** in one more way. The previous test required a wipe in the history and exit code 0.
+The script ignores the exit code and accepts the verdict `UNCHECKED`, so it would pass a run without a fault or without an exact answer. A duration of 20 s does schedule one wipe.
 
 ## The console's editor
 
