@@ -25,7 +25,7 @@ Dispatch reported every started partition as cut off, and the estimator must tre
 | Test whether the cut-off partitions are larger than the others | Not built. A selective filter's matches hardly correlate with a partition's size. |
 | Trust partitions with few rows | Not built. A self-join or a costly function makes a small partition slow. |
 | Report only steps that held a core for long | Not built. A saturated host inflates that time. |
-| Report only steps that used 1/32 of the round as thread CPU time | Chosen. The scheduler already grants a last step that much, so a shorter one would have finished on a responsive node. |
+| Report only steps that used 1/32 of the round as thread CPU time | Chosen at first, because the scheduler already grants a last step that much. It [lost coverage under concurrent queries](bugs/costly-steps-reported-as-late.md), so the limit is now 5 ms. |
 | Allow for each cut-off partition's own largest family, not for the largest of all k times | Also chosen. I did not measure it by itself. |
 
 A short step on a saturated host can still depend a little on its rows, as a finished result in transit always could. A long step that starts within one report interval of the deadline is reported as `late`.

@@ -52,6 +52,9 @@ public final class Job {
   /** Results below the pool's capacity divided by this did not cause a shortage of memory. */
   private static final int SMALL_RESULT_DIVISOR = 64;
 
+  /** Concurrent queries can leave a costly step little CPU time, so this is far below a round. */
+  private static final long MAX_CHEAP_STEP_NANOS = Duration.ofMillis(5).toNanos();
+
   final SchedulingPolicy policy;
   final List<StepQueue> queues = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
@@ -90,8 +93,8 @@ public final class Job {
   }
 
   /**
-   * Returns the partitions of which a step has used more CPU time than a last step may overrun. Any
-   * other partition is late because of its node or its queue, whatever its data.
+   * Returns the partitions of which a step has used over {@link #MAX_CHEAP_STEP_NANOS} of CPU time.
+   * Any other partition counts as late because of its node or its queue, whatever its data.
    */
   public PartitionSet getOverrunningPartitions() {
     return overrunningPartitions;
@@ -99,7 +102,7 @@ public final class Job {
 
   void recordOverrunningPartitions(long nowNanos) {
     for (Worker worker : workers) {
-      if (worker.exceedsCpuTime(budget.getOverrunNanos(), nowNanos)) {
+      if (worker.exceedsCpuTime(MAX_CHEAP_STEP_NANOS, nowNanos)) {
         overrunningPartitions = overrunningPartitions.plus(worker.getCurrentPartitions());
       }
     }

@@ -243,6 +243,15 @@ class DispatchScenarioTest {
   }
 
   @Test
+  void reportsAStepWithASmallShareOfACoreAsCutOff() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 16, 16).warmUp();
+    cluster.backends[5].stepNanos = _ -> ofSeconds(10).toNanos();
+    cluster.backends[5].isStarved = true;
+    cluster.backends[5].starvedCpuNanos = ofMillis(10).toNanos();
+    assertThat(cluster.runQuery().getMissing(MissingReason.CUT_OFF).stream()).containsExactly(5);
+  }
+
+  @Test
   void reportsOnlyThePartitionOfTheLongStepAsCutOff() {
     SimulatedCluster cluster = createCluster(16);
     cluster.setCapacity(20, 1000);

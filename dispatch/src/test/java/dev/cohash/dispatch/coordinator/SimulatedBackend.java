@@ -58,6 +58,9 @@ final class SimulatedBackend implements QueryBackend {
   /** Whether the time of a step is spent waiting for the host's CPU. */
   boolean isStarved;
 
+  /** The CPU time that a step has used if {@link #isStarved}. */
+  long starvedCpuNanos;
+
   /** Results are padded to this size, as if every partition had the same large set of groups. */
   int resultByteCount;
 
@@ -115,7 +118,7 @@ final class SimulatedBackend implements QueryBackend {
       SimulatedExecution execution = new SimulatedExecution(task, worker, replicas);
       runningCount++;
       if (isStarved) {
-        worker.setStepCpuClock(() -> 0);
+        worker.setStepCpuClock(() -> starvedCpuNanos);
       }
       eventLoop.execute(() -> execution.startStep(worker.startUnit()));
       return execution.result.whenComplete((_, _) -> runningCount--);
