@@ -24,7 +24,7 @@ class CohashCredentials(Credentials):
     database: str = "cohash"
     schema: str = "public"
     host: str = "localhost"
-    port: int | str = 5432
+    port: int | str = 5433
     user: str | None = None
     password: str | None = None
     role: str | None = None

@@ -4,7 +4,7 @@ prompts:
   host:
     hint: a coordinator, or several separated by commas
   port:
-    default: 5432
+    default: 5433
     type: int
   user:
     hint: a role that can create tables in the schema
