@@ -71,9 +71,13 @@ Their separate gains in wall time were not measured.
 `stale_catalog_truncates_renamed_table` and `long_query_loses_version` could not set up their triggers in either run, and were skipped.
 Every Java test of `bin/test` passed in both whole runs.
 
+Side by side, the scripts and the Java tests put about 200 runnable threads on 32 cores. Two whole runs in a row then failed on a deadline or a pause that no rerun reproduced.
+So the scripts now start after the Java tests, at normal niceness. That exposed the longest path of `bin/test`: one Maven reactor tested storage, engine, dispatch and metadata one after another, in 1,144 s.
+With builds of their own, the module tests took at most 491 s. Both runs shared the machine with other work, and took 2,011 and 1,547 s in all.
+
+In the second, `coordinator_without_snapshot_blocks_writes` failed, because a restarted coordinator accepted no connection within 45 s. Its log was lost. Eight copies that kept their logs all passed, so starvation is suspected but not shown.
+
 ## Open
 
 - On 2 cores, these CPU times mean about 90 minutes for `bin/test`, and about three hours for `.ci/run`. Neither was run there.
-- `cohash verify` remains. `VerifyCommandTest` is CI's only history check on real processes, and `checks local` cannot replace it
-  as it is: it enforces deadlines down to 200 ms, which a busy machine fails. Commit 5e3f96a9, which is in the history but not in the tree,
-  ports the DDL, disk and membership workloads. Those with composite keys and without keys remain.
+- The target of 15 minutes is missed.

@@ -66,3 +66,19 @@ Large writes were also tried with a node on a full tmpfs, and succeeded.
 2. Make exchanges spill in the check by their size. At present they spill only when concurrent queries fill the pool.
 3. Check the privileges and views of a restored backup, and inject faults into a restore.
 4. Change the replication factor and the coordinators during a run, and inject two faults at a time.
+
+## Two hundred nodes
+
+```sh
+python3 -B checks local --directory NEW_DIRECTORY --nodes 200 --partitions 4000 --zones --cut-links \
+  --force-exchanges --force-node-writes --seed 3 --duration 300 --query-rate 2 --batch-rate 0.3
+```
+
+One run of d988c977, on 32 cores that ran nothing else, had 453 exact answers, 195 approximate ones and 156 commits. No answer was wrong, and no batch was lost or repeated. Recovery, backup and restore passed. These checks failed, and are open:
+
+| Check | Failure |
+|---|---|
+| P3 | One of 729 responses was 0.37 s late. Two of 454 queries were refused under a deadline of 1 s. Under 0.2 and 0.4 s, 12 of 31 and 4 of 30 were answered, against 75%. |
+| Zone loss | Five batches waited for the zone. |
+| Schema and grants | One of 546 steps got `42501` for a schema whose `USAGE` had been granted. |
+| 99% exact with a healthy replica | 97.4% of 116 |
