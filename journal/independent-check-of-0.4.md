@@ -80,5 +80,5 @@ One run of d988c977, on 32 cores that ran nothing else, had 453 exact answers, 1
 |---|---|
 | P3 | One of 729 responses was 0.37 s late. Two of 454 queries were refused under a deadline of 1 s. Under 0.2 and 0.4 s, 12 of 31 and 4 of 30 were answered, against 75%. |
 | Zone loss | Five batches waited for the zone. |
-| Schema and grants | One of 546 steps got `42501` for a schema whose `USAGE` had been granted. |
+| Schema and grants | One of 546 steps got `42501` for a schema whose `USAGE` had been granted. A coordinator was cut off then, and the step took 7.7 s, so it probably reached that one; the history does not say. |
 | 99% exact with a healthy replica | 97.4% of 116 |

@@ -39,7 +39,14 @@ class FormatCompatibilityTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip", "version-3-final.zip", "version-4.zip"})
+  @ValueSource(
+      strings = {
+        "version-1.zip",
+        "version-2.zip",
+        "version-3.zip",
+        "version-3-final.zip",
+        "version-4.zip"
+      })
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "", directory);
     Path clusterDirectory = directory.resolve("cluster");
