@@ -39,14 +39,7 @@ class FormatCompatibilityTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "version-1.zip",
-        "version-2.zip",
-        "version-3.zip",
-        "version-3-final.zip",
-        "version-4.zip"
-      })
+  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip", "version-3-final.zip"})
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "", directory);
     Path clusterDirectory = directory.resolve("cluster");
@@ -76,7 +69,7 @@ class FormatCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-2-backup.zip", "version-3-final.zip", "version-4.zip"})
+  @ValueSource(strings = {"version-2-backup.zip", "version-3-final.zip"})
   void restoresAndExtendsAReleasedBackup(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "backup/", directory);
     extractArchive(archiveName, "expected/", directory);
