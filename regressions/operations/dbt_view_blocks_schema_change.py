@@ -1,0 +1,75 @@
+"""`on_schema_change` fails at every run if a view model reads the incremental model.
+
+Promise (docs/dbt.md, "What works"): incremental models work "with on_schema_change", and views work.
+
+Trigger: an append model with `sync_all_columns` loses a column. A view model selects another of
+its columns, which PostgreSQL 15 allows. `--control` leaves the view model out.
+
+Expected: the second run exits with 0, and the model has the new row.
+"""
+
+import os
+import subprocess
+from pathlib import Path
+
+from harness import COHASH, IS_CONTROL, report_inconclusive, report_result, start_cluster
+
+ADAPTER_DIRECTORY = Path(COHASH).resolve().parents[1] / "dbt-cohash" / "src"
+PROJECT = "name: pricing\nprofile: pricing\nflags: {send_anonymous_usage_stats: false, use_colors: false}\n"
+PROFILE = """
+pricing:
+  target: test
+  outputs:
+    test: {type: cohash, host: "%s", port: %d, user: builder, password: a long passphrase, schema: pricing}
+"""
+
+
+def write_files(directory, texts_by_name):
+    for name, text in texts_by_name.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+
+
+def run_dbt(directory, *arguments):
+    """Returns the exit code."""
+    environment = os.environ | {"PYTHONPATH": str(ADAPTER_DIRECTORY), "DO_NOT_TRACK": "1"}
+    process = subprocess.run(
+        [os.environ["COHASH_DBT"], "--quiet", *arguments],
+        cwd=directory,
+        env=environment,
+        capture_output=True,
+        text=True,
+        timeout=120,
+    )
+    print(f"dbt {' '.join(arguments)}: exit code {process.returncode}\n{process.stdout}{process.stderr}", end="")
+    return process.returncode
+
+
+if "COHASH_DBT" not in os.environ:
+    report_inconclusive("COHASH_DBT is not set")
+
+with start_cluster() as cluster:
+    connection = cluster.open_connection(options="-c cohash.answer_mode=exact -c cohash.deadline=30s")
+    connection.execute("CREATE ROLE builder PASSWORD 'a long passphrase'; CREATE SCHEMA pricing AUTHORIZATION builder")
+    directory = cluster.directory.parent / "project"
+    write_files(
+        directory, {"dbt_project.yml": PROJECT, "profiles.yml": PROFILE % (connection.info.host, connection.info.port)}
+    )
+    connection.execute("CREATE TABLE sales (sale_id bigint PRIMARY KEY, note text); INSERT INTO sales VALUES (1, 'a')")
+    model = (
+        "{{ config(materialized='incremental', on_schema_change='sync_all_columns', distribution={'by': 'sale_id'}) }}"
+        " select COLUMNS from public.sales"
+        " {% if is_incremental() %} where sale_id > (select max(sale_id) from {{ this }}) {% endif %}"
+    )
+    write_files(directory, {"models/facts.sql": model.replace("COLUMNS", "sale_id, note")})
+    if not IS_CONTROL:
+        write_files(directory, {"models/sale_ids.sql": "select sale_id from {{ ref('facts') }}"})
+    if run_dbt(directory, "run") != 0:
+        report_inconclusive("the first run failed")
+    connection.execute("INSERT INTO sales VALUES (2, 'b')")
+    write_files(directory, {"models/facts.sql": model.replace("COLUMNS", "sale_id")})
+    exit_code = run_dbt(directory, "run")
+    rows = connection.execute("SELECT * FROM pricing.facts ORDER BY 1").fetchall()
+report_result(
+    (exit_code, rows) == (0, [(1,), (2,)]), f"expected exit code 0 and [(1,), (2,)]; observed {exit_code} and {rows}"
+)
