@@ -57,7 +57,7 @@ finish_phases() {
       status=1
       grep -aE '^(\[ERROR\] +[^ ]|failed: )' "$log" || tail -n 30 "$log"
     fi
-    grep -aE -e '^\[(INFO|WARNING)\] Tests run: .*Skipped: [0-9]+$' -e '^skipped: ' \
+    grep -aE -e '^\[(INFO|WARNING)\] Tests run: .*Skipped: [0-9]+$' -e '^regressions: ' \
       -e '^[a-z]+: [0-9]+ passed, ' "$log" || true
     summary+=$(printf '%-14s %5d s  %s' "$name" "$seconds" "$verdict")$'\n'
     # The phases of a nested run, as those of bin/test.

@@ -6,6 +6,7 @@ import collections
 import concurrent.futures
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -19,7 +20,12 @@ import psutil
 DIRECTORY = Path(__file__).resolve().parent
 COHASH = os.environ.get("COHASH", str(DIRECTORY.parent / "bin" / "cohash"))
 EXPECTATIONS = tomllib.loads((DIRECTORY / "expectations.toml").read_text())
+BUG_EXIT_CODE = 1
 NOT_TESTED_EXIT_CODE = 2
+NOT_TESTED_PREFIX = "not tested: "
+TRACEBACK_HEADER = "Traceback (most recent call last)"
+UNSHARED_CORE_COUNT = 6
+MAX_SCRIPTS_PER_CORE = 2
 CLEANUP_TIMEOUT_SECONDS = 60
 FAILURE_LINE_COUNT = 30
 POLL_INTERVAL_SECONDS = 0.7
@@ -32,22 +38,37 @@ def get_name(path):
     return f"{path.parent.name}/{path.stem}"
 
 
-def list_scripts(paths):
-    """Without `paths`, returns every script whose result does not depend on timing, the slow ones first."""
-    if paths:
-        return [
-            script.resolve() for path in paths for script in (sorted(path.glob("*.py")) if path.is_dir() else [path])
-        ]
-    scripts = {get_name(path): path for path in sorted(DIRECTORY.glob("*/*.py"))}
+def check_expectations(scripts: dict[str, Path]) -> None:
     if unknown_names := [name for names in EXPECTATIONS.values() for name in names if name not in scripts]:
         sys.exit(f"expectations.toml names scripts that do not exist: {unknown_names}")
-    names = [name for name in scripts if name not in EXPECTATIONS["timing_dependent"]]
+    java_tests = {path.stem for path in DIRECTORY.parent.glob("*/src/test/java/**/*Test.java")}
+    if unknown_tests := set(EXPECTATIONS["timing_dependent"].values()) - java_tests:
+        sys.exit(f"expectations.toml names Java tests that do not exist: {sorted(unknown_tests)}")
+
+
+def list_scripts(options: argparse.Namespace) -> list[Path]:
+    """Without paths, returns either the timing-dependent scripts or all others, the slow ones first."""
+    if options.paths:
+        return [
+            script.resolve()
+            for path in options.paths
+            for script in (sorted(path.glob("*.py")) if path.is_dir() else [path])
+        ]
+    scripts = {get_name(path): path for path in sorted(DIRECTORY.glob("*/*.py"))}
+    check_expectations(scripts)
+    names = [name for name in scripts if (name in EXPECTATIONS["timing_dependent"]) == options.timing_dependent]
     return [scripts[name] for name in sorted(names, key=lambda name: name not in EXPECTATIONS["slow"])]
 
 
-def execute_script(path, options, cores, log):
+def execute_script(path, options, cores, log, server_log_directory):
     """Returns the exit code, or None after a timeout."""
-    environment = {**os.environ, "COHASH": COHASH, "PYTHONPATH": str(DIRECTORY), "PYTHONDONTWRITEBYTECODE": "1"}
+    environment = {
+        **os.environ,
+        "COHASH": COHASH,
+        "COHASH_SERVER_LOGS": str(server_log_directory.resolve()),
+        "PYTHONPATH": str(DIRECTORY),
+        "PYTHONDONTWRITEBYTECODE": "1",
+    }
     command = ["taskset", "-c", ",".join(map(str, cores)), sys.executable, path, *["--control"] * options.control]
     if os.geteuid() == 0:
         command = [*NAMESPACE_COMMAND, *command]
@@ -62,23 +83,31 @@ def execute_script(path, options, cores, log):
             return None
 
 
-def classify_exit_code(exit_code, is_open_bug):
-    if exit_code == NOT_TESTED_EXIT_CODE:
-        return "skipped"
+def classify_result(exit_code: int | None, output: str, is_open_bug: bool) -> str:
+    """Python also exits with 1 after an exception, and with 2 if it cannot open the script."""
     if exit_code == 0:
         return "passed"
-    return "expected failure" if is_open_bug else "failed"
+    if TRACEBACK_HEADER in output:
+        return "failed"
+    if exit_code == NOT_TESTED_EXIT_CODE and NOT_TESTED_PREFIX in output:
+        return "skipped"
+    return "expected failure" if is_open_bug and exit_code == BUG_EXIT_CODE else "failed"
 
 
-def run_script(path, options, cores):
+def run_script(path, options, cores, log_suffix):
     name = get_name(path)
-    log_path = options.log_directory / f"{name.replace('/', '-')}.log"
+    log_path = options.log_directory / f"{name.replace('/', '-')}{log_suffix}.log"
+    server_log_directory = log_path.with_suffix("")
+    shutil.rmtree(server_log_directory, ignore_errors=True)
     start_time = time.monotonic()
     with open(log_path, "w") as log:
-        exit_code = execute_script(path, options, cores, log)
+        exit_code = execute_script(path, options, cores, log, server_log_directory)
     is_open_bug = name in EXPECTATIONS["open_bugs"] and not options.control
-    verdict = classify_exit_code(exit_code, is_open_bug)
-    lines = log_path.read_text(errors="replace").strip().splitlines()
+    output = log_path.read_text(errors="replace")
+    verdict = classify_result(exit_code, output, is_open_bug)
+    if verdict in ("passed", "expected failure"):
+        shutil.rmtree(server_log_directory, ignore_errors=True)
+    lines = output.strip().splitlines()
     excerpt = "\n    ".join(line[:200] for line in lines[-(FAILURE_LINE_COUNT if verdict == "failed" else 1) :])
     remark = ", although it is listed as an open bug" if is_open_bug and verdict == "passed" else ""
     print(f"{verdict}{remark}: {name} ({time.monotonic() - start_time:.0f} s): {excerpt}", flush=True)
@@ -105,24 +134,44 @@ def choose_cores(core_count: int, max_scripts_per_core: int, assignments: list[l
     return sorted(candidates, key=lambda core: (script_counts[core], busy_percents[core]))[:core_count]
 
 
-def run_scripts(scripts: list[Path], options: argparse.Namespace) -> collections.Counter[str]:
-    """Returns the count of each verdict. No core is shared if a script depends on timing."""
-    depends_on_timing = any(get_name(path) in EXPECTATIONS["timing_dependent"] for path in scripts)
-    cores_by_future: dict[concurrent.futures.Future[str], list[int]] = {}
+def needs_unshared_cores(path: Path) -> bool:
+    return get_name(path) in (*EXPECTATIONS["timing_dependent"], *EXPECTATIONS["unshared_cores"])
+
+
+def run_scripts(scripts: list[Path], options: argparse.Namespace, is_retry: bool = False) -> dict[Path, str]:
+    """Returns the verdict of each script. A retry shares no core."""
+    futures: dict[Path, concurrent.futures.Future[str]] = {}
+    cores_by_path: dict[Path, list[int]] = {}
     with concurrent.futures.ThreadPoolExecutor(len(scripts) + 1) as executor:
-        for path in scripts:
+        for path in sorted(scripts, key=lambda path: not needs_unshared_cores(path)):
+            is_unshared = is_retry or needs_unshared_cores(path)
+            core_count = max(options.cores, UNSHARED_CORE_COUNT) if is_unshared else options.cores
             cores = None
             while cores is None:
-                assignments = [assigned for future, assigned in cores_by_future.items() if not future.done()]
-                cores = choose_cores(options.cores, 1 if depends_on_timing else 2, assignments)
-            cores_by_future[executor.submit(run_script, path, options, cores)] = cores
-    return collections.Counter(future.result() for future in cores_by_future)
+                assignments = [cores_by_path[other] for other, future in futures.items() if not future.done()]
+                cores = choose_cores(core_count, 1 if is_unshared else MAX_SCRIPTS_PER_CORE, assignments)
+            # Repeated, the cores count as full.
+            cores_by_path[path] = cores * (MAX_SCRIPTS_PER_CORE if is_unshared else 1)
+            futures[path] = executor.submit(run_script, path, options, cores, "-retry" * is_retry)
+    return {path: future.result() for path, future in futures.items()}
+
+
+def print_summary(verdicts: dict[Path, str], options: argparse.Namespace) -> None:
+    counts = collections.Counter(verdicts.values())
+    for path, verdict in verdicts.items():
+        if verdict in ("failed", "skipped"):
+            print(f"regressions: {verdict}: {get_name(path)}")
+        elif verdict == "passed" and not options.control and get_name(path) in EXPECTATIONS["open_bugs"]:
+            print(f"regressions: open bug that did not show: {get_name(path)}")
+    print(f"Logs are in {options.log_directory}. Open bugs that failed as expected: {counts['expected failure']}.")
+    print(f"regressions: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="*", type=Path, help="scripts, or directories of scripts")
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--timing-dependent", action="store_true", help="run the scripts that CI omits")
     parser.add_argument("--cores", type=int, default=3, help="cores per script")
     parser.add_argument("--timeout", type=int, default=600, help="seconds per script")
     parser.add_argument("--log-directory", type=Path)
@@ -133,13 +182,15 @@ def main():
     options = parse_options()
     options.log_directory = options.log_directory or Path(tempfile.mkdtemp(prefix="cohash-regressions-"))
     options.log_directory.mkdir(parents=True, exist_ok=True)
-    scripts = list_scripts(options.paths)
+    scripts = list_scripts(options)
     # Builds a stale checkout once, before the scripts would do so concurrently.
     subprocess.run([COHASH, "--version"], check=True, stdout=subprocess.DEVNULL)
-    counts = run_scripts(scripts, options)
-    print(f"Logs are in {options.log_directory}. Open bugs that failed as expected: {counts['expected failure']}.")
-    print(f"regressions: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped")
-    return int(counts["failed"] > 0 or not scripts)
+    verdicts = run_scripts(scripts, options)
+    # A skipped script has tested nothing, usually because it was too slow for its trigger. A failure is never retried.
+    skipped_scripts = [path for path, verdict in verdicts.items() if verdict == "skipped"]
+    verdicts |= run_scripts(skipped_scripts, options, is_retry=True)
+    print_summary(verdicts, options)
+    return int(not verdicts or not set(verdicts.values()) <= {"passed", "expected failure"})
 
 
 if __name__ == "__main__":
