@@ -161,7 +161,10 @@ final class RatisStateMachine extends BaseStateMachine {
         wasRefused(entry, proto.getIndex())
             ? CommandResult.APPLIED
             : store.applyCommand(
-                entry.command(), HistoryGuard.identifyCommand(proto), entry.getLimits());
+                entry.command(),
+                HistoryGuard.identifyCommand(proto),
+                entry.getLimits(),
+                entry.formatVersion());
     bytesSinceSnapshot.addAndGet(bytes.length);
     if (entry.formatVersion() > lastFormatVersion) {
       // Makes a snapshot due, whose version the earlier release refuses before it joins the group.

@@ -17,6 +17,7 @@ import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class CatalogEditor {
 
   private final Catalog catalog;
   private final IntPredicate tableHasRows;
+  private final int formatVersion;
   private final List<Table> tables;
   private final List<View> views;
   private final List<Schema> schemas;
@@ -45,10 +47,12 @@ public final class CatalogEditor {
   private final CommentEditor comments;
   private int lastTableId;
 
-  CatalogEditor(Catalog catalog, int lastTableId, IntPredicate tableHasRows) {
+  /** Applies the rules of the release of {@code formatVersion}. */
+  CatalogEditor(Catalog catalog, int lastTableId, IntPredicate tableHasRows, int formatVersion) {
     this.catalog = catalog;
     this.lastTableId = lastTableId;
     this.tableHasRows = tableHasRows;
+    this.formatVersion = formatVersion;
     tables = new ArrayList<>(catalog.tables());
     views = new ArrayList<>(catalog.views());
     schemas = new ArrayList<>(catalog.schemas());
@@ -61,9 +65,16 @@ public final class CatalogEditor {
 
   /** Fails as applying {@code change} would. The id of a table that it creates is arbitrary. */
   public static Preview previewChange(Catalog catalog, CatalogChange change) {
+    return previewChange(catalog, change, StorageFormat.VERSION);
+  }
+
+  static Preview previewChange(Catalog catalog, CatalogChange change, int formatVersion) {
     CatalogEditor editor =
         new CatalogEditor(
-            catalog, catalog.tables().stream().mapToInt(Table::id).max().orElse(0), _ -> true);
+            catalog,
+            catalog.tables().stream().mapToInt(Table::id).max().orElse(0),
+            _ -> true,
+            formatVersion);
     return new Preview(editor.applyChange(change), editor.getNotices());
   }
 
@@ -170,7 +181,7 @@ public final class CatalogEditor {
   private Catalog applyChanges(List<CatalogChange> changes) {
     Catalog result = catalog;
     for (CatalogChange change : changes) {
-      CatalogEditor editor = new CatalogEditor(result, lastTableId, tableHasRows);
+      CatalogEditor editor = new CatalogEditor(result, lastTableId, tableHasRows, formatVersion);
       result = editor.applyChange(change);
       lastTableId = editor.lastTableId;
       notices.addAll(editor.notices);

@@ -5,6 +5,7 @@ import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.commit.AccessCheck;
@@ -18,16 +19,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a transaction see its uncommitted catalog changes. Thread-safe. */
 public final class CatalogOverlay {
-  public static final CatalogOverlay EMPTY = new CatalogOverlay(List.of());
+  public static final CatalogOverlay EMPTY = new CatalogOverlay(List.of(), StorageFormat.VERSION);
 
   /** {@code catalog} is {@code committed} after the first {@code changeCount} changes. */
   private record CachedResult(Catalog committed, int changeCount, Catalog catalog) {}
 
   private final List<CatalogChange> changes;
+  private final int formatVersion;
   private volatile @Nullable CachedResult cachedResult;
 
-  CatalogOverlay(List<CatalogChange> changes) {
+  CatalogOverlay(List<CatalogChange> changes, int formatVersion) {
     this.changes = changes;
+    this.formatVersion = formatVersion;
   }
 
   public List<CatalogChange> getChanges() {
@@ -38,7 +41,8 @@ public final class CatalogOverlay {
   public CatalogOverlay appendChanges(List<CatalogChange> laterChanges) {
     CatalogOverlay overlay =
         new CatalogOverlay(
-            ImmutableList.<CatalogChange>builder().addAll(changes).addAll(laterChanges).build());
+            ImmutableList.<CatalogChange>builder().addAll(changes).addAll(laterChanges).build(),
+            formatVersion);
     overlay.cachedResult = cachedResult;
     return overlay;
   }
@@ -55,7 +59,8 @@ public final class CatalogOverlay {
     }
     CatalogChange remainder =
         new CatalogChange.Sequence(changes.subList(start.changeCount(), changes.size()));
-    Catalog catalog = CatalogEditor.previewChange(start.catalog(), remainder).catalog();
+    Catalog catalog =
+        CatalogEditor.previewChange(start.catalog(), remainder, formatVersion).catalog();
     cachedResult = new CachedResult(committed, changes.size(), catalog);
     return catalog;
   }
@@ -70,7 +75,8 @@ public final class CatalogOverlay {
       int changeCount = Math.min(check.changeCount(), changes.size());
       if (changeCount > appliedCount) {
         catalog =
-            new CatalogOverlay(changes.subList(appliedCount, changeCount)).applyChanges(catalog);
+            new CatalogOverlay(changes.subList(appliedCount, changeCount), formatVersion)
+                .applyChanges(catalog);
         authorizer = new Authorizer(catalog);
         appliedCount = changeCount;
       }

@@ -5,6 +5,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyRanges;
@@ -166,16 +167,24 @@ public final class MetadataStore {
 
   /** Applies {@code command}. An invalid one is rejected, and leaves the state as it was. */
   public CommandResult applyCommand(Command command) {
-    return applyCommand(command, null, StateLimits.LOCAL);
+    return applyCommand(command, null, StateLimits.LOCAL, StorageFormat.VERSION);
   }
 
-  /** Also records {@code commandId}, if any, in the history, even if the command is rejected. */
+  /**
+   * Also records {@code commandId}, if any, in the history, even if the command is rejected.
+   *
+   * @param formatVersion selects the rules of the release that decided the command, so that a
+   *     replay has the same outcome
+   */
   public synchronized CommandResult applyCommand(
-      Command command, LogHistory.@Nullable CommandId commandId, StateLimits limits) {
+      Command command,
+      LogHistory.@Nullable CommandId commandId,
+      StateLimits limits,
+      int formatVersion) {
     MetadataState nextState = state;
     CommandResult result;
     try {
-      StateEditor editor = new StateEditor(state);
+      StateEditor editor = new StateEditor(state, formatVersion);
       result = executeCommand(command, editor, limits);
       nextState = editor.buildState();
     } catch (RuntimeException exception) {

@@ -50,6 +50,7 @@ final class StateEditor {
   private static final int MAX_WITHHELD_VERSION_COUNT = 32;
 
   private final MetadataState original;
+  private final int formatVersion;
   private Command.CreateCluster settings;
   private Catalog catalog;
   private long catalogVersion;
@@ -66,8 +67,10 @@ final class StateEditor {
   private Command.@Nullable RecordRollback rollback;
   private @Nullable String restoreSource;
 
-  StateEditor(MetadataState state) {
+  /** Applies the rules of the release of {@code formatVersion}. */
+  StateEditor(MetadataState state, int formatVersion) {
     original = state;
+    this.formatVersion = formatVersion;
     settings = state.settings();
     catalog = state.catalog();
     catalogVersion = state.catalogVersion();
@@ -257,7 +260,7 @@ final class StateEditor {
 
   /** Returns the catalog after {@code changes}, without editing, or fails as they would. */
   Catalog checkTransaction(TransactionChanges changes) {
-    return transactions.checkChanges(changes, catalog, manifest::hasRows);
+    return transactions.checkChanges(changes, catalog, manifest::hasRows, formatVersion);
   }
 
   /** Applies {@code changes}, which {@link #checkTransaction} has accepted. */
@@ -289,7 +292,8 @@ final class StateEditor {
       // Queries must see this change, and so every earlier one.
       publishVersion(transactions.previousCatalog().nextLoadVersion());
     }
-    CatalogEditor editor = new CatalogEditor(catalog, lastTableId, manifest::hasRows);
+    CatalogEditor editor =
+        new CatalogEditor(catalog, lastTableId, manifest::hasRows, formatVersion);
     Catalog previousCatalog = catalog;
     catalog = editor.applyChange(change);
     catalogVersion++;

@@ -117,15 +117,17 @@ public record TransactionState(
   }
 
   /** Returns {@code catalog} after {@code changes}, or fails if one of their conditions does. */
-  Catalog checkChanges(TransactionChanges changes, Catalog catalog, IntPredicate tableHasRows) {
-    new CatalogOverlay(changes.catalogChanges()).checkAccess(changes.accessChecks(), catalog);
+  Catalog checkChanges(
+      TransactionChanges changes, Catalog catalog, IntPredicate tableHasRows, int formatVersion) {
+    CatalogOverlay overlay = new CatalogOverlay(changes.catalogChanges(), formatVersion);
+    overlay.checkAccess(changes.accessChecks(), catalog);
     if (!reservedTableIds.containsAll(changes.listCreatedTableIds())) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "the id of a table that the transaction created is no longer reserved",
           "Nothing was stored. Repeat the transaction.");
     }
-    Catalog result = new CatalogOverlay(changes.catalogChanges()).applyChanges(catalog);
+    Catalog result = overlay.applyChanges(catalog);
     for (Table table : catalog.tables()) {
       Long removalVersion = changes.removalVersions().get(table.id());
       if (removalVersion != null

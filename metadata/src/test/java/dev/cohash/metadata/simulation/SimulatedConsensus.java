@@ -1,6 +1,7 @@
 package dev.cohash.metadata.simulation;
 
 import dev.cohash.common.codec.Cbor;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
@@ -73,7 +74,8 @@ final class SimulatedConsensus implements Consensus {
     }
 
     private CommandResult applyEntry(Entry entry) {
-      CommandResult result = store.applyCommand(entry.command(), entry.id(), StateLimits.LOCAL);
+      CommandResult result =
+          store.applyCommand(entry.command(), entry.id(), StateLimits.LOCAL, StorageFormat.VERSION);
       entries.add(entry);
       states.add(store.getState());
       stateListener.accept(store.getState());

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.metadata.state.LogHistory.CommandId;
 import dev.cohash.rpc.replication.MetadataVersion;
@@ -53,7 +54,10 @@ class StateHistoryTest {
 
     assertThat(
             store.applyCommand(
-                new Command.DecommissionNode(9), new CommandId(8, 3), StateLimits.LOCAL))
+                new Command.DecommissionNode(9),
+                new CommandId(8, 3),
+                StateLimits.LOCAL,
+                StorageFormat.VERSION))
         .isInstanceOf(CommandResult.Rejected.class);
 
     assertThat(store.getState().getVersion()).isEqualTo(version);
@@ -106,7 +110,8 @@ class StateHistoryTest {
     store.applyCommand(
         new Command.ChangeCatalog(tableCount, Fixtures.createRootTable("table_" + tableCount)),
         commandId,
-        StateLimits.LOCAL);
+        StateLimits.LOCAL,
+        StorageFormat.VERSION);
     return store.getState().getVersion();
   }
 }

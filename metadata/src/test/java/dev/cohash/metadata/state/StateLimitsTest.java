@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
@@ -123,7 +124,7 @@ class StateLimitsTest {
   }
 
   private CommandResult applyCommand(Command command) {
-    CommandResult result = store.applyCommand(command, null, limits);
+    CommandResult result = store.applyCommand(command, null, limits, StorageFormat.VERSION);
     if (result instanceof CommandResult.Rejected rejected) {
       throw rejected.error().toException();
     }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -39,7 +40,14 @@ class FormatCompatibilityTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-1.zip", "version-2.zip", "version-3.zip", "version-3-final.zip"})
+  @ValueSource(
+      strings = {
+        "version-1.zip",
+        "version-2.zip",
+        "version-3.zip",
+        "version-3-final.zip",
+        "version-4.zip"
+      })
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "", directory);
     Path clusterDirectory = directory.resolve("cluster");
@@ -47,7 +55,7 @@ class FormatCompatibilityTest {
         ProcessCluster.start(
             clusterDirectory, LocalCluster.openCluster(clusterDirectory).getSpec())) {
       assertArchivedResults(cluster);
-      assertArchivedRoles(cluster);
+      assertArchivedRoles(cluster, archiveName);
 
       // Node 0 missed the last batches, so this reads what it fetched from archived deltas.
       cluster.awaitReplication();
@@ -69,7 +77,7 @@ class FormatCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-2-backup.zip", "version-3-final.zip"})
+  @ValueSource(strings = {"version-2-backup.zip", "version-3-final.zip", "version-4.zip"})
   void restoresAndExtendsAReleasedBackup(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "backup/", directory);
     extractArchive(archiveName, "expected/", directory);
@@ -79,7 +87,7 @@ class FormatCompatibilityTest {
       execute(connection, "RESTORE FROM '%s'".formatted(directory.resolve("backup")));
 
       assertArchivedResults(cluster);
-      assertArchivedRoles(cluster);
+      assertArchivedRoles(cluster, archiveName);
       assertArchivedBatchIds(connection);
       assertArchivedKeys(connection);
       loadMoreRows(connection);
@@ -179,24 +187,29 @@ class FormatCompatibilityTest {
     }
   }
 
-  private static void assertArchivedRoles(ProcessCluster cluster) throws IOException, SQLException {
+  /** Only the migration of formats 1 to 3 makes a role a member of analysts without IN ROLE. */
+  private static void assertArchivedRoles(ProcessCluster cluster, String archiveName)
+      throws IOException, SQLException {
+    boolean isMigrated = archiveName.matches("version-[123]\\b.*");
     String url =
         cluster.processes().getSqlUrls().getFirst().replaceFirst("admin:\\w+@", "maria:fixture@");
     try (Connection connection = SqlUrl.openConnection(url)) {
       assertThat(queryColumn(connection, "SHOW cohash.deadline")).containsExactly("7s");
       assertSqlState("42501", () -> execute(connection, "INSERT INTO tags VALUES ('new', 1)"));
-      assertThat(queryColumn(connection, "SHOW cohash.answer_mode")).containsExactly("best_effort");
       // The snapshot has maria, and the log has nightly.
+      List<String> memberships =
+          new ArrayList<>(
+              List.of("admin analysts", "nightly pg_read_all_data", "nightly pg_write_all_data"));
+      if (isMigrated) {
+        memberships.addAll(List.of("maria analysts", "maria pg_read_all_data", "nightly analysts"));
+      }
+      assertThat(queryColumn(connection, "SHOW cohash.answer_mode"))
+          .containsExactly(isMigrated ? "best_effort" : "explicit");
       assertThat(
               queryColumn(
                   connection,
                   "SELECT pg_get_userbyid(member) || ' ' || pg_get_userbyid(roleid) FROM pg_auth_members"))
-          .contains(
-              "maria analysts",
-              "maria pg_read_all_data",
-              "nightly analysts",
-              "nightly pg_write_all_data")
-          .doesNotContain("maria pg_write_all_data");
+          .containsExactlyInAnyOrderElementsOf(memberships);
       assertThat(
               queryColumn(
                   connection,
