@@ -15,5 +15,5 @@
 - **A moved directory whose table gained a partition column** had another hash of values. The id now also has their number, and hashes of different numbers prove no difference.
 - **An extended directory that moved within one command's root**, as from `current/day` to `archive/day`, was loaded whole if new files took its old path. Loads from the command's own paths were never searched. They now are, unless that path still has the largest file.
 - **A directory that retained its largest file but had another edited or removed** was loaded whole, although the id proves that this file is loaded. Without `--upsert` that can only repeat its rows, so the loader now stops.
-- **Limit.** A directory whose largest file was edited or removed is loaded whole as a new batch, and so is a renamed one.
+- **A renamed directory, or one whose largest file changed,** is [a later fix](renamed-or-edited-directory-loads-twice.md).
 - **Tests.** `FileLoaderTest`, `ResumePlannerTest`.

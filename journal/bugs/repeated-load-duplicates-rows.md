@@ -7,4 +7,6 @@
   - It has the tables' OIDs, because an id outlives its table.
   - Other bytes at the same path replace the state, so that a file which later changes back is loaded.
 - **Limit.** A crash between the deletion and the exit looks like a success to the next command. Its output has then reported the commit.
+  This loses no data, and no order of steps closes it. The last thing that a successful command stores precedes its exit, so a crash just after that leaves the same disks as a success,
+  and a command that is repeated after a success must load again. The id is deleted only after the commit is printed and flushed. `--batch-id` has no such window, because it never loads again.
 - **Tests.** `BatchLoaderTest.commitsFilesOnceIfTheCommandEndsBeforeItReportsTheCommit` and the two after it.

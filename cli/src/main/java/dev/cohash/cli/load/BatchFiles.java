@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param directory the real path of the directory; null for files that the command names
  */
 record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) {
-  /**
-   * What a batch directory may hold besides data. Any other file is loaded, or is an error. The
-   * name of a partition column may start with an underscore.
-   */
+  /** What a batch directory may hold besides data. Any other file is loaded, or is an error. */
   private static final Pattern AUXILIARY_NAME = Pattern.compile("(\\.|_(?!\\w+=)).*|.*\\.(sql|md)");
+
+  /** The name of a partition column may start with an underscore. */
+  private static final Pattern AUXILIARY_DIRECTORY_NAME = Pattern.compile("\\..*|_[^=]*");
 
   /**
    * Delta Lake, Hudi and Spark's streams list the current files of a table in these directories.
@@ -95,11 +95,7 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
     checkNoTableLog(directory);
     List<Path> entries;
     try (Stream<Path> listing = Files.list(directory)) {
-      entries =
-          listing
-              .filter(path -> !AUXILIARY_NAME.matcher(path.getFileName().toString()).matches())
-              .sorted(NUMERIC_ORDER)
-              .toList();
+      entries = listing.filter(path -> !isAuxiliary(path)).sorted(NUMERIC_ORDER).toList();
     }
     List<TableFile> files = new ArrayList<>();
     for (Path entry : entries) {
@@ -118,6 +114,12 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
         addDirectory(batches, tableName, entry, prefix);
       }
     }
+  }
+
+  private static boolean isAuxiliary(Path path) {
+    return (Files.isDirectory(path) ? AUXILIARY_DIRECTORY_NAME : AUXILIARY_NAME)
+        .matcher(path.getFileName().toString())
+        .matches();
   }
 
   /** Checks the directories above a partition, and above the data directory of Iceberg. */

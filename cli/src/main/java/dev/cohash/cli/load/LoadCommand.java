@@ -51,7 +51,7 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--duplicates",
       paramLabel = "skip|load",
       description =
-          "What to do with a directory that has the name and files of one that was loaded from another path, and with the loaded files of a directory that has gained others.")
+          "What to do with a directory that has the files of one that was loaded from another path, and with the loaded files of a directory that has changed.")
   private ResumePlanner.@Nullable DuplicateAction duplicateAction;
 
   @Option(names = "--check", description = "Lists bad rows, checks keys, and loads nothing.")

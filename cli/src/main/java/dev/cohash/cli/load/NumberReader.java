@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class NumberReader {
   private static final String SEPARATOR_HINT =
       "Pass --decimal-separator . or --decimal-separator , to say how the file writes numbers.";
+  private static final String PATH_HINT =
+      "Rename the directory to a plain number such as -1234.5. --decimal-separator applies only to files.";
 
   /** Any number with this many digits survives a conversion to the type. */
   private static final int REAL_DIGITS = 6;
@@ -26,7 +28,7 @@ final class NumberReader {
   private static final int DOUBLE_DIGITS = 15;
   private static final String SPACES = " \u00A0\u202F'\u2019";
   private static final Pattern PLAIN =
-      Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?<exponent>[eE][-+]?\\d{1,3})?");
+      Pattern.compile("[-+]?(?:\\d++\\.?\\d*+|\\.\\d++)(?<exponent>[eE][-+]?0*\\d{1,4})?");
   private static final Pattern POINT_OR_THOUSANDS = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern WITH_SEPARATORS =
       Pattern.compile("[-+]?[\\d.," + SPACES + "]++(?:[eE][-+]?\\d++)?");
@@ -46,8 +48,11 @@ final class NumberReader {
 
   NumberReader(FileOptions options, RowSource.NumberStyle style) {
     this.style = style;
-    decimalSeparator = style == RowSource.NumberStyle.TYPED ? null : options.decimalSeparator;
-
+    decimalSeparator =
+        switch (style) {
+          case TYPED, PATH -> null;
+          case DECIMAL_POINT, UNKNOWN -> options.decimalSeparator;
+        };
     rounds = options.round;
   }
 
@@ -58,7 +63,7 @@ final class NumberReader {
     }
     String text = removeSeparators(field.replace('\u2212', '-'));
     Matcher plain = PLAIN.matcher(text);
-    if (!plain.matches() || !type.hasLongEncoding()) {
+    if (!plain.matches() || type.kind().isFloatingPoint()) {
       return text;
     }
     BigDecimal number = new BigDecimal(text);
@@ -67,6 +72,9 @@ final class NumberReader {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "the exponent hides the last digits of the number",
           "A spreadsheet abbreviates long numbers. Save the column in full, or pass --round.");
+    }
+    if (type.scale() == DataType.UNSPECIFIED) {
+      return text;
     }
     BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
     if (rounded.compareTo(number) != 0 && !rounds) {
@@ -155,7 +163,10 @@ final class NumberReader {
             .formatted(decimalSeparator == '.' ? ',' : '.', SPACES, decimalSeparator));
   }
 
-  private static SqlException createSeparatorError(String message) {
-    return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, message, SEPARATOR_HINT);
+  private SqlException createSeparatorError(String message) {
+    return new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        message,
+        style == RowSource.NumberStyle.PATH ? PATH_HINT : SEPARATOR_HINT);
   }
 }

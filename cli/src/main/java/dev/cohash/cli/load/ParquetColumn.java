@@ -29,6 +29,9 @@ import java.util.function.Supplier;
  * Converts the values of a flat Parquet column to text, with the meaning that its writer recorded.
  */
 final class ParquetColumn {
+  /** For a plain numeric. The exact value of the float 0.1 has 55 places, which no user means. */
+  private static final int MAX_EXACT_SCALE = 6;
+
   private final ColumnSchema column;
   private final DataType targetType;
   private final WriterCalendar calendar;
@@ -120,7 +123,9 @@ final class ParquetColumn {
     }
     if (targetType.kind().isNumber() && Double.isFinite(value) && value != 0) {
       BigDecimal exactValue = new BigDecimal(value);
-      if (exactValue.scale() <= targetType.scale() && targetType.kind() != TypeKind.REAL) {
+      int maxScale =
+          targetType.scale() == DataType.UNSPECIFIED ? MAX_EXACT_SCALE : targetType.scale();
+      if (exactValue.scale() <= maxScale && targetType.kind() != TypeKind.REAL) {
         return exactValue.toPlainString();
       }
       if ((float) value == value && targetType.kind() == TypeKind.REAL) {

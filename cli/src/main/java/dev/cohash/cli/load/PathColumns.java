@@ -30,7 +30,7 @@ final class PathColumns {
    */
   static Map<Column, @Nullable String> readValues(
       Path path, List<Column> columns, FileOptions options) throws IOException {
-    ValueReader reader = new ValueReader(options, RowSource.NumberStyle.DECIMAL_POINT);
+    ValueReader reader = new ValueReader(options, RowSource.NumberStyle.PATH);
     Map<Column, @Nullable String> values = new LinkedHashMap<>();
     // A symbolic link may lead to a partition, or be one. Unlike a path's string, its URI does not
     // depend on the locale.

@@ -1,5 +1,7 @@
 package dev.cohash.cli.load;
 
+import static dev.cohash.cli.load.CommittedId.PARTITION_HASH_CHARS;
+import static dev.cohash.cli.load.CommittedId.VERSION_MARK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
@@ -31,8 +33,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,44 +62,12 @@ final class ResumePlanner {
     }
   }
 
-  /** Separates a load version from the name, in the id of a directory whose files changed back. */
-  private static final String VERSION_MARK = "~";
-
-  /** With its separator, the hash fits the shortest name that an id retains. */
-  private static final int PARTITION_HASH_CHARS = 11;
-
-  /**
-   * Precedes the name in the id of a directory whose path supplies column values. The first digit
-   * is their number modulo 16, and the others are their hash.
-   */
-  private static final Pattern PARTITION_PREFIX =
-      Pattern.compile(
-          "(?:\\d+%s)?(\\p{XDigit}{%d}#)".formatted(VERSION_MARK, PARTITION_HASH_CHARS));
-
-  private record CommittedId(String text, DirectoryBatchId id) {
-    boolean hasName(String directoryName) {
-      String name = getPartitionPrefix() + directoryName;
-      String versionPrefix = text.substring(0, text.indexOf(VERSION_MARK) + 1);
-      return text.equals(id.formatId(name)) || text.equals(id.formatId(versionPrefix + name));
-    }
-
-    /** Hashes of different numbers of values do not tell whether the paths supplied the same. */
-    boolean mayHavePartitionValues(String otherPrefix) {
-      String prefix = getPartitionPrefix();
-      return prefix.isEmpty()
-          || prefix.equals(otherPrefix)
-          || !otherPrefix.startsWith(prefix.substring(0, 1));
-    }
-
-    String getPartitionPrefix() {
-      Matcher prefix = PARTITION_PREFIX.matcher(text);
-      return prefix.lookingAt() ? prefix.group(1) : "";
-    }
-  }
-
   /** Reads the files when a hash is first needed. */
   private record Directory(
-      BatchFiles batch, Supplier<DirectoryBatchId> id, Supplier<String> partitionPrefix) {
+      int index,
+      BatchFiles batch,
+      Supplier<DirectoryBatchId> id,
+      Supplier<String> partitionPrefix) {
     String formatName() {
       return partitionPrefix.get() + batch.name();
     }
@@ -126,6 +95,15 @@ final class ResumePlanner {
   /** For each name, the directories of each fingerprint in load order. */
   private final Map<String, Supplier<Map<String, List<Directory>>>> duplicates = new HashMap<>();
 
+  /** The names of the ids {@code NAME@HASH}, which releases up to 0.2.0 gave to directories. */
+  private final Set<String> legacyNames = new HashSet<>();
+
+  /** For each batch id, the location of the directory that {@link #claimLoad} accepted. */
+  private final Map<String, String> renamedLocations = new ConcurrentHashMap<>();
+
+  private final Supplier<Map<Integer, Integer>> lastSkippedIndexes =
+      Suppliers.memoize(this::findLastSkippedIndexes);
+
   /**
    * @param pathValueReader returns the column values that the path of a file supplies
    */
@@ -145,9 +123,9 @@ final class ResumePlanner {
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .forEach(this::addCommittedId);
-    batches.stream()
-        .filter(BatchFiles::identifiedByContent)
-        .map(this::addDirectory)
+    IntStream.range(0, batches.size())
+        .filter(index -> batches.get(index).identifiedByContent())
+        .mapToObj(this::addDirectory)
         .collect(groupingBy(directory -> directory.batch().name()))
         .forEach(
             (name, group) ->
@@ -201,10 +179,25 @@ final class ResumePlanner {
     }
     boolean isUnchanged =
         relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
+    Map<String, Set<BatchFiles.TableFile>> renamedLoads =
+        isUnchanged || !listLoadedIds(batch, id).isEmpty() ? Map.of() : findRenamedLoads(directory);
+    for (Map.Entry<String, Set<BatchFiles.TableFile>> load : renamedLoads.entrySet()) {
+      if (duplicateAction == null) {
+        throw createRenameError(batch, load.getKey());
+      }
+      if (load.getValue().containsAll(batch.files())) {
+        return new Plan(load.getKey(), batch.selectFiles(_ -> false));
+      }
+    }
     Set<BatchFiles.TableFile> loadedFiles =
-        upsert || isUnchanged ? Set.of() : findLoadedFiles(directory);
+        isUnchanged || (upsert && duplicateAction == null)
+            ? Set.of()
+            : findLoadedFiles(directory, renamedLoads.values());
     if (duplicateAction == null && !loadedFiles.isEmpty()) {
       throw createAdditionError(batch, loadedFiles.size());
+    }
+    if (upsert && loadedFiles.isEmpty()) {
+      checkUpsertOrder(directory);
     }
     return new Plan(
         plan.batchId(),
@@ -286,17 +279,19 @@ final class ResumePlanner {
   }
 
   /**
-   * Returns the files with which the directory was loaded, or none if it has the largest file of no
-   * earlier load.
+   * Returns the files with which the directory was loaded.
    *
+   * @param renamedSubsets the files of its loads under other names
    * @throws SqlException if it cannot be determined which files were added
    */
-  private Set<BatchFiles.TableFile> findLoadedFiles(Directory directory) {
+  private Set<BatchFiles.TableFile> findLoadedFiles(
+      Directory directory, Collection<Set<BatchFiles.TableFile>> renamedSubsets) {
     BatchFiles batch = directory.batch();
     DirectoryBatchId id = directory.id().get();
     Set<String> anchors = listAnchors(batch);
     List<Set<BatchFiles.TableFile>> subsets = new ArrayList<>(findOwnSubsets(batch, id, anchors));
     subsets.addAll(findMovedSubsets(directory, anchors));
+    subsets.addAll(renamedSubsets);
     // Subsets may differ in their choice among identical files, so each content counts as often as
     // in the subset that has it most.
     Map<List<Object>, List<BatchFiles.TableFile>> filesByContent = new HashMap<>();
@@ -320,22 +315,20 @@ final class ResumePlanner {
       BatchFiles batch, DirectoryBatchId id, Set<String> anchors) {
     List<DirectoryBatchId> loadedIds =
         listLoadedIds(batch, id).stream().map(CommittedId::id).toList();
+    if (loadedIds.isEmpty()) {
+      return List.of();
+    }
     Set<String> retainedAnchors =
         Sets.intersection(
             anchors, loadedIds.stream().map(DirectoryBatchId::anchor).collect(toSet()));
     if (retainedAnchors.isEmpty()) {
-      return List.of();
-    }
-    SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
-    // Only an id without an anchor leaves open whether the directory still has a loaded file.
-    boolean isReplaced =
-        retainedAnchors.equals(Set.of(""))
-            && result.subsets().isEmpty()
-            && isConclusive(result, batch, loadedIds);
-    if (!isReplaced && !result.subsets().containsKey(loadedIds.getLast().oidFingerprint())) {
       throw createUnknownChangeError(batch);
     }
-    return result.subsets().values();
+    Map<String, Set<BatchFiles.TableFile>> subsets = findSubsets(batch, loadedIds);
+    if (!subsets.containsKey(loadedIds.getLast().oidFingerprint())) {
+      throw createUnknownChangeError(batch);
+    }
+    return subsets.values();
   }
 
   /** As {@link #findOwnSubsets}, for loads under its name from other paths. */
@@ -358,14 +351,121 @@ final class ResumePlanner {
     if (loadedIds.isEmpty()) {
       return List.of();
     }
-    SubsetSearch.Result result = findSubsets(batch, loadedIds, DirectoryBatchId::oidFingerprint);
+    Map<String, Set<BatchFiles.TableFile>> subsets = findSubsets(batch, loadedIds);
     // An id without an anchor shares only its name, as unrelated directories often do.
     if (loadedIds.stream()
-        .anyMatch(
-            id -> !id.anchor().isEmpty() && !result.subsets().containsKey(id.oidFingerprint()))) {
+        .anyMatch(id -> !id.anchor().isEmpty() && !subsets.containsKey(id.oidFingerprint()))) {
       throw createUnknownChangeError(batch);
     }
-    return result.subsets().values();
+    return subsets.values();
+  }
+
+  /** Returns, by batch id, the files of each load that had another name, or recorded no path. */
+  private Map<String, Set<BatchFiles.TableFile>> findRenamedLoads(Directory directory) {
+    BatchFiles batch = directory.batch();
+    DirectoryBatchId id = directory.id().get();
+    String batchIdPrefix = getBatchIdPrefix(batch.name());
+    List<CommittedId> candidates =
+        listAnchors(batch).stream()
+            .flatMap(anchor -> idsByAnchor.get(anchor).stream())
+            .filter(
+                committed ->
+                    !isAtOriginalPath(committed.id())
+                        && sharesTable(committed.id(), id)
+                        && !committed.hasName(batch.name())
+                        && getBatchIdPrefix(committed.getName()).equals(batchIdPrefix)
+                        && committed.mayHavePartitionValues(directory.partitionPrefix().get()))
+            .toList();
+    Map<String, Set<BatchFiles.TableFile>> loads = new HashMap<>();
+    if (legacyNames.contains(batch.name())) {
+      String legacyId = computeLegacyId(batch);
+      if (catalog.committedVersions().containsKey(legacyId) && claimLoad(legacyId, id)) {
+        loads.put(legacyId, Set.copyOf(batch.files()));
+      }
+    }
+    for (CommittedId committed : candidates) {
+      DirectoryBatchId loadedId = committed.id();
+      BatchFiles original = new BatchFiles(committed.getName(), batch.directory(), batch.files());
+      boolean isIdentical = computeId(original).oidFingerprint().equals(loadedId.oidFingerprint());
+      if ((!isIdentical && loadedId.anchor().isEmpty()) || hasOriginalSibling(batch, committed)) {
+        continue;
+      }
+      Set<BatchFiles.TableFile> files =
+          isIdentical
+              ? Set.copyOf(batch.files())
+              : findSubsets(original, List.of(loadedId)).get(loadedId.oidFingerprint());
+      if (files == null && !upsert && loadedId.anchor().equals(id.anchor())) {
+        throw createSharedFileError(batch, committed.text());
+      }
+      if (files != null && claimLoad(committed.text(), id)) {
+        loads.put(committed.text(), files);
+      }
+    }
+    return loads;
+  }
+
+  /** Returns whether no other directory has been recognized as the load {@code batchId}. */
+  private boolean claimLoad(String batchId, DirectoryBatchId id) {
+    return renamedLocations.computeIfAbsent(batchId, _ -> id.location()).equals(id.location());
+  }
+
+  private boolean hasOriginalSibling(BatchFiles batch, CommittedId committed) {
+    return batch.files().stream()
+        .filter(file -> getAnchor(file).startsWith(committed.id().anchor()))
+        .limit(1)
+        .anyMatch(
+            file ->
+                OriginalDirectory.isSibling(
+                    requireNonNull(batch.directory()), committed.getName(), committed.id(), file));
+  }
+
+  private static String getBatchIdPrefix(String batchName) {
+    return batchName.substring(0, batchName.lastIndexOf('/') + 1);
+  }
+
+  /** Refuses an upsert that could overwrite the newer rows of a batch that will not be repeated. */
+  private void checkUpsertOrder(Directory directory) {
+    BatchFiles batch = directory.batch();
+    for (BatchFiles.TableFile file : batch.files()) {
+      Integer lastIndex = lastSkippedIndexes.get().get(catalog.getTable(file).id());
+      if (lastIndex != null && lastIndex > directory.index()) {
+        throw createOrderError(batch, batches.get(lastIndex).name());
+      }
+    }
+    Set<String> anchors = listAnchors(batch);
+    List<CommittedId> loadedIds = listLoadedIds(batch, directory.id().get());
+    if (loadedIds.isEmpty() || !anchors.contains(loadedIds.getLast().id().anchor())) {
+      return;
+    }
+    long loadedVersion = getCommittedVersion(loadedIds.getLast().text());
+    for (CommittedId other : idsByLocation.values()) {
+      if (getCommittedVersion(other.text()) > loadedVersion
+          && !directoriesByLocation.containsKey(other.id().location())
+          && sharesTable(other.id(), directory.id().get())) {
+        throw createOrderError(batch, other.getName());
+      }
+    }
+  }
+
+  /** Returns, for each table's OID, the index of its last batch that has committed unchanged. */
+  private Map<Integer, Integer> findLastSkippedIndexes() {
+    Map<Integer, Integer> indexes = new HashMap<>();
+    for (Directory directory : directories.values()) {
+      BatchFiles batch = directory.batch();
+      if (!idsByLocation.containsKey(DirectoryBatchId.hashText(getRawPath(batch)))) {
+        continue;
+      }
+      List<CommittedId> loadedIds = listLoadedIds(batch, directory.id().get());
+      if (!loadedIds.isEmpty()
+          && listMatchingIds(directory.id().get()).contains(loadedIds.getLast())) {
+        Optional<Set<Integer>> loadedOids = loadedIds.getLast().id().decodeTableOids();
+        batch.files().stream()
+            .map(file -> catalog.getTable(file).id())
+            .filter(oid -> loadedOids.map(oids -> oids.contains(oid)).orElse(true))
+            .forEach(oid -> indexes.merge(oid, directory.index(), Math::max));
+      }
+    }
+    return indexes;
   }
 
   /**
@@ -383,23 +483,11 @@ final class ResumePlanner {
         .collect(toSet());
   }
 
-  /**
-   * Returns whether no subset of the files belongs to {@code unmatchedIds}. After a table is
-   * recreated, the loaded files match only by the names of their tables.
-   */
-  private boolean isConclusive(
-      SubsetSearch.Result result, BatchFiles batch, List<DirectoryBatchId> unmatchedIds) {
-    return result.isComplete()
-        && findSubsets(batch, unmatchedIds, DirectoryBatchId::fingerprint).subsets().isEmpty();
-  }
-
-  private SubsetSearch.Result findSubsets(
-      BatchFiles batch,
-      List<DirectoryBatchId> ids,
-      Function<DirectoryBatchId, String> fingerprint) {
+  private Map<String, Set<BatchFiles.TableFile>> findSubsets(
+      BatchFiles batch, List<DirectoryBatchId> ids) {
     return new SubsetSearch(
-            ids.stream().map(fingerprint).collect(toSet()),
-            files -> fingerprint.apply(computeId(batch.selectFiles(files::contains))))
+            ids.stream().map(DirectoryBatchId::oidFingerprint).collect(toSet()),
+            files -> computeId(batch.selectFiles(files::contains)).oidFingerprint())
         .findSubsets(batch.files());
   }
 
@@ -461,12 +549,16 @@ final class ResumePlanner {
       idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));
+    } else if (text.contains("@")) {
+      legacyNames.add(text.substring(0, text.lastIndexOf('@')));
     }
   }
 
-  private Directory addDirectory(BatchFiles batch) {
+  private Directory addDirectory(int index) {
+    BatchFiles batch = batches.get(index);
     Directory directory =
         new Directory(
+            index,
             batch,
             Suppliers.memoize(() -> computeId(batch)),
             Suppliers.memoize(() -> computePartitionPrefix(batch)));
@@ -531,14 +623,24 @@ final class ResumePlanner {
         batch.files().stream().map(file -> catalog.getTable(file).id()).toList());
   }
 
+  private String computeLegacyId(BatchFiles batch) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    batch.files().forEach(file -> putFile(hasher.putInt(catalog.getTable(file).id()), file));
+    return batch.name() + "@" + formatHash(hasher);
+  }
+
   static String hashFile(BatchFiles.TableFile file) {
-    Hasher hasher = Hashing.sha256().newHasher().putLong(file.byteCount());
+    return formatHash(putFile(Hashing.sha256().newHasher(), file));
+  }
+
+  private static Hasher putFile(Hasher hasher, BatchFiles.TableFile file) {
+    hasher.putLong(file.byteCount());
     try {
       MoreFiles.asByteSource(file.path()).copyTo(Funnels.asOutputStream(hasher));
     } catch (IOException e) {
       throw BadRows.addFile(file, new SqlException(SqlState.IO_ERROR, "reading failed: " + e));
     }
-    return formatHash(hasher);
+    return hasher;
   }
 
   private static String formatHash(Hasher hasher) {
@@ -551,6 +653,30 @@ final class ResumePlanner {
         "%s has the name and files of a directory that was loaded from another path"
             .formatted(batch.directory()),
         "Pass --duplicates skip if it was moved or copied, or --duplicates load if it is further data.");
+  }
+
+  private static SqlException createRenameError(BatchFiles batch, String batchId) {
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "%s has the files of a directory that was loaded as batch %s"
+            .formatted(batch.directory(), batchId),
+        "Pass --duplicates skip if it is that directory, under any name, or --duplicates load if it is further data.");
+  }
+
+  private static SqlException createSharedFileError(BatchFiles batch, String batchId) {
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "the largest file of %s was loaded in batch %s, and it is unknown which of its files are new"
+            .formatted(batch.directory(), batchId),
+        "Move the new files to another directory, or pass --duplicates load to load all.");
+  }
+
+  private static SqlException createOrderError(BatchFiles batch, String laterName) {
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "upserting %s could overwrite the newer rows of %s, which has committed"
+            .formatted(batch.directory(), laterName),
+        "Pass --duplicates skip if it has only gained files, a new --batch-id to apply all directories in order, or --duplicates load to upsert it regardless.");
   }
 
   private static SqlException createAdditionError(BatchFiles batch, int loadedCount) {

@@ -20,6 +20,8 @@ interface RowSource extends Closeable {
   enum NumberStyle {
     /** Converted from a binary type by the source; options do not apply. */
     TYPED,
+    /** In the name of a directory, which has decimal points whatever its files have. */
+    PATH,
     /** Between commas, which programs write only with decimal points. */
     DECIMAL_POINT,
     /** Between other delimiters, which spreadsheets choose where decimals have commas. */

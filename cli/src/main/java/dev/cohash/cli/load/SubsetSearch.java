@@ -27,12 +27,6 @@ final class SubsetSearch {
   /** Unlike the modification time, the status change time is not preserved by a copy. */
   private static final List<String> TIME_ATTRIBUTES = List.of("unix:ctime", "lastModifiedTime");
 
-  /**
-   * @param subsets the files of each fingerprint that was found
-   * @param isComplete whether no subset has one of the other fingerprints
-   */
-  record Result(Map<String, Set<TableFile>> subsets, boolean isComplete) {}
-
   private final Set<String> fingerprints;
   private final Function<Set<TableFile>, String> hashFunction;
   private final Map<String, Set<TableFile>> subsets = new HashMap<>();
@@ -42,15 +36,18 @@ final class SubsetSearch {
     this.hashFunction = hashFunction;
   }
 
-  /** Searches the proper subsets of {@code files}. File times only select the first candidates. */
-  Result findSubsets(List<TableFile> files) {
+  /**
+   * Returns the proper subset of {@code files} for each fingerprint that is found within {@link
+   * #MAX_COST}. File times only select the first candidates.
+   */
+  Map<String, Set<TableFile>> findSubsets(List<TableFile> files) {
     for (String attribute : TIME_ATTRIBUTES) {
       Map<TableFile, FileTime> times = Maps.toMap(files, file -> readTime(file, attribute));
       List<TableFile> sortedFiles =
           files.stream().sorted(Comparator.comparing(times::get)).toList();
       for (int fileCount = files.size() - 1; fileCount > 0; fileCount--) {
         if (testSubset(Set.copyOf(sortedFiles.subList(0, fileCount)))) {
-          return new Result(subsets, true);
+          return subsets;
         }
       }
     }
@@ -58,15 +55,12 @@ final class SubsetSearch {
     for (int fileCount = files.size() - 1; fileCount > 0; fileCount--) {
       for (Set<TableFile> subset : Sets.combinations(new LinkedHashSet<>(files), fileCount)) {
         cost += files.size();
-        if (cost > MAX_COST) {
-          return new Result(subsets, false);
-        }
-        if (testSubset(subset)) {
-          return new Result(subsets, true);
+        if (cost > MAX_COST || testSubset(subset)) {
+          return subsets;
         }
       }
     }
-    return new Result(subsets, true);
+    return subsets;
   }
 
   /** Records {@code subset} if it matches, and returns whether every fingerprint has been found. */

@@ -1,10 +1,12 @@
 package dev.cohash.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import dev.cohash.cli.load.ResumePlanner.DuplicateAction;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResumePlannerTest {
   @TempDir Path directory;
@@ -107,13 +110,154 @@ class ResumePlannerTest {
   }
 
   @Test
-  void loadsReplacedFilesAsANewBatch() throws IOException {
+  void stopsAtReplacedFiles() throws IOException {
     writeFiles(0, 1);
     commitDirectory(null);
     Files.delete(directory.resolve("0.csv"));
     writeFiles(1, 17);
 
-    assertThat(commitDirectory(null)).hasSize(16);
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("has changed");
+    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,", "true,", "false, SKIP", "true, SKIP"})
+  void stopsIfTheLargestFileChanged(boolean isDeleted, @Nullable DuplicateAction action)
+      throws IOException {
+    writeFiles(9, 11);
+    commitDirectory(null);
+    Files.writeString(directory.resolve("10.csv"), "note\n10\nappended");
+    if (isDeleted) {
+      Files.delete(directory.resolve("10.csv"));
+    }
+
+    assertThatThrownBy(() -> commitDirectory(action)).hasMessageContaining("has changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtARenamedDirectory(boolean hasAnchor) throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 2);
+    commitDirectory(null, "east");
+    if (!hasAnchor) {
+      String batchId = versionsByBatchId.keySet().iterator().next();
+      versionsByBatchId.put(batchId.replaceFirst("@\\w+-", "@"), versionsByBatchId.remove(batchId));
+    }
+    directory = Files.move(directory, directory.resolveSibling("done"));
+
+    assertThatThrownBy(() -> commitDirectory(null, "east")).hasMessageContaining("#day@");
+    assertThat(commitDirectory(DuplicateAction.SKIP, "east")).isEmpty();
+    assertThat(commitDirectory(null, "west")).hasSize(2);
+  }
+
+  @Test
+  void findsTheAddedFilesOfARenamedDirectory() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 2);
+    commitDirectory(null);
+    directory = Files.move(directory, rootDirectory.resolve("done"));
+    writeFiles(10, 11);
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("as batch day@");
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("10.csv");
+    assertThat(commitDirectory(null)).isEmpty();
+  }
+
+  @Test
+  void stopsAtARenamedDirectoryThatLostASmallerFile() throws IOException {
+    selectDirectory("first");
+    writeFiles(9, 11);
+    commitDirectory(null);
+    directory = Files.move(directory, rootDirectory.resolve("done"));
+    Files.delete(directory.resolve("9.csv"));
+
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("largest file");
+  }
+
+  @Test
+  void loadsEqualFilesOfASiblingDirectory() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 2);
+    commitDirectory(null);
+    directory = Files.createDirectory(directory.resolveSibling("next-day"));
+    writeFiles(0, 2);
+
+    assertThat(commitDirectory(DuplicateAction.SKIP)).hasSize(2);
+  }
+
+  @Test
+  void recognizesAnIdWithoutAPath() throws IOException {
+    selectDirectory("first");
+    writeFiles(0, 1);
+    String hash =
+        Hashing.sha256()
+            .newHasher()
+            .putInt(1)
+            .putLong(6)
+            .putString("note\n0", UTF_8)
+            .hash()
+            .toString();
+    versionsByBatchId.put("day@" + hash.substring(0, 24), 1L);
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("as batch day@");
+    assertThat(commitDirectory(DuplicateAction.SKIP)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"day-1/late.csv, ''", "day-1/late.csv, day-1", "day-1/0.csv, ''", "day-0/0.csv, ''"})
+  void stopsAnUpsertThatPrecedesACommittedDirectory(String changedPath, String argument)
+      throws IOException {
+    writeNote("day-1/0.csv", "first");
+    writeNote("day-2/0.csv", "second");
+    upsertDirectories("");
+    writeNote(changedPath, "x");
+
+    assertThatThrownBy(() -> upsertDirectories(argument)).hasMessageContaining("rows of day-2");
+  }
+
+  @Test
+  void upsertsChangedDirectoriesIfNoLaterOneIsSkipped() throws IOException {
+    writeNote("day-1/0.csv", "first");
+    writeNote("day-2/0.csv", "second");
+    upsertDirectories("");
+    writeNote("day-1/late.csv", "x");
+    writeNote("day-2/0.csv", "y");
+
+    assertThat(upsertDirectories("")).isEqualTo(3);
+    assertThat(upsertDirectories("")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site=shop.md", "sales.sql", "_sales-area=ro", "_sales%20area=a"})
+  void loadsADirectoryThatIsNamedLikeAnAuxiliaryFile(String name) throws IOException {
+    writeNote(name + "/0.csv", "x");
+    writeNote(name + "/README.md", "y");
+
+    assertThat(upsertDirectories("")).isOne();
+  }
+
+  private void writeNote(String path, String note) throws IOException {
+    Path file = rootDirectory.resolve(path);
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, "note\n" + note);
+  }
+
+  /** Records the planned batches as committed, and returns the number of their files. */
+  private int upsertDirectories(String path) throws IOException {
+    List<BatchFiles> batches =
+        BatchFiles.resolveArguments(List.of("notes=" + rootDirectory.resolve(path)), null);
+    ResumePlanner planner =
+        new ResumePlanner(
+            createCatalog(Map.copyOf(versionsByBatchId)), batches, null, true, _ -> List.of());
+    int fileCount = 0;
+    for (BatchFiles batch : batches) {
+      ResumePlanner.Plan plan = planner.planBatch(batch);
+      versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
+      fileCount += plan.remainingFiles().files().size();
+    }
+    return fileCount;
   }
 
   @Test
@@ -184,7 +328,8 @@ class ResumePlannerTest {
 
     selectDirectory("first");
     writeFiles(30, 60);
-    assertThat(commitDirectory(null)).hasSize(30);
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("has changed");
+    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(30);
     selectDirectory("second");
     writeFiles(60, 90);
     assertThat(commitDirectory(null)).hasSize(30);
@@ -262,10 +407,11 @@ class ResumePlannerTest {
         new ResumePlanner(
             createCatalog(versionsByBatchId), batches, DuplicateAction.SKIP, false, _ -> List.of());
 
-    assertThat(batches)
-        .flatMap(batch -> planner.planBatch(batch).remainingFiles().files())
+    assertThatThrownBy(() -> planner.planBatch(batches.getLast()))
+        .hasMessageContaining("has changed");
+    assertThat(planner.planBatch(batches.getFirst()).remainingFiles().files())
         .map(file -> file.path().getFileName().toString())
-        .containsExactly("1.csv", "2.csv");
+        .containsExactly("1.csv");
   }
 
   private void selectDirectory(String parentName) throws IOException {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.type.DataType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +52,38 @@ class ValueReaderTest {
   @CsvSource({"7:05 pm", "24:00", "040506", "10:00:00.123456000"})
   void acceptsATimeOfDay(String text) {
     assertThat(readTime(text, false)).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, -1", "18, 0", "38, 2"})
+  void refusesAnAbbreviatedNumberInEveryExactType(int precision, int scale) {
+    DataType type = DataType.createNumeric(precision, scale);
+    for (String text : List.of("1.23457E+11", "1.23457E+0011")) {
+      assertThatThrownBy(() -> readNumber(type, text, RowSource.NumberStyle.DECIMAL_POINT, null))
+          .hasMessageContaining("hides the last digits");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.125", "1.5e-7", "1.25E+2"})
+  void keepsTheDigitsOfAPlainNumeric(String text) {
+    assertThat(readNumber(DataType.NUMERIC, text, RowSource.NumberStyle.DECIMAL_POINT, null))
+        .isEqualTo(text);
+  }
+
+  @Test
+  void appliesNoDecimalSeparatorToAPath() {
+    assertThat(readNumber(DataType.DOUBLE, "1.125", RowSource.NumberStyle.PATH, ','))
+        .isEqualTo("1.125");
+    assertThatThrownBy(() -> readNumber(DataType.NUMERIC, "1,125", RowSource.NumberStyle.PATH, '.'))
+        .hasMessageContaining("decimal comma");
+  }
+
+  private static @Nullable String readNumber(
+      DataType type, String text, RowSource.NumberStyle style, @Nullable Character separator) {
+    FileOptions options = new FileOptions();
+    options.decimalSeparator = separator;
+    return new ValueReader(options, style).readValue(new Column("amount", type, true), text);
   }
 
   private static @Nullable String readTime(String text, boolean rounds) {

@@ -1,0 +1,11 @@
+# A renamed directory, or one whose largest file changed, was loaded twice
+
+- **Found by** a model that reviewed the recorded limits.
+- **Symptom.** After a row was appended to a directory's only file, or after `day-1` became `day-1.done`, the repeated command stored every row again, with exit code 0.
+- **Causes.** A loaded path without its largest file counted as new data. Both fingerprints of an id include the directory's name.
+- **Fix.** Any change at a loaded path other than added files stops the load. For a rename, the loader finds ids by their hash of the largest file, and computes the fingerprint
+  with the name in that id. The ids are unchanged, so this works for the loads of 0.3.0 and 0.4.0. The ids of 0.2.0, which 0.4.0 ignored, now stop the load too.
+- **Equal days.** Two days may have equal files, and `--duplicates skip` must not omit the second. So a load whose directory is still beside the new one is no rename, and a load stands for only one directory.
+- **Cost.** A job that overwrites a directory, or deletes each loaded directory and then delivers an equal one, needs `--duplicates load`.
+- **What remains.** A directory with both another path and another largest file shares nothing with its id. With a single file, no stored hash could tell it from new data.
+- **Tests.** `ResumePlannerTest`. Three of its cases expected replaced files to load without an option, and now expect the stop.
