@@ -21,7 +21,7 @@ its own copy of the checks that protect concurrent loads.
 The digests of a batch cover the existing schemas of the search path, for statements that have an unqualified name, unless that is just `public`.
 A model that tested the first version found both mistakes of it: the path was only in the request digest, so the same `INSERT ... SELECT` from another
 schema matched by its row digest and was skipped; and it counted for every statement, so true resends were refused. Digesting what each name resolved to
-fails too, since the first attempt may have dropped the table. A resend is still refused if a schema on its path was created or dropped since.
+fails too, since the first attempt may have dropped the table. A batch id therefore records [which schemas existed](bugs/resend-after-search-path-change.md).
 
 ## What a role without grants can read
 

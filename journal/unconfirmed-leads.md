@@ -5,6 +5,5 @@ Models that tested independently saw these once, or inferred them from the code.
 | Lead | Evidence |
 |---|---|
 | `IN` over grouped extremes gets `54000` at a 90% sample with 900 MiB heaps | Once |
-| Four batches with schema changes that 0.2.0 stored get `23505`, `42P01` or `42P07` when they are resent | Once each |
 | In `FormatCompatibilityTest`, a coordinator of the format 2 cluster exited when all processes were restarted after a kill | Once, at a load average above 100 and without a network namespace. Its log was not kept, so a port conflict is not ruled out. |
 | An approximate anti join, full join or `EXCEPT` of about 20,000 `CUBE` groups exceeds 2 GiB, probably because their keys count as uncertain and all pairs are compared | 3 of 288 queries of `sweep-coverage nested` (`--seed 7`, `nested-7002/25`); the one that was tried on the previous release fails there too. A cluster answered a similar query. |

@@ -263,7 +263,11 @@ final class BatchCommitter {
         : new BatchIdentity(
             request.batchId(),
             new BatchDigest(
-                    rowDigest, request.requestDigest(), request.startTime(), request.schemaDigest())
+                    rowDigest,
+                    request.requestDigest(),
+                    request.startTime(),
+                    request.schemaDigest(),
+                    request.session())
                 .formatDigest(),
             request.exclusion(),
             request.statements());
@@ -301,19 +305,26 @@ final class BatchCommitter {
       return Optional.empty();
     }
     context.metadata().publishVersion(committed.loadVersion());
+    Optional<BatchDigest> stored = BatchDigest.parseDigest(committed);
+    boolean hasSameSession =
+        stored.map(other -> other.matchesSession(request.session())).orElse(true);
     boolean hasSameRequest =
-        BatchDigest.parseDigest(committed)
-            .filter(other -> other.matchesRequest(request.requestDigest()))
-            .isPresent();
-    if (!hasSameRequest && !digest.matchesBatch(committed, request::matchesSchema)) {
+        stored.filter(other -> other.matchesRequest(request.requestDigest())).isPresent();
+    if (!hasSameSession
+        || (!hasSameRequest && !digest.matchesBatch(committed, request::matchesSchema))) {
       String hint =
-          BatchDigest.parseDigest(committed).isPresent()
+          stored.isPresent()
               ? "If this is another batch, give it its own cohash.batch_id. If it is the same one, it is already stored."
               : "An earlier release committed that id, and stored too little to recognize every resend. If this is the same batch, it is already stored; only another batch needs its own cohash.batch_id.";
       throw new SqlException(
           SqlState.UNIQUE_VIOLATION,
-          "batch id \"%s\" was committed at load version %d with different rows or statements"
-              .formatted(batchId, committed.loadVersion()),
+          "batch id \"%s\" was committed at load version %d with different rows or statements%s"
+              .formatted(
+                  batchId,
+                  committed.loadVersion(),
+                  hasSameSession
+                      ? ""
+                      : ": its writes depend on the role or search_path, which differ"),
           "Nothing changed. " + hint);
     }
     return Optional.of(new LoadResult(committed.loadVersion(), true));

@@ -1,6 +1,7 @@
 package dev.cohash.load;
 
 import dev.cohash.load.digest.SchemaHashes;
+import dev.cohash.load.digest.SessionHashes;
 import dev.cohash.metadata.commit.BatchExclusion;
 import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.metadata.commit.TransactionChanges;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a transaction commits with the rows of its batch.
  *
- * @param requestDigest as in {@link dev.cohash.load.digest.BatchDigest}, like {@code schemaDigest}
- *     and {@code startTime}
+ * @param requestDigest as in {@link dev.cohash.load.digest.BatchDigest}, like {@code schemaDigest},
+ *     {@code session} and {@code startTime}
  * @param requiresSameSchema false if the batch's schema statements, if any, only ensure what is
  *     already so; it may then be the resend of a batch that had others
  * @param isResend whether {@code batchId} is known to have committed; the batch may then lack
@@ -23,6 +24,7 @@ public record CommitRequest(
     @Nullable String batchId,
     String requestDigest,
     String schemaDigest,
+    SessionHashes session,
     boolean requiresSameSchema,
     Instant startTime,
     boolean isResend,

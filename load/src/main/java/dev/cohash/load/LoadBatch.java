@@ -2,7 +2,6 @@ package dev.cohash.load;
 
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
@@ -30,6 +29,7 @@ import dev.cohash.load.copy.CopyBlock;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.digest.ContentDigest;
 import dev.cohash.load.digest.FirstAttempt;
+import dev.cohash.load.digest.SessionHashes;
 import dev.cohash.load.digest.StatementOrder;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.load.routing.ReadRowCheck;
@@ -342,7 +342,7 @@ public final class LoadBatch implements AutoCloseable {
 
   /** Deletes all rows of {@code table}. The caller truncates the tables that reference it too. */
   public void truncateTable(Table table) {
-    getStatementOrder().recordTruncation(table.id());
+    getStatementOrder().recordTruncation(table.getLineageId());
     digest.addTerm(table, ContentDigest.describeTruncation());
     getStatementOrder().endStatement();
     recordTable(table);
@@ -366,6 +366,7 @@ public final class LoadBatch implements AutoCloseable {
             request.batchId(),
             request.requestDigest(),
             request.schemaDigest(),
+            request.session(),
             request.requiresSameSchema(),
             request.startTime(),
             request.isResend(),
@@ -394,6 +395,7 @@ public final class LoadBatch implements AutoCloseable {
             batchId,
             "",
             "",
+            SessionHashes.EMPTY,
             false,
             Instant.EPOCH,
             false,
@@ -561,7 +563,6 @@ public final class LoadBatch implements AutoCloseable {
 
   private void digestRows(RowPage page, ColumnDefaults defaults) {
     Table table = page.table();
-    List<ContentDigest.Term> terms = Lists.newArrayList(ContentDigest.describeRows(page, defaults));
     Optional.ofNullable(firstAttempt)
         .flatMap(
             attempt ->
@@ -571,9 +572,21 @@ public final class LoadBatch implements AutoCloseable {
                         keyCheck.findStoredValue(
                             page.selectRows(new int[] {rowIndex}), columnIndex)))
         .map(earlierRows -> RowPage.numberRows(table, page.onConflict(), earlierRows))
-        .ifPresent(earlierPage -> terms.add(ContentDigest.describeRows(earlierPage, defaults)));
-    digest.addAlternatives(table, terms.size() == 1 ? "" : "start time", terms);
+        .ifPresentOrElse(
+            earlierPage ->
+                digest.addAlternatives(
+                    table,
+                    "start time",
+                    List.of(
+                        ContentDigest.describeRows(page, defaults),
+                        ContentDigest.describeRows(earlierPage, defaults))),
+            () -> digestPage(page, defaults));
     getStatementOrder().endStatement();
+  }
+
+  private void digestPage(RowPage page, ColumnDefaults defaults) {
+    FirstAttempt attempt = firstAttempt;
+    digest.addRows(page, defaults, attempt == null ? List.of() : attempt.restoreColumnTypes(page));
   }
 
   BatchContents getContents() {
@@ -670,7 +683,7 @@ public final class LoadBatch implements AutoCloseable {
 
   private Optional<SpooledPage> spoolPage(
       RowPage parsed, ColumnDefaults defaults, Consumer<RowPage> rowCheck) {
-    digest.addTerm(parsed.table(), ContentDigest.describeRows(parsed, defaults));
+    digestPage(parsed, defaults);
     RowPage page = parsed.fillDefaults(defaults);
     page.checkNotNullConstraints();
     rowCheck.accept(page);

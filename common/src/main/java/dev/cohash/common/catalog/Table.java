@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param onParentDelete applies to the parent key only; every other foreign key restricts
  * @param ruleVersion counts the alterations that the rows of an earlier, uncommitted batch may
  *     violate
+ * @param lineage null unless the table is the copy that ALTER TABLE made of another
  */
 public record Table(
     int id,
@@ -30,7 +31,8 @@ public record Table(
     @Nullable Long splitThreshold,
     DeleteAction onParentDelete,
     List<CheckConstraint> checks,
-    Integer ruleVersion) {
+    Integer ruleVersion,
+    @Nullable TableLineage lineage) {
   public static final long SPLITTING_DISABLED = Long.MAX_VALUE;
 
   /**
@@ -47,7 +49,8 @@ public record Table(
       @Nullable Long splitThreshold,
       @Nullable DeleteAction onParentDelete,
       @Nullable List<CheckConstraint> checks,
-      @Nullable Integer ruleVersion) {
+      @Nullable Integer ruleVersion,
+      @Nullable TableLineage lineage) {
     this.id = id;
     this.name = name;
     this.columns = columns.stream().map(Column::declareScale).toList();
@@ -58,6 +61,7 @@ public record Table(
     this.onParentDelete = onParentDelete == null ? DeleteAction.CASCADE : onParentDelete;
     this.checks = checks == null ? List.of() : checks;
     this.ruleVersion = ruleVersion == null ? 0 : ruleVersion;
+    this.lineage = lineage;
   }
 
   public Table(
@@ -79,7 +83,8 @@ public record Table(
         splitThreshold,
         onParentDelete,
         List.of(),
-        0);
+        0,
+        null);
   }
 
   public Table(
@@ -114,7 +119,8 @@ public record Table(
         splitThreshold,
         onParentDelete,
         checks,
-        ruleVersion);
+        ruleVersion,
+        lineage);
   }
 
   public Table withName(RelationName newName) {
@@ -128,7 +134,8 @@ public record Table(
         splitThreshold,
         onParentDelete,
         checks,
-        ruleVersion);
+        ruleVersion,
+        lineage);
   }
 
   public Table withColumns(List<Column> newColumns, List<ForeignKey> newForeignKeys) {
@@ -142,7 +149,8 @@ public record Table(
         splitThreshold,
         onParentDelete,
         checks,
-        ruleVersion);
+        ruleVersion,
+        lineage);
   }
 
   public Table withChecks(List<CheckConstraint> newChecks) {
@@ -164,7 +172,34 @@ public record Table(
         splitThreshold,
         onParentDelete,
         newChecks,
-        newVersion);
+        newVersion,
+        lineage);
+  }
+
+  /** Returns this definition as that of a copy which replaces {@code original}. */
+  public Table inheritLineage(Table original) {
+    return new Table(
+        id,
+        name,
+        columns,
+        primaryKey,
+        foreignKeys,
+        distribution,
+        splitThreshold,
+        onParentDelete,
+        checks,
+        ruleVersion,
+        TableLineage.fromOriginal(original));
+  }
+
+  /** Returns the id by which clients identify the table. Unlike {@code id}, a copy keeps it. */
+  public int getLineageId() {
+    return lineage == null ? id : lineage.originalId();
+  }
+
+  /** Returns the column types that the table had before its latest copies, the newest first. */
+  public List<List<DataType>> listEarlierColumnTypes() {
+    return lineage == null ? List.of() : lineage.earlierColumnTypes();
   }
 
   public Optional<ForeignKey> findParentKey() {

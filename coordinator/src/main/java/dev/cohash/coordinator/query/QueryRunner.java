@@ -385,7 +385,7 @@ public final class QueryRunner {
                         state.catalog(),
                         version,
                         metadata.listReplacedNames(version),
-                        settings.resolveSearchPath(state.catalog(), user))
+                        settings.expandSearchPath(user))
                     .checkPlan(query.root()));
     new DisclosureGuard(query)
         .checkVersion(state.getLoadVersion(), latest.state().getLoadVersion());

@@ -268,7 +268,7 @@ public final class Session implements ClientSession {
   private StatementScope createScope(StateRead committedRead) {
     Catalog catalog = transaction.applySchemaChanges(committedRead.state()).catalog();
     Role role = resolveCurrentRole(catalog).role();
-    return new StatementScope(catalog, role, settings.resolveSearchPath(catalog, user));
+    return new StatementScope(catalog, role, user, settings.expandSearchPath(user));
   }
 
   /** {@code catalog} has the transaction's own changes. */
@@ -334,7 +334,10 @@ public final class Session implements ClientSession {
         SessionRegistry.getProcessId(cancelKey),
         settings.getAllValues(),
         systemTables,
-        requirementListener);
+        requirementListener,
+        ResendGuard.isTransactionalWrite(parsed)
+            ? transaction.getAttempt()::recordRoleDependence
+            : () -> {});
   }
 
   private List<SystemTable> listSystemTables(RoleManager current, Catalog catalog) {
@@ -687,7 +690,8 @@ public final class Session implements ClientSession {
                   () -> resolveCurrentRole(readRoleState(read, receiptNanos).catalog()),
                   requirements,
                   receiptNanos,
-                  inStatementList));
+                  inStatementList,
+                  parsed.command() instanceof Command.AlterTable));
       if (statement instanceof Statement.Steps steps) {
         for (Function<BindContext, Statement> binder : steps.next()) {
           currentRead = committedRead;

@@ -68,6 +68,7 @@ final class StatementExecutor {
    * @param roles returns the session's roles in that state
    * @param requirements those that the binder has checked for a write
    * @param inStatementList whether further statements of the same message share its transaction
+   * @param isAlteration whether the statement is an ALTER TABLE, or one of its steps
    */
   record Execution(
       Supplier<StatementText> text,
@@ -75,7 +76,8 @@ final class StatementExecutor {
       Supplier<RoleManager> roles,
       List<Requirement> requirements,
       long receiptNanos,
-      boolean inStatementList) {
+      boolean inStatementList,
+      boolean isAlteration) {
     RoleManager resolveRole() {
       return roles.get();
     }

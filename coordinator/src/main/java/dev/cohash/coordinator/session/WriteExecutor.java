@@ -50,7 +50,9 @@ record WriteExecutor(
             RowChange.fromRange(
                 RowChange.Kind.fromConflictAction(insert.onConflict()), 0, table.columns().size()));
     if (insert.source().readsUserTable()) {
-      digestInsertion(insert);
+      if (isInRowDigest()) {
+        digestInsertion(insert);
+      }
       return applyChanges(table, fillDefaults(insert.source(), insert.defaults()), changes);
     }
     Batch rows = queryRunner.runExactQuery(insert.source(), execution.read()).rows();
@@ -63,7 +65,9 @@ record WriteExecutor(
    * their count.
    */
   long modifyRows(Table table, QueryPlan source, List<RowChange> changes) {
-    transaction.getBatch().digestStatement(table, describeStatement(), source);
+    if (isInRowDigest()) {
+      transaction.getBatch().digestStatement(table, describeStatement(), source);
+    }
     return applyChanges(table, source, changes);
   }
 
@@ -212,6 +216,14 @@ record WriteExecutor(
           .forEach(
               change -> ValueLengthCheck.checkRows(table, columnIndexes, change.selectRows(rows)));
     }
+  }
+
+  /**
+   * The schema digest covers the writes of an ALTER TABLE, which a resend need not repeat. Format 4
+   * also had them in the row digest.
+   */
+  private boolean isInRowDigest() {
+    return !execution.isAlteration() || transaction.getAttempt().predatesSessionDigest();
   }
 
   private void digestInsertion(Statement.Insert insert) {

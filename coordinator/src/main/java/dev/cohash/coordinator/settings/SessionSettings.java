@@ -1,7 +1,6 @@
 package dev.cohash.coordinator.settings;
 
 import com.google.common.base.Splitter;
-import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.format.DateOrder;
@@ -102,9 +101,9 @@ public final class SessionSettings {
   /**
    * Returns the schema names of {@code search_path}, for the role that logged in as {@code user}.
    */
-  public List<String> resolveSearchPath(Catalog catalog, String user) {
+  public List<String> expandSearchPath(String user) {
     return SearchPath.parseText(getValue(Setting.SEARCH_PATH))
-        .resolveNames(catalog, findRoleName().orElse(user));
+        .expandNames(findRoleName().orElse(user));
   }
 
   /** Returns the name that SET ROLE gave. */

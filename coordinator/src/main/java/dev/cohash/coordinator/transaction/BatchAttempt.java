@@ -8,6 +8,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.load.digest.BatchDigest;
+import dev.cohash.load.digest.SessionHashes;
 import dev.cohash.load.digest.StatementText;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.CommittedBatch;
@@ -46,6 +47,7 @@ public final class BatchAttempt {
   private long typedParameterHash;
 
   private SchemaDigest schemaDigest = SchemaDigest.EMPTY;
+  private SessionDigest sessionDigest = new SessionDigest();
 
   /** The temporary tables from before the transaction that its writes may read. */
   private Set<String> temporaryNames = Set.of();
@@ -70,7 +72,8 @@ public final class BatchAttempt {
       List<@Nullable Object> parameters,
       long segmentIndex,
       StatementScope scope) {
-    searchPathText = scope.formatSearchPath(statement);
+    sessionDigest.addScope(scope);
+    searchPathText = statement.usesSearchPath() ? formatSearchPath(scope) : "";
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
     String text =
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
@@ -92,6 +95,32 @@ public final class BatchAttempt {
             .addAll(temporaryNames)
             .addAll(temporaryTables.findCommittedNames(statement.sql()))
             .build();
+  }
+
+  private String formatSearchPath(StatementScope scope) {
+    return predatesSessionDigest()
+        ? SessionDigest.formatExistingSchemas(scope)
+        : sessionDigest.formatSearchPath(scope, findFirstSession().orElse(SessionHashes.EMPTY));
+  }
+
+  /** Returns whether the transaction resends a batch that was committed before format 5. */
+  public boolean predatesSessionDigest() {
+    return findCommittedBatch()
+        .filter(batch -> BatchDigest.parseDigest(batch).map(BatchDigest::session).isEmpty())
+        .isPresent();
+  }
+
+  private Optional<SessionHashes> findFirstSession() {
+    return findCommittedBatch().flatMap(BatchDigest::parseDigest).map(BatchDigest::session);
+  }
+
+  /** Records that a write may store other values for another role. */
+  public void recordRoleDependence() {
+    sessionDigest.recordRoleDependence();
+  }
+
+  SessionHashes getSessionHashes() {
+    return sessionDigest.getHashes();
   }
 
   private static String formatParameter(@Nullable Object parameter) {
@@ -252,6 +281,7 @@ public final class BatchAttempt {
     requestHash = 0;
     typedParameterHash = 0;
     schemaDigest = SchemaDigest.EMPTY;
+    sessionDigest = new SessionDigest();
     temporaryNames = Set.of();
     resentBatchId = null;
     recorder.endTransaction();

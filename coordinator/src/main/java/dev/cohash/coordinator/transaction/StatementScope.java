@@ -1,11 +1,11 @@
 package dev.cohash.coordinator.transaction;
 
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Optional;
@@ -16,9 +16,11 @@ import java.util.stream.Stream;
  *
  * @param catalog as the transaction sees it before the statement
  * @param role the current one
+ * @param sessionUserName the role that logged in
  * @param schemaNames those of the search path, existing or not
  */
-public record StatementScope(Catalog catalog, Role role, List<String> schemaNames) {
+public record StatementScope(
+    Catalog catalog, Role role, String sessionUserName, List<String> schemaNames) {
   Optional<Table> findTable(QualifiedName name) {
     return streamCandidates(name).flatMap(item -> catalog.findTable(item).stream()).findFirst();
   }
@@ -28,19 +30,25 @@ public record StatementScope(Catalog catalog, Role role, List<String> schemaName
     return streamCandidates(name).findFirst().flatMap(catalog::findTable).isPresent();
   }
 
-  /** Empty if the names of {@code statement} mean what they did before there were schemas. */
-  String formatSearchPath(ParsedStatement statement) {
-    List<String> userSchemas =
-        schemaNames.stream().filter(name -> catalog.findSchema(name).isPresent()).toList();
-    return !statement.usesSearchPath() || userSchemas.equals(List.of(Schema.PUBLIC))
-        ? ""
-        : userSchemas.toString();
+  boolean containsSchema(String name) {
+    return catalog.findSchema(name).isPresent();
+  }
+
+  /** Returns {@code schemaNames} without the existing schemas that {@code role} may not use. */
+  List<String> listUsableSchemaNames() {
+    Authorizer authorizer = new Authorizer(catalog);
+    return schemaNames.stream()
+        .filter(
+            name ->
+                !containsSchema(name)
+                    || authorizer.isSatisfied(role, Requirement.createUsage(name)))
+        .toList();
   }
 
   private Stream<RelationName> streamCandidates(QualifiedName name) {
     return (name.schemaName() == null ? schemaNames : List.of(name.schemaName()))
         .stream()
-            .filter(schemaName -> catalog.findSchema(schemaName).isPresent())
+            .filter(this::containsSchema)
             .map(schemaName -> new RelationName(schemaName, name.name()));
   }
 }

@@ -534,6 +534,7 @@ public final class Transaction {
             batchId,
             batchId == null ? "" : attempt.formatRequestDigest(),
             attempt.getSchemaDigest().formatDigest(),
+            attempt.getSessionHashes(),
             attempt.getSchemaDigest().isRequired() || !changes.catalogChanges().isEmpty(),
             getStartTime(),
             attempt.checkResend(),

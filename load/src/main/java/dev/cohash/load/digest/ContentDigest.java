@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ColumnDefaults;
+import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
@@ -22,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,8 @@ public final class ContentDigest {
     Map<Format, HashSum> computeSums(String tableKey);
   }
 
+  private static final int MAX_TYPE_CHOICE_INDEX = 4;
+
   private final Function<Table, List<String>> tableKeyLister;
   private final StatementOrder order = new StatementOrder();
   private final Map<Integer, List<String>> tableKeysById = new ConcurrentHashMap<>();
@@ -65,12 +69,16 @@ public final class ContentDigest {
 
   /** {@code page} lacks the values of {@code defaults}, which may depend on the time. */
   public static Term describeRows(RowPage page, ColumnDefaults defaults) {
+    return describeRows(page.rows(), page.onConflict(), defaults);
+  }
+
+  private static Term describeRows(Batch rows, ConflictAction onConflict, ColumnDefaults defaults) {
     return tableKey -> {
-      String prefix = tableKey + " " + page.onConflict();
-      Map<Format, HashSum> sums = hashRows(page.rows(), hashText(prefix));
+      String prefix = tableKey + " " + onConflict;
+      Map<Format, HashSum> sums = hashRows(rows, hashText(prefix));
       if (!defaults.values().isEmpty()) {
         long seed = hashText(prefix + " " + new TreeSet<>(defaults.values().keySet()));
-        replaceSums(sums, Format.UNORDERED, HashSum.hashTrimmedRows(page.rows(), seed));
+        replaceSums(sums, Format.UNORDERED, HashSum.hashTrimmedRows(rows, seed));
       }
       return sums;
     };
@@ -110,6 +118,21 @@ public final class ContentDigest {
 
   public void addTerm(Table table, Term term) {
     addAlternatives(table, "", List.of(term));
+  }
+
+  /**
+   * Adds the rows of {@code page}, which the first attempt may have had as any of {@code
+   * earlierRows}. It may have changed the types itself, so its first statements choose separately.
+   */
+  public void addRows(RowPage page, ColumnDefaults defaults, List<Batch> earlierRows) {
+    addAlternatives(
+        page.table(),
+        earlierRows.isEmpty()
+            ? ""
+            : "types " + Math.min(order.getStatementCount(), MAX_TYPE_CHOICE_INDEX),
+        Stream.concat(Stream.of(page.rows()), earlierRows.stream())
+            .map(rows -> describeRows(rows, page.onConflict(), defaults))
+            .toList());
   }
 
   /**
@@ -177,7 +200,7 @@ public final class ContentDigest {
   private HashSum applyPosition(Format format, Table table, HashSum sum) {
     return switch (format) {
       case VERSION_1, VERSION_2, UNORDERED -> sum;
-      case SEGMENTED -> sum.multiplyByHash(order.formatPosition(table.id()));
+      case SEGMENTED -> sum.multiplyByHash(order.formatPosition(table.getLineageId()));
       case SEQUENTIAL -> sum.multiplyByHash(String.valueOf(order.getStatementCount()));
     };
   }

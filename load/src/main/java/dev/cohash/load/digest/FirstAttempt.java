@@ -3,6 +3,7 @@ package dev.cohash.load.digest;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.load.spool.RowPage;
 import dev.cohash.metadata.commit.CommittedBatch;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -30,7 +31,7 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
 
   /** Returns the key by which a digest identifies a table. A new one has another id each time. */
   public static String getTableKey(Table table, Catalog committed) {
-    return isCommitted(table, committed) ? String.valueOf(table.id()) : getNameKey(table);
+    return isCommitted(table, committed) ? String.valueOf(table.getLineageId()) : getNameKey(table);
   }
 
   /** Returns the keys that {@code table} may have had in this attempt, the likeliest first. */
@@ -42,7 +43,7 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
                 Stream.of(getNameKey(table)),
                 committed
                     .findTable(table.name())
-                    .map(other -> String.valueOf(other.id()))
+                    .map(other -> String.valueOf(other.getLineageId()))
                     .stream());
     return Stream.concat(Stream.of(getTableKey(table, committed)), earlierKeys)
         .distinct()
@@ -73,6 +74,13 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the rows of {@code page} in each earlier list of column types of its table. */
+  public List<Batch> restoreColumnTypes(RowPage page) {
+    return page.table().listEarlierColumnTypes().stream()
+        .map(types -> TypeRestorer.restoreTypes(page.rows(), types, timeZone))
+        .toList();
   }
 
   private boolean hasOnlyRowDigest() {
@@ -108,13 +116,14 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
    * been renamed or been dropped; any other may have been dropped and created again.
    */
   private static Stream<Integer> streamEarlierIds(Table table, Catalog committed) {
-    Set<Integer> tableIds = committed.tables().stream().map(Table::id).collect(Collectors.toSet());
+    Set<Integer> tableIds =
+        committed.tables().stream().map(Table::getLineageId).collect(Collectors.toSet());
     Stream<Integer> compatibleIds =
         committed.tables().reversed().stream()
             .filter(other -> !isCommitted(table, committed) && hasColumnTypesOf(other, table))
             .sorted(Comparator.comparing(other -> !other.name().equals(table.name())))
             .limit(MAX_TABLE_KEY_COUNT / 2)
-            .map(Table::id);
+            .map(Table::getLineageId);
     Stream<Integer> droppedIds =
         IntStream.iterate(table.id() - 1, id -> id > 0, id -> id - 1)
             .filter(id -> !tableIds.contains(id))
@@ -130,7 +139,8 @@ public record FirstAttempt(CommittedBatch batch, Instant resendTime, ZoneId time
   }
 
   private static boolean isCommitted(Table table, Catalog committed) {
-    return committed.tables().stream().anyMatch(other -> other.id() == table.id());
+    return committed.tables().stream()
+        .anyMatch(other -> other.getLineageId() == table.getLineageId());
   }
 
   private static String getNameKey(Table table) {

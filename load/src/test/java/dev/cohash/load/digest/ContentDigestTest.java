@@ -96,7 +96,7 @@ class ContentDigestTest {
   @ParameterizedTest
   @CsvSource({"ab, true", "ab.1, true", "ab.2, false", "a, false", "'', false"})
   void comparesParameterTypesOnlyIfTheRequestDigestHasThem(String storedDigest, boolean expected) {
-    assertThat(new BatchDigest("0", storedDigest, RESEND_TIME, "").matchesRequest("ab.1"))
+    assertThat(new BatchDigest("0", storedDigest, RESEND_TIME, "", null).matchesRequest("ab.1"))
         .isEqualTo(expected);
   }
 

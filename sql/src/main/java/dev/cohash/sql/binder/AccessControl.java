@@ -67,6 +67,9 @@ final class AccessControl {
   }
 
   Role resolveRole(RoleReference reference) {
+    if (reference.kind() != RoleReference.Kind.NAMED) {
+      session.recordRoleDependence();
+    }
     return getAuthorizer()
         .getRoles()
         .getRole(reference.resolveName(session.userName(), session.sessionUserName()));

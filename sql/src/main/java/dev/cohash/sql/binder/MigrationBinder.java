@@ -258,7 +258,9 @@ record MigrationBinder(StatementContext context, Table table) {
     return new Statement.RewriteTable(
         table,
         new CatalogChange.CreateTable(
-            replacement.withName(copyName), false, context.getAccess().describeCreator()),
+            replacement.withName(copyName).inheritLineage(table),
+            false,
+            context.getAccess().describeCreator()),
         new CheckBinder(context, replacement)
             .guardRows(context.createQueryPlan(scan, fields), ColumnDefaults.NONE));
   }

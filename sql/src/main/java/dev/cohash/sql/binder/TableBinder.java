@@ -223,7 +223,8 @@ final class TableBinder {
             table.splitThreshold(),
             table.onParentDelete(),
             table.checks(),
-            table.ruleVersion());
+            table.ruleVersion(),
+            table.lineage());
     checkKeyColumns(keyed);
     return keyed;
   }

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
  * @param systemTables tables that the server adds to pg_catalog and information_schema, which the
  *     binder derives from {@code catalog}
  * @param requirementListener gets what a write requires of the current role, once that is checked
+ * @param roleDependenceListener runs if the statement may have other values for another role
  */
 public record BindContext(
     Catalog catalog,
@@ -32,7 +33,8 @@ public record BindContext(
     int processId,
     Map<String, String> settings,
     List<SystemTable> systemTables,
-    Consumer<Requirement> requirementListener) {
+    Consumer<Requirement> requirementListener,
+    Runnable roleDependenceListener) {
   /** The name of the only database. */
   public static final String DATABASE_NAME = "cohash";
 
@@ -48,7 +50,26 @@ public record BindContext(
       Map<String, String> settings,
       List<SystemTable> systemTables) {
     this(
-        catalog, timeZone, transactionTime, userName, userName, 0, settings, systemTables, _ -> {});
+        catalog,
+        timeZone,
+        transactionTime,
+        userName,
+        userName,
+        0,
+        settings,
+        systemTables,
+        _ -> {},
+        () -> {});
+  }
+
+  public void recordRoleDependence() {
+    roleDependenceListener.run();
+  }
+
+  /** Returns the name of a role of the session, for use as a value of the statement. */
+  public String readUserName(boolean isSessionUser) {
+    recordRoleDependence();
+    return isSessionUser ? sessionUserName : userName;
   }
 
   public InputSettings getInputSettings() {

@@ -36,6 +36,11 @@ public record SearchPath(List<String> names) {
     return new SearchPath(List.copyOf(names));
   }
 
+  /** Replaces {@code $user} by {@code userName}, whether or not that schema exists. */
+  public List<String> expandNames(String userName) {
+    return names.stream().map(name -> name.equals("$user") ? userName : name).distinct().toList();
+  }
+
   /** Replaces {@code $user} by the schema that is called {@code userName}, if there is one. */
   public List<String> resolveNames(Catalog catalog, String userName) {
     return names.stream()

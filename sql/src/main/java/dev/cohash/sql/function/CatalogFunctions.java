@@ -117,9 +117,10 @@ final class CatalogFunctions {
         TEXT,
         BOOLEAN);
     table.addOverload(
-        "session_user", (_, context) -> createText(context.session().sessionUserName()));
+        "session_user", (_, context) -> createText(context.session().readUserName(true)));
     table.addOverload(
-        "current_user current_role user", (_, context) -> createText(context.session().userName()));
+        "current_user current_role user",
+        (_, context) -> createText(context.session().readUserName(false)));
     table.addOverload(
         "pg_backend_pid", (_, context) -> createInteger(context.session().processId()));
     for (SessionSignal signal : SessionSignal.values()) {
@@ -301,6 +302,7 @@ final class CatalogFunctions {
   }
 
   private static Expression getSetting(List<Expression> arguments, FunctionContext context) {
+    context.session().recordRoleDependence();
     if (!(arguments.getFirst() instanceof Literal(_, String name))) {
       return createLookup(
           createCall(TEXT, ScalarFunction.LOWER, arguments.getFirst()),

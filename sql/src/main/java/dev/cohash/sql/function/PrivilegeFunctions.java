@@ -81,7 +81,7 @@ final class PrivilegeFunctions {
         (arguments, context) ->
             function.createExpression(
                 ImmutableList.<Expression>builder()
-                    .add(createText(context.session().userName()))
+                    .add(createText(context.session().readUserName(false)))
                     .addAll(arguments)
                     .build(),
                 context),

@@ -65,7 +65,12 @@ public final class SystemCatalog {
 
   /** Finds a system table. One that the session supplies overrides the built-in one. */
   public Optional<SystemTable> findTable(RelationName name) {
-    return streamSystemTables().filter(table -> table.getQualifiedName().equals(name)).findFirst();
+    Optional<SystemTable> found =
+        streamSystemTables().filter(table -> table.getQualifiedName().equals(name)).findFirst();
+    if (found.isPresent() && !name.schemaName().equals(Schema.TEMPORARY)) {
+      session.recordRoleDependence();
+    }
+    return found;
   }
 
   /**
@@ -266,7 +271,7 @@ public final class SystemCatalog {
   }
 
   public static long getTableOid(Table table) {
-    return FIRST_TABLE_OID + 2L * table.id();
+    return FIRST_TABLE_OID + 2L * table.getLineageId();
   }
 
   public static long getIndexOid(Table table) {

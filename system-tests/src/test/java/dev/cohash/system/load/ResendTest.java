@@ -73,6 +73,100 @@ class ResendTest {
     connection.close();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE stage ALTER price TYPE bigint",
+        "ALTER TABLE stage ALTER price TYPE numeric(10, 2)",
+        "ALTER TABLE stage ALTER price TYPE bigint USING price + 1",
+        "ALTER TABLE stage ALTER price TYPE real; ALTER TABLE stage ALTER id TYPE text",
+        "ALTER TABLE plain ADD IF NOT EXISTS note text DEFAULT 'x'",
+        "ALTER TABLE plain ADD PRIMARY KEY (id)"
+      })
+  void recognizesTheSameRowsWithOrWithoutAMigration(String migration) throws SQLException {
+    execute(connection, "CREATE TABLE plain (id integer)");
+    String sql =
+        "TRUNCATE plain; INSERT INTO stage (id, price) VALUES (%1$d, 1), (%2$d, 1); %3$s;"
+            + "INSERT INTO plain VALUES (%1$d), (%2$d); INSERT INTO stage (id, price) VALUES (1%1$d, 2), (1%2$d, 2)";
+    assertThat(sendBatch(sql.formatted(5, 6, migration))).isFalse();
+    Map<String, String> expectedTables = readTables();
+
+    assertThat(sendBatch(sql.formatted(6, 5, ""))).isTrue();
+    assertThat(sendBatch(sql.formatted(6, 5, migration))).isTrue();
+    assertSqlState("23505", () -> sendBatch(sql.formatted(5, 7, "")));
+    assertThat(readTables()).isEqualTo(expectedTables);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bigint", "numeric(10, 2)", "numeric", "double precision"})
+  void keepsTheIdentityOfATableThatAnotherTransactionCopies(String typeName) throws SQLException {
+    String oidSql = "SELECT oid FROM pg_class WHERE relname = 'stage'";
+    var expectedOids = queryColumn(connection, oidSql);
+    assertThat(sendBatch("INSERT INTO stage VALUES (5, 1), (6, NULL)")).isFalse();
+    execute(connection, "ALTER TABLE stage ALTER price TYPE " + typeName);
+    execute(connection, "ALTER TABLE stage ALTER id TYPE bigint");
+
+    assertThat(queryColumn(connection, oidSql)).isEqualTo(expectedOids);
+    assertThat(sendBatch("INSERT INTO stage VALUES (6, NULL), (5, 1)")).isTrue();
+    assertSqlState("23505", () -> sendBatch("INSERT INTO stage VALUES (6, NULL), (5, 1.51)"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO budgets VALUES (current_user) | true",
+        "INSERT INTO budgets (amount) VALUES (1) | true",
+        "INSERT INTO budgets SELECT buyer FROM own_prices | true",
+        "INSERT INTO budgets SELECT current_setting('role') FROM prices | true",
+        "INSERT INTO budgets SELECT table_name FROM information_schema.tables | true",
+        "UPDATE budgets SET amount = 1 WHERE has_table_privilege('stage', 'select') | true",
+        "INSERT INTO budgets VALUES ('maria', random() * 1000000) | false",
+        "INSERT INTO budgets SELECT 'maria', price FROM prices | false"
+      })
+  void refusesAnotherRoleOnlyIfTheWritesDependOnIt(String sql, boolean dependsOnRole)
+      throws SQLException {
+    execute(
+        connection,
+        """
+        CREATE TABLE budgets (buyer text DEFAULT current_user, amount integer);
+        CREATE VIEW own_prices AS SELECT current_user::text AS buyer FROM prices;
+        CREATE ROLE buyer_%d IN ROLE pg_read_all_data, pg_write_all_data"""
+            .formatted(batchCount));
+    String otherRoleSql = "SET LOCAL ROLE buyer_%d; %s".formatted(batchCount, sql);
+    assertThat(sendBatch(sql)).isFalse();
+
+    assertThat(sendBatch(sql)).isTrue();
+    if (dependsOnRole) {
+      assertSqlState("23505", () -> sendBatch(otherRoleSql));
+    } else {
+      assertThat(sendBatch(otherRoleSql)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1 | SELECT 1 | CREATE SCHEMA %1$s",
+        "CREATE SCHEMA %1$s | SELECT 1 | DROP SCHEMA %1$s",
+        "SELECT 1 | CREATE SCHEMA %1$s; DELETE FROM stage | SELECT 1",
+        "CREATE SCHEMA %1$s | DROP SCHEMA %1$s; DELETE FROM stage | SELECT 1"
+      })
+  void recognizesAResendAfterASchemaOfItsPathIsCreatedOrDropped(
+      String before, String within, String after) throws SQLException {
+    String schemaName = "schema_" + batchCount;
+    String sql =
+        ("SET LOCAL search_path = %1$s, public; INSERT INTO prices TABLE stage; " + within)
+            .formatted(schemaName);
+    execute(connection, before.formatted(schemaName));
+    assertThat(sendBatch(sql)).isFalse();
+    execute(connection, after.formatted(schemaName));
+
+    assertThat(sendBatch(sql)).isTrue();
+    assertThat(sendBatch(sql + UNDIGESTED_SQL)).isTrue();
+  }
+
   /** Each transaction has the number 77 once, and is another one with 78. */
   @ParameterizedTest
   @ValueSource(
