@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import Any
 
 import psycopg
 from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
@@ -47,6 +48,23 @@ class CohashCredentials(Credentials):
         return ("host", "port", "user", "role", "database", "schema", "sslmode")
 
 
+class LastResultCursor(psycopg.ClientCursor):
+    """After several statements, has the result of the last one, as dbt expects. psycopg starts at the first."""
+
+    def execute(self, *arguments: Any, **options: Any) -> "LastResultCursor":
+        super().execute(*arguments, **options)
+        self.response = self.create_response()
+        while self.nextset():
+            # The row count of delete+insert precedes the drop of its staging table.
+            if self.statusmessage != "DROP TABLE":
+                self.response = self.create_response()
+        return self
+
+    def create_response(self) -> AdapterResponse:
+        tag = self.statusmessage or ""
+        return AdapterResponse(_message=tag, code=tag.rstrip("0123456789 "), rows_affected=self.rowcount)
+
+
 class CohashConnectionManager(SQLConnectionManager):
     TYPE = "cohash"
 
@@ -74,9 +92,8 @@ class CohashConnectionManager(SQLConnectionManager):
         connection.handle.cancel_safe()
 
     @classmethod
-    def get_response(cls, cursor: psycopg.ClientCursor) -> AdapterResponse:
-        tag = cursor.statusmessage or ""
-        return AdapterResponse(_message=tag, code=tag.rstrip("0123456789 "), rows_affected=cursor.rowcount)
+    def get_response(cls, cursor: LastResultCursor) -> AdapterResponse:
+        return cursor.response
 
     @classmethod
     def data_type_code_to_name(cls, type_code: int | str) -> str:
@@ -96,7 +113,7 @@ def open_session(credentials: CohashCredentials) -> psycopg.Connection:
         connect_timeout=credentials.connect_timeout,
         application_name="dbt",
         autocommit=True,
-        cursor_factory=psycopg.ClientCursor,
+        cursor_factory=LastResultCursor,
     )
     session.execute(SESSION_SETUP)
     if credentials.role is not None:

@@ -41,6 +41,17 @@
   {{ return(sql_convert_columns_in_relation(run_query(sql))) }}
 {% endmacro %}
 
+{% macro list_primary_key_columns(relation) %}
+  {% set sql %}
+    select attname, format_type(atttypid, null) from pg_constraint
+      join pg_attribute on attrelid = conrelid and attnum = any (conkey)
+      join pg_class c on c.oid = conrelid
+      join pg_namespace n on n.oid = relnamespace
+    where contype = 'p' and nspname = {{ quote_text(relation.schema) }} and relname = {{ quote_text(relation.identifier) }}
+  {% endset %}
+  {{ return(sql_convert_columns_in_relation(run_query(sql))) }}
+{% endmacro %}
+
 {% macro cohash__get_catalog(information_schema, schemas) %}
   {% set sql %}
     select current_database() as table_database, nspname as table_schema, relname as table_name,

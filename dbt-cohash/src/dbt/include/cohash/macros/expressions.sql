@@ -4,11 +4,24 @@
   '{{ text | replace("'", "''") }}'
 {%- endmacro %}
 
+{# Returns whether the identifier, as SQL spells it, names the column. #}
+{% macro matches_column_name(column, identifier) -%}
+  {{ return(identifier | trim | lower == column.name or identifier | trim == adapter.quote(column.name)) }}
+{%- endmacro %}
+
 {% macro cohash__current_timestamp() -%}
   now()
 {%- endmacro %}
 
+{# A timestamptz column would read a timestamp in the session's time zone. #}
 {% macro cohash__snapshot_get_time() -%}
+  {%- if execute and model is defined and model.resource_type == 'snapshot' -%}
+    {%- set name = (config.get('snapshot_table_column_names') or get_snapshot_table_column_names())['dbt_valid_to'] -%}
+    {%- for column in adapter.get_columns_in_relation(this)
+        if matches_column_name(column, name) and column.dtype == 'timestamp with time zone' -%}
+      {{ return('now()') }}
+    {%- endfor -%}
+  {%- endif -%}
   (now() at time zone 'UTC')
 {%- endmacro %}
 
@@ -41,6 +54,6 @@
 {%- endmacro %}
 
 {% macro cohash__listagg(measure, delimiter_text, order_by_clause, limit_num) -%}
-  array_to_string((array_agg({{ measure }} {{ order_by_clause or '' }}) filter (where {{ measure }} is not null))
+  array_to_string((array_remove(array_agg({{ measure }} {{ order_by_clause or '' }}), null))
     [:{{ limit_num or '' }}], {{ delimiter_text }})
 {%- endmacro %}

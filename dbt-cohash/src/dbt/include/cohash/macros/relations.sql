@@ -20,6 +20,33 @@
   {{- names if names is string else names | join(', ') -}}
 {% endmacro %}
 
+{# By default the server colocates a table with the one that it references, which dbt could then not rebuild. #}
+{% macro get_contract_distribution() %}
+  {% set names, key_names = [], [] %}
+  {% for name, column in model.columns.items() %}
+    {% do names.append(adapter.quote(name) if column.get('quote') else name) %}
+    {% if column.get('constraints', []) | selectattr('type', 'eq', 'primary_key') | list %}
+      {% do key_names.append(names[-1]) %}
+    {% endif %}
+  {% endfor %}
+  {% for constraint in model.get('constraints', []) | selectattr('type', 'eq', 'primary_key') %}
+    {% do key_names.extend(constraint['columns']) %}
+  {% endfor %}
+  {{ return({'by': key_names or names}) }}
+{% endmacro %}
+
+{% macro cohash__create_schema(relation) %}
+  {% call statement('create_schema') %}
+    create schema if not exists {{ relation.without_identifier().include(database=false) }}
+  {% endcall %}
+{% endmacro %}
+
+{% macro cohash__drop_schema(relation) %}
+  {% call statement('drop_schema') %}
+    drop schema if exists {{ relation.without_identifier().include(database=false) }} cascade
+  {% endcall %}
+{% endmacro %}
+
 {# New rows that one statement reads once need only a view. delete+insert reads them twice. #}
 {% macro cohash__make_temp_relation(base_relation, suffix) %}
   {% set path = {'identifier': base_relation.identifier ~ suffix} %}
@@ -32,6 +59,10 @@
 {% endmacro %}
 
 {% macro cohash__create_table_as(temporary, relation, sql) %}
+  {#- The staging relation and the changes of columns that follow it must fail with the model. #}
+  {% if execute and temporary and config.get('materialized') == 'incremental' %}
+    {% do adapter.begin_transaction() %}
+  {% endif %}
   {{ config.get('sql_header') or '' }}
   {% if relation.schema == 'pg_temp' %}
     create temporary {{ relation.type }} {{ relation }} as (
@@ -39,7 +70,8 @@
     );
   {% elif config.get('contract').enforced and not temporary %}
     {{ get_assert_columns_equivalent(sql) }}
-    create table {{ relation }} {{ get_table_columns_and_constraints() }} {{ get_distribution_clause() }};
+    create table {{ relation }} {{ get_table_columns_and_constraints() }}
+      {{ get_distribution_clause(get_contract_distribution()) }};
     insert into {{ relation }} {{ get_select_subquery(sql) }};
   {% else %}
     create table {{ relation }} as (

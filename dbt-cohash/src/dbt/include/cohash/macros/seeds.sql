@@ -13,10 +13,23 @@
   {{ return(sql) }}
 {% endmacro %}
 
+{# A full refresh drops the table and its views first, which a bad row must undo. #}
+{% macro cohash__reset_csv_table(model, full_refresh, old_relation, agate_table) %}
+  {% do adapter.begin_transaction() %}
+  {{ return(default__reset_csv_table(model, full_refresh, old_relation, agate_table)) }}
+{% endmacro %}
+
 {% macro cohash__load_csv_rows(model, agate_table) %}
   {% set sql %}
     copy {{ this }} ({{ get_seed_column_quoted_csv(model, agate_table.column_names) }}) from stdin
   {% endset %}
-  {% do adapter.copy_rows(sql, agate_table) %}
+  {% set table_columns = adapter.get_columns_in_relation(this) %}
+  {% set columns = [] %}
+  {% for name in agate_table.column_names %}
+    {% set stored_name = name | lower if config.get('quote_columns') is false else name %}
+    {#- COPY reports a column that does not exist. #}
+    {% do columns.append(table_columns | selectattr('name', 'eq', stored_name) | first or api.Column(name, 'text')) %}
+  {% endfor %}
+  {% do adapter.copy_rows(sql, agate_table, columns) %}
   {{ return(sql) }}
 {% endmacro %}

@@ -1,0 +1,9 @@
+# A dbt seed dropped the offsets of its timestamps
+
+- **Found by** a model, testing independently.
+- **Symptom.** Two times an hour apart were stored as equal.
+- **Cause.** The column got dbt's default type `timestamp`, and `COPY` discards an offset there.
+- **Fix.** Such a column is a `timestamptz`. A seed fails if a declared or existing column would lose an offset, if an existing `date` column would lose a time of day,
+  or if only some values have offsets. A seed of the earlier release therefore asks for `--full-refresh`, which repairs it.
+- **Also.** `1e3` chose `bigint` and then failed, because it was sent with its exponent.
+- **Tests.** The scripts `dbt_seed_drops_offset.py` and `dbt_changes_columns_atomically.py`.
