@@ -515,10 +515,15 @@ public final class MetadataService implements AutoCloseable {
     submitCommand(new Command.AcceptLosses(partitionIndexes, checkedVersion, areKeysChecked));
   }
 
-  /** Polls every node, waiting a second at most for the quorum, and two for the nodes. */
+  /** Polls every node. The waits for the quorum and for silent nodes, a second each, overlap. */
+  @SuppressWarnings("ReferenceEquality") // Every change replaces the immutable state.
   public ClusterHealth checkHealth() {
+    MetadataState polledState = store.getState();
+    CompletableFuture<ReplicaInventory> poll =
+        Futures.composeOn(eventLoop, synchronizer::requestInventory);
     boolean isConfirmed = confirmState(HEALTH_READ_TIMEOUT);
-    return pollInventory().computeHealth(isConfirmed);
+    boolean isOutdated = isConfirmed && store.getState() != polledState;
+    return (isOutdated ? pollInventory() : Futures.awaitResult(poll)).computeHealth(isConfirmed);
   }
 
   /** Returns the means for one backup, restore or purge. */

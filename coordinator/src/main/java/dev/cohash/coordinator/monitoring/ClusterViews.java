@@ -4,11 +4,13 @@ import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 import static dev.cohash.coordinator.monitoring.ViewRows.createView;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.type.DataType;
+import dev.cohash.coordinator.monitoring.CoordinatorPoller.CoordinatorStatus;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.PartitionLoss;
@@ -21,18 +23,25 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The views in schema {@code cohash} that describe the cluster. */
+/**
+ * The views in schema {@code cohash} that describe the cluster, for one statement. They share their
+ * polls, each of which waits for silent processes.
+ */
 final class ClusterViews {
   private final MetadataService metadata;
-  private final CoordinatorPoller coordinators;
+  private final Supplier<ClusterHealth> healthPoll;
+  private final Supplier<CompletableFuture<List<CoordinatorStatus>>> coordinatorPoll;
 
   private ClusterViews(MetadataService metadata, CoordinatorPoller coordinators) {
     this.metadata = metadata;
-    this.coordinators = coordinators;
+    healthPoll = Suppliers.memoize(metadata::checkHealth);
+    coordinatorPoll = Suppliers.memoize(coordinators::pollCoordinators);
   }
 
   static List<SystemTable> createViews(
@@ -119,7 +128,7 @@ final class ClusterViews {
   }
 
   private List<List<?>> listCluster() {
-    HealthReport report = HealthReport.pollProcesses(metadata, coordinators);
+    HealthReport report = HealthReport.pollProcesses(healthPoll, coordinatorPoll);
     ClusterHealth health = report.health();
     Optional<String> zoneLossRisk = report.findZoneLossRisk();
     return List.of(
@@ -143,8 +152,7 @@ final class ClusterViews {
 
   private List<List<?>> listCoordinators() {
     List<List<?>> rows = new ArrayList<>();
-    for (CoordinatorPoller.CoordinatorStatus status :
-        Futures.awaitResult(coordinators.pollCoordinators())) {
+    for (CoordinatorStatus status : Futures.awaitResult(coordinatorPoll.get())) {
       rows.add(
           Arrays.<@Nullable Object>asList(
               (long) status.id(),
@@ -158,7 +166,7 @@ final class ClusterViews {
   }
 
   private List<List<?>> listNodes() {
-    List<ClusterHealth.NodeStatus> statuses = metadata.checkHealth().nodes();
+    List<ClusterHealth.NodeStatus> statuses = healthPoll.get().nodes();
     ClusterState state = metadata.getLastKnownState();
     return statuses.stream()
         .filter(status -> state.nodes().containsKey(status.nodeId()))
@@ -180,7 +188,7 @@ final class ClusterViews {
   }
 
   private List<List<?>> listLostPartitions() {
-    ClusterHealth health = metadata.checkHealth();
+    ClusterHealth health = healthPoll.get();
     Manifest manifest = metadata.getLastKnownState().manifest();
     List<List<?>> rows = new ArrayList<>();
     for (int index : health.unavailablePartitionIndexes()) {

@@ -2,7 +2,6 @@ package dev.cohash.coordinator.monitoring;
 
 import com.google.common.collect.Sets;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller.CoordinatorStatus;
-import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.ClusterHealth.NodeStatus;
 import dev.cohash.rpc.Futures;
@@ -11,14 +10,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The state of the nodes and the coordinators, from one poll of each. */
 record HealthReport(ClusterHealth health, List<CoordinatorStatus> coordinators) {
-  static HealthReport pollProcesses(MetadataService metadata, CoordinatorPoller poller) {
-    CompletableFuture<List<CoordinatorStatus>> coordinators = poller.pollCoordinators();
-    return new HealthReport(metadata.checkHealth(), Futures.awaitResult(coordinators));
+  static HealthReport pollProcesses(
+      Supplier<ClusterHealth> healthPoll,
+      Supplier<CompletableFuture<List<CoordinatorStatus>>> coordinatorPoll) {
+    CompletableFuture<List<CoordinatorStatus>> coordinators = coordinatorPoll.get();
+    return new HealthReport(healthPoll.get(), Futures.awaitResult(coordinators));
   }
 
   long countReachableCoordinators() {

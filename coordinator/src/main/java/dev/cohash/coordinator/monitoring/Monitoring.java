@@ -20,7 +20,8 @@ public final class Monitoring implements AutoCloseable {
   private final QueryHistory history;
   private final QueryLog queryLog;
   private final BatchLog batchLog;
-  private final List<SystemTable> clusterViews;
+  private final CoordinatorPoller coordinators;
+  private final QueryTotals totals;
   private final NodeMetricsPoller nodeMetrics;
 
   public Monitoring(
@@ -31,16 +32,18 @@ public final class Monitoring implements AutoCloseable {
       Path logDirectory)
       throws IOException {
     this.metadata = metadata;
-    QueryTotals totals = new QueryTotals(traffic);
+    this.coordinators = coordinators;
+    totals = new QueryTotals(traffic);
     Metrics metrics = new Metrics(registry, totals);
     nodeMetrics = new NodeMetricsPoller(metadata, transport);
     ClusterMetrics.registerMetrics(
-        registry, () -> HealthReport.pollProcesses(metadata, coordinators), nodeMetrics);
+        registry,
+        () -> HealthReport.pollProcesses(metadata::checkHealth, coordinators::pollCoordinators),
+        nodeMetrics);
     logFile = new LogFile(logDirectory);
     history = new QueryHistory(logDirectory.resolve("history"));
     queryLog = new QueryLog(totals, metrics, logFile, history);
     batchLog = new BatchLog(metadata, metrics);
-    clusterViews = ClusterViews.createViews(metadata, coordinators, totals);
   }
 
   public PrometheusRegistry getRegistry() {
@@ -61,7 +64,7 @@ public final class Monitoring implements AutoCloseable {
    */
   public List<SystemTable> listViews(Viewer viewer, long loginRoleId, Predicate<Table> canReadKey) {
     return ImmutableList.<SystemTable>builder()
-        .addAll(clusterViews)
+        .addAll(ClusterViews.createViews(metadata, coordinators, totals))
         .add(ClusterViews.createSplitKeyView(metadata, canReadKey))
         .add(nodeMetrics.createView(), queryLog.createView(viewer), batchLog.createView(viewer))
         .add(history.createView(loginRoleId))

@@ -24,7 +24,8 @@ final class NodeMetricsPoller {
   /** Callers in quick succession share a poll, as do the metrics of one scrape. */
   static final Duration POLL_LIFETIME = Duration.ofSeconds(5);
 
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  /** Fits into the default deadline after a statement has waited 1 s for a quorum. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(1500);
 
   /** Thousands of responses at once would delay the queries on the event loop. */
   private static final Duration REQUEST_INTERVAL = Duration.ofNanos(250_000);

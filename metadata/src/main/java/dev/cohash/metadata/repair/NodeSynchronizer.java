@@ -55,6 +55,9 @@ public final class NodeSynchronizer {
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(30);
   private static final Duration HEALTH_POLL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** How long a poll that waits for a silent node delays the next one. */
+  private static final Duration HEALTH_POLL_INTERVAL = Duration.ofMillis(250);
+
   /** A poll yields the event loop, which also dispatches queries, after this many requests. */
   private static final int POLL_SLICE_NODE_COUNT = 64;
 
@@ -64,7 +67,7 @@ public final class NodeSynchronizer {
   private final Transport transport;
   private final RollbackDetector rollbackDetector;
   private final CoalescedTask<MetadataState> latestState;
-  private final CoalescedTask<ReplicaInventory> inventory;
+  private final CoalescedTask<CompletableFuture<ReplicaInventory>> inventory;
   private final Map<Integer, MetadataVersion> storedVersions = new HashMap<>();
   private final PendingRegistrations pendingRegistrations = new PendingRegistrations();
   private final long startNanos;
@@ -75,8 +78,7 @@ public final class NodeSynchronizer {
     this.transport = transport;
     startNanos = transport.getEventLoop().getTimeNanos();
     latestState = new CoalescedTask<>(this::readLatestState);
-    inventory =
-        new CoalescedTask<>(() -> pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT));
+    inventory = new CoalescedTask<>(this::startHealthPoll);
     rollbackDetector = new RollbackDetector(consensus, latestState);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
@@ -102,7 +104,17 @@ public final class NodeSynchronizer {
 
   /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
   public CompletableFuture<ReplicaInventory> requestInventory() {
-    return inventory.requestRun();
+    return inventory.requestRun().thenCompose(poll -> poll);
+  }
+
+  /** Completes with the started poll, once the next one may start. */
+  private CompletableFuture<CompletableFuture<ReplicaInventory>> startHealthPoll() {
+    CompletableFuture<ReplicaInventory> poll =
+        pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT);
+    CompletableFuture<CompletableFuture<ReplicaInventory>> started = new CompletableFuture<>();
+    poll.whenComplete((_, _) -> started.complete(poll));
+    transport.getEventLoop().scheduleTask(HEALTH_POLL_INTERVAL, () -> started.complete(poll));
+    return started;
   }
 
   <R> CompletableFuture<R> sendRequest(NodeInfo node, Request<R> request, Duration timeout) {

@@ -267,8 +267,10 @@ final class FromBinder {
 
   private Source bindSystemTable(SystemTable table) {
     List<Variable> outputs = createVariables(table.columns());
+    // Computing the rows may poll other processes, which a description does not need.
+    boolean isExecuted = context.getParameters().hasValues();
     return new Source(
-        Plans.createValues(outputs, table.rows().get()),
+        Plans.createValues(outputs, isExecuted ? table.rows().get() : List.of()),
         Namespace.fromRelation(table.name(), Field.fromColumns(outputs), List.of()));
   }
 
