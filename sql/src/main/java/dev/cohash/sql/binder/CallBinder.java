@@ -5,7 +5,6 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import static dev.cohash.sql.type.Constants.createText;
 
-import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
@@ -18,7 +17,6 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.function.AggregateFunctions;
 import dev.cohash.sql.function.AggregateSink;
-import dev.cohash.sql.function.PeriodOverlap;
 import dev.cohash.sql.function.ScalarFunctions;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.syntax.ParsedExpression;
@@ -84,9 +82,6 @@ final class CallBinder {
       return bindNullIf(arguments);
     } else if (name.equals("mod") && arguments.size() == 2) {
       return binder.bindExpression(new Operation("%", arguments));
-    } else if (name.equals("overlaps") && arguments.size() == 4) {
-      return PeriodOverlap.createCondition(
-          binder.bindExpressions(arguments), context.getFunctionContext());
     } else if (name.equals("random") && arguments.isEmpty()) {
       return bindRandom(call);
     } else if (name.equals("grouping")) {
@@ -95,16 +90,10 @@ final class CallBinder {
     List<Expression> values =
         binder.bindExpressions(name.equals("make_interval") ? arrangeFields(arguments) : arguments);
     FunctionInliner inliner = new FunctionInliner(context, scope);
-    SqlFunction function = inliner.findFunction(call.name()).orElse(null);
-    if (function == null) {
-      return ScalarFunctions.createCall(name, values, context.getFunctionContext());
-    }
-    // As in PostgreSQL, pg_catalog precedes the search path.
-    Optional<Expression> builtIn =
-        call.name().schemaName() == null
-            ? ScalarFunctions.findCall(name, values, context.getFunctionContext())
-            : Optional.empty();
-    return builtIn.orElseGet(() -> inliner.bindCall(function, values));
+    return inliner
+        .selectFunction(call.name(), values)
+        .map(function -> inliner.bindCall(function, values))
+        .orElseGet(() -> ScalarFunctions.createCall(name, values, context.getFunctionContext()));
   }
 
   /**
@@ -121,6 +110,7 @@ final class CallBinder {
   }
 
   private Expression bindRandom(FunctionCall call) {
+    context.countRandomCall();
     if (scope.randomCalls() != null) {
       return scope.randomCalls().addCall(call);
     }
@@ -342,6 +332,10 @@ final class CallBinder {
           context
               .getCoercer()
               .convertValue(value, ((Call) condition).arguments().getFirst().type());
+    }
+    if (value.type().kind() == TypeKind.CHAR
+        && ((Call) condition).arguments().getLast().type().kind() == TypeKind.TEXT) {
+      value = context.getCoercer().convertValue(value, DataType.TEXT);
     }
     if (value.type().kind() == TypeKind.VARCHAR) {
       // PostgreSQL compares it as text, which has no length limit.

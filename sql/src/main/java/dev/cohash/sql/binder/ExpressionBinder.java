@@ -282,6 +282,6 @@ final class ExpressionBinder {
   }
 
   private BoundQuery bindQuery(ParsedQuery query) {
-    return new QueryBinder(context).bindQuery(query, scope);
+    return context.bindEvaluatedOnce(() -> new QueryBinder(context).bindQuery(query, scope));
   }
 }

@@ -270,7 +270,7 @@ final class FromBinder {
     // Computing the rows may poll other processes, which a description does not need.
     boolean isExecuted = context.getParameters().hasValues();
     return new Source(
-        Plans.createValues(outputs, isExecuted ? table.rows().get() : List.of()),
+        Plans.createValues(outputs, isExecuted ? context.getRows(table) : List.of()),
         Namespace.fromRelation(table.name(), Field.fromColumns(outputs), List.of()));
   }
 

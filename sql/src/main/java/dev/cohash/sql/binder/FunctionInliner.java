@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
@@ -14,6 +15,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.type.DataType;
+import dev.cohash.sql.function.OverloadResolver;
 import dev.cohash.sql.function.ScalarFunctions;
 import dev.cohash.sql.parser.ScriptParser;
 import dev.cohash.sql.syntax.Command;
@@ -22,13 +24,20 @@ import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.ParsedStatement;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.type.Types;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Replaces a call of a SQL function, in {@code scope}, by its body. */
 record FunctionInliner(StatementContext context, Scope scope) {
+  /** PostgreSQL parses these as keywords, unless they are qualified. */
+  private static final Set<String> KEYWORD_NAMES = Set.of("coalesce", "greatest", "least");
+
   /**
    * Returns the function that {@code name} means on {@code searchPath}, if {@code filter} accepts
    * it.
@@ -44,30 +53,68 @@ record FunctionInliner(StatementContext context, Scope scope) {
             .findFirst();
   }
 
-  /** A name in a view or function keeps the meaning that it had at the creation of that object. */
-  Optional<SqlFunction> findFunction(QualifiedName name) {
-    Catalog catalog = context.getCatalog();
-    if (catalog.schemas().stream().allMatch(schema -> schema.functions().isEmpty())) {
-      return Optional.empty();
-    }
+  /**
+   * Returns the SQL function that a call means, or empty if it means a built-in one. A name in a
+   * view or function keeps the meaning that it had at the creation of that object.
+   */
+  Optional<SqlFunction> selectFunction(QualifiedName name, List<Expression> arguments) {
     SqlFunction caller = context.getInlinedFunctions().peek();
     if (caller != null) {
-      return findFunction(
-          catalog,
-          name,
-          caller.searchPath(),
-          function -> caller.functions().contains(function.signature()));
+      return selectFunction(name, arguments, caller.searchPath(), caller.functions()::contains);
     }
     View view = scope.view();
-    return view == null
-        ? findFunction(catalog, name, context.getSystemCatalog().listSchemas(false), _ -> true)
-        : findFunction(
-            catalog,
-            name,
-            view.searchPath(),
-            function -> view.functions().contains(function.signature()));
+    if (view != null) {
+      return selectFunction(name, arguments, view.searchPath(), view.functions()::contains);
+    }
+    Catalog catalog = context.getCatalog();
+    Optional<SqlFunction> function =
+        catalog.schemas().stream().allMatch(schema -> schema.functions().isEmpty())
+            ? Optional.empty()
+            : selectFunction(
+                name, arguments, context.getSystemCatalog().listSchemas(false), _ -> true);
+    if (function.isEmpty()
+        && name.schemaName() != null
+        && catalog.findSchema(name.schemaName()).isPresent()) {
+      throw ScalarFunctions.createUndefinedError(name.toString(), arguments);
+    }
+    return function;
   }
 
+  /** As in PostgreSQL, the order of the schemas decides only between equal parameter types. */
+  private Optional<SqlFunction> selectFunction(
+      QualifiedName name,
+      List<Expression> arguments,
+      List<String> searchPath,
+      Predicate<SqlFunction.Signature> isVisible) {
+    List<String> schemaNames = new ArrayList<>(searchPath);
+    if (name.schemaName() != null) {
+      schemaNames = List.of(name.schemaName());
+    } else if (KEYWORD_NAMES.contains(name.name())) {
+      return Optional.empty();
+    } else if (!schemaNames.contains(Schema.SYSTEM)) {
+      schemaNames.addFirst(Schema.SYSTEM);
+    }
+    Map<List<DataType>, Optional<SqlFunction>> candidates = new LinkedHashMap<>();
+    for (String schemaName : schemaNames) {
+      if (schemaName.equals(Schema.SYSTEM)) {
+        ScalarFunctions.listSignatures(name.name(), arguments)
+            .forEach(types -> candidates.putIfAbsent(types, Optional.empty()));
+      }
+      Optional<SqlFunction> function =
+          context
+              .getCatalog()
+              .findFunction(new RelationName(schemaName, name.name()))
+              .filter(found -> isVisible.test(found.signature()));
+      function.ifPresent(
+          found -> candidates.putIfAbsent(found.signature().parameterTypes(), function));
+    }
+    return candidates.values().stream().allMatch(Optional::isEmpty)
+        ? Optional.empty()
+        : OverloadResolver.selectSignature(name.name(), candidates.keySet(), arguments)
+            .flatMap(types -> candidates.getOrDefault(types, Optional.empty()));
+  }
+
+  /** {@code function} is the result of {@link #selectFunction}. */
   Expression bindCall(SqlFunction function, List<Expression> arguments) {
     if (scope.clause() == Clause.DEFAULT || scope.clause() == Clause.CHECK) {
       throw createUnsupportedError(
@@ -83,16 +130,6 @@ record FunctionInliner(StatementContext context, Scope scope) {
       context.recordFunction(function.signature());
     }
     List<DataType> types = function.signature().parameterTypes();
-    if (arguments.size() != types.size()
-        || !IntStream.range(0, types.size())
-            .allMatch(
-                index ->
-                    Types.canCast(
-                        arguments.get(index).type(),
-                        types.get(index),
-                        Types.CastContext.IMPLICIT))) {
-      throw ScalarFunctions.createUndefinedError(function.getName().localName(), arguments);
-    }
     return inlineBody(
         function,
         IntStream.range(0, types.size())

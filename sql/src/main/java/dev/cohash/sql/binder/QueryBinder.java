@@ -44,8 +44,15 @@ final class QueryBinder {
     context.countRelation();
     return context.bindNested(
         () -> {
+          int randomCallCount = context.getRandomCallCount();
           Scope scope = bindCommonTables(query.commonTables(), outer);
-          return applyLimit(bindBody(query, scope), query, scope);
+          BoundQuery bound = applyLimit(bindBody(query, scope), query, scope);
+          if (context.getRandomCallCount() > randomCallCount
+              && !Plans.getFreeVariables(bound.plan()).isEmpty()) {
+            // Each outer row would get the same numbers.
+            throw RandomCalls.createPositionError("a correlated subquery");
+          }
+          return bound;
         });
   }
 
@@ -179,9 +186,10 @@ final class QueryBinder {
   }
 
   private CommonTable defineCommonTable(ParsedQuery.CommonTable table, Scope scope) {
-    Optional<CommonTable> recursive = RecursiveTable.bindDefinition(context, table, scope);
+    Optional<CommonTable> recursive =
+        context.bindEvaluatedOnce(() -> RecursiveTable.bindDefinition(context, table, scope));
     if (recursive.isPresent()) {
-      return recursive.get();
+      return () -> context.bindEvaluatedOnce(recursive.get()::bindReference);
     }
     // Binding now reports the errors of a query that is never referenced.
     Queue<BoundQuery> unused = new ArrayDeque<>(List.of(bindCommonTable(table, scope)));
@@ -189,7 +197,7 @@ final class QueryBinder {
   }
 
   private BoundQuery bindCommonTable(ParsedQuery.CommonTable table, Scope scope) {
-    BoundQuery query = bindQuery(table.query(), scope);
+    BoundQuery query = context.bindEvaluatedOnce(() -> bindQuery(table.query(), scope));
     return new BoundQuery(
         query.plan(),
         Field.renameFields(

@@ -14,12 +14,12 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.syntax.ParsedExpression;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The calls of {@code random()} in one query level. Each is a variable, which is computed for the
@@ -40,18 +40,20 @@ final class RandomCalls {
         "Compute it as a column of a subquery in FROM, or of a WITH query.");
   }
 
-  static boolean containsCall(PlanNode plan) {
+  /** Returns whether a node of {@code plan} that passes {@code filter} computes a random number. */
+  static boolean containsCall(PlanNode plan, Predicate<PlanNode> filter) {
     return Plans.containsNestedMatch(
         plan,
         node ->
             Plans.getExpressions(node).stream()
-                .anyMatch(
-                    expression ->
-                        Expressions.containsMatch(
-                            expression,
-                            operand ->
-                                operand instanceof Call call
-                                    && call.function() == ScalarFunction.RANDOM)));
+                    .anyMatch(
+                        expression ->
+                            Expressions.containsMatch(
+                                expression,
+                                operand ->
+                                    operand instanceof Call call
+                                        && call.function() == ScalarFunction.RANDOM))
+                && filter.test(node));
   }
 
   Variable addCall(ParsedExpression.FunctionCall call) {
@@ -61,11 +63,6 @@ final class RandomCalls {
 
   boolean isEmpty() {
     return variablesBySeed.isEmpty();
-  }
-
-  boolean isReadBy(Expression expression) {
-    return !isEmpty()
-        && !Collections.disjoint(Expressions.getVariables(expression), variablesBySeed.values());
   }
 
   /** Returns {@code input} with the numbers that {@code readers} need and no earlier step has. */
@@ -95,12 +92,5 @@ final class RandomCalls {
   /** Returns {@code input} with every number that no earlier step has. */
   PlanNode appendRemainingNumbers(PlanNode input) {
     return appendNumbers(input, variablesBySeed.values());
-  }
-
-  /** A correlated {@code plan} would repeat its numbers for each outer row. */
-  void checkUncorrelated(PlanNode plan) {
-    if (!isEmpty() && !Plans.getFreeVariables(plan).isEmpty()) {
-      throw createPositionError("a correlated subquery");
-    }
   }
 }

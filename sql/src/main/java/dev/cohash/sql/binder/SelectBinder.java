@@ -35,6 +35,7 @@ import dev.cohash.sql.type.Coercer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,9 @@ final class SelectBinder {
 
   /** The select items by their text, so that a subquery that is repeated is recognized. */
   private final Map<ParsedExpression, Expression> itemValues = new HashMap<>();
+
+  /** The select items with random numbers, of which each repetition draws its own. */
+  private final Set<ParsedExpression> randomItems = new HashSet<>();
 
   /** The select item that each key of the grouping sets stands for. */
   private final Map<Expression, Integer> itemIndexesByKey = new HashMap<>();
@@ -128,9 +132,7 @@ final class SelectBinder {
       distinctOn = List.of();
     }
     plan = randomCalls.appendRemainingNumbers(calls.setFunctionRows().repeatRows(plan, rewrite));
-    BoundQuery query = buildOutput(plan, order, distinctOn);
-    randomCalls.checkUncorrelated(query.plan());
-    return query;
+    return buildOutput(plan, order, distinctOn);
   }
 
   /** PostgreSQL evaluates set-returning functions after ORDER BY and DISTINCT ON if it can. */
@@ -200,8 +202,12 @@ final class SelectBinder {
       fields.add(new Field(ColumnNames.getColumnName(item), bindRoleValue(call, role), role));
     } else if (!(item.expression() instanceof Star(List<String> qualifier))) {
       Expression value = itemValues.get(item.expression());
-      if (value == null || randomCalls.isReadBy(value)) {
+      if (value == null || randomItems.contains(item.expression())) {
+        int seedRequestCount = context.getSeedRequestCount();
         value = createBinder(Clause.SELECT).bindExpression(item.expression());
+        if (context.getSeedRequestCount() > seedRequestCount) {
+          randomItems.add(item.expression());
+        }
         itemValues.putIfAbsent(item.expression(), value);
       }
       fields.add(new Field(ColumnNames.getColumnName(item), value));
@@ -332,7 +338,11 @@ final class SelectBinder {
       if (field.value().equals(constant)
           && (key.equals(new NumberLiteral(Integer.toString(index + 1)))
               || key.equals(new ColumnReference(List.of(field.name())))
-              || select.items().contains(new SelectItem(key, field.name())))) {
+              || select.items().stream()
+                  .anyMatch(
+                      item ->
+                          item.expression().equals(key)
+                              && ColumnNames.getColumnName(item).equals(field.name())))) {
         fields.set(index, field.replaceValue(hidden));
       }
     }

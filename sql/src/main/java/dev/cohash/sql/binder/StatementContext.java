@@ -22,6 +22,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.QueryEvaluator;
+import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.function.FunctionContext;
 import dev.cohash.sql.function.Operators;
 import dev.cohash.sql.syntax.Limits;
@@ -68,6 +69,9 @@ final class StatementContext {
   private final IdentityHashMap<QualifiedName, ParsedQuery> viewQueries = new IdentityHashMap<>();
   private final Set<SqlFunction.Signature> functions = new LinkedHashSet<>();
   private final Deque<SqlFunction> inlinedFunctions = new ArrayDeque<>();
+  private final Map<RelationName, List<? extends List<?>>> systemTableRows = new HashMap<>();
+  private int seedRequestCount;
+  private int randomCallCount;
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -109,7 +113,38 @@ final class StatementContext {
 
   /** Returns the seed of {@code syntaxNode}. All references to a WITH query bind the same nodes. */
   long getRandomSeed(Object syntaxNode) {
+    seedRequestCount++;
     return randomSeeds.computeIfAbsent(syntaxNode, _ -> SEED_SOURCE.get().nextLong());
+  }
+
+  /** Increases whenever a call of {@code random()} or a TABLESAMPLE is bound. */
+  int getSeedRequestCount() {
+    return seedRequestCount;
+  }
+
+  void countRandomCall() {
+    randomCallCount++;
+  }
+
+  /**
+   * Increases whenever a call of {@code random()} is bound that must give new numbers if the
+   * enclosing query runs again.
+   */
+  int getRandomCallCount() {
+    return randomCallCount;
+  }
+
+  /** Binds a query that keeps its random numbers, however often the enclosing query runs. */
+  <T> T bindEvaluatedOnce(Supplier<T> binding) {
+    int savedCount = randomCallCount;
+    T result = binding.get();
+    randomCallCount = savedCount;
+    return result;
+  }
+
+  /** Returns the same rows for each reference to {@code table}. */
+  List<? extends List<?>> getRows(SystemTable table) {
+    return systemTableRows.computeIfAbsent(table.getQualifiedName(), _ -> table.rows().get());
   }
 
   /**

@@ -19,9 +19,22 @@ import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The functions and constructs of one-dimensional arrays. */
 public final class ArrayFunctions {
+  private static final Set<String> NAMES =
+      Set.of(
+          "cardinality",
+          "array_length",
+          "array_upper",
+          "array_lower",
+          "array_position",
+          "array_remove",
+          "array_cat",
+          "array_append",
+          "array_to_string");
+
   private ArrayFunctions() {}
 
   /** Returns {@code ARRAY[elements]}; the elements have one type. */
@@ -71,9 +84,15 @@ public final class ArrayFunctions {
     return shiftIndex(array, ScalarFunction.SUBTRACT, position);
   }
 
+  static boolean hasCall(String name, List<Expression> arguments) {
+    return NAMES.contains(name)
+        && !arguments.isEmpty()
+        && arguments.getFirst().type().kind() == TypeKind.ARRAY;
+  }
+
   static Optional<Expression> findCall(
       String name, List<Expression> arguments, FunctionContext context) {
-    if (arguments.isEmpty() || arguments.getFirst().type().kind() != TypeKind.ARRAY) {
+    if (!hasCall(name, arguments)) {
       return Optional.empty();
     }
     Coercer coercer = context.coercer();

@@ -73,18 +73,16 @@ final class DateFunctions {
         TEXT,
         DataType.TIME);
     table.addCall("date_trunc", TIMESTAMP, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMP);
-    table.addZonedCall("date_trunc", TIMESTAMPTZ, ScalarFunction.DATE_TRUNC, TEXT, TIMESTAMPTZ);
+    table.addOverload("date_trunc", DateFunctions::truncateInSessionZone, TEXT, TIMESTAMPTZ);
     table.addOverload("date_trunc", DateFunctions::truncateInZone, TEXT, TIMESTAMPTZ, TEXT);
-    // PostgreSQL converts a date to timestamptz first. Truncating the date is equal and cheaper.
     table.addOverload(
         "date_trunc",
-        (arguments, context) ->
-            context
-                .coercer()
-                .convertValue(
-                    new Call(TIMESTAMP, ScalarFunction.DATE_TRUNC, arguments), TIMESTAMPTZ),
+        (_, _) -> {
+          throw Errors.createUnsupportedError(
+              "date_trunc of an interval", "Use extract to get its fields.");
+        },
         TEXT,
-        DATE);
+        INTERVAL);
     for (DataType type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE, TIMESTAMP)) {
       table.addCall("to_char", TEXT, ScalarFunction.TO_CHAR, type, TEXT);
     }
@@ -149,6 +147,27 @@ final class DateFunctions {
         INTERVAL,
         ScalarFunction.MAKE_INTERVAL,
         new DataType[] {INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE});
+  }
+
+  private static Expression truncateInSessionZone(
+      List<Expression> arguments, FunctionContext context) {
+    Expression unit = arguments.getFirst();
+    if (arguments.getLast() instanceof Call cast
+        && cast.function() == ScalarFunction.CAST
+        && cast.arguments().getFirst().type().equals(DATE)) {
+      // Truncating the date is equal, and cheaper.
+      return context
+          .coercer()
+          .convertValue(
+              createCall(TIMESTAMP, ScalarFunction.DATE_TRUNC, unit, cast.arguments().getFirst()),
+              TIMESTAMPTZ);
+    }
+    return createCall(
+        TIMESTAMPTZ,
+        ScalarFunction.DATE_TRUNC,
+        unit,
+        arguments.getLast(),
+        context.coercer().getZoneArgument());
   }
 
   private static Expression truncateInZone(List<Expression> arguments, FunctionContext context) {

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Lowers OVERLAPS to comparisons. A period is half-open, unless its endpoints are equal. */
-public final class PeriodOverlap {
+final class PeriodOverlap {
   private PeriodOverlap() {}
 
   /** Ordered endpoints. If only one is NULL, it is {@code end}. */
@@ -37,8 +37,19 @@ public final class PeriodOverlap {
     }
   }
 
+  static void addOverloads(Overloads table) {
+    for (DataType type : List.of(DataType.TIME, DataType.TIMESTAMP, DataType.TIMESTAMPTZ)) {
+      for (DataType leftEnd : List.of(type, DataType.INTERVAL)) {
+        for (DataType rightEnd : List.of(type, DataType.INTERVAL)) {
+          table.addOverload(
+              "overlaps", PeriodOverlap::createCondition, type, leftEnd, type, rightEnd);
+        }
+      }
+    }
+  }
+
   /** {@code arguments} are two pairs of an endpoint and either an endpoint or an interval. */
-  public static Expression createCondition(List<Expression> arguments, FunctionContext context) {
+  private static Expression createCondition(List<Expression> arguments, FunctionContext context) {
     List<Expression> endpoints = new ArrayList<>(arguments);
     for (int index = 1; index < endpoints.size(); index += 2) {
       if (endpoints.get(index).type().equals(DataType.INTERVAL)) {
@@ -47,13 +58,8 @@ public final class PeriodOverlap {
             new Operators(context).applyOperator("+", arguments.subList(index - 1, index + 1)));
       }
     }
-    List<Expression> values = context.coercer().unifyTypes("OVERLAPS", endpoints);
-    if (!values.getFirst().type().kind().isTemporal()
-        && !TimeArithmetic.isTime(values.getFirst())) {
-      throw ScalarFunctions.createUndefinedError("overlaps", arguments);
-    }
-    Endpoints left = Endpoints.fromValues(values.get(0), values.get(1));
-    Endpoints right = Endpoints.fromValues(values.get(2), values.get(3));
+    Endpoints left = Endpoints.fromValues(endpoints.get(0), endpoints.get(1));
+    Endpoints right = Endpoints.fromValues(endpoints.get(2), endpoints.get(3));
     // With equal starts, the last result is TRUE if both ends are known, and NULL otherwise.
     return createCall(
         DataType.BOOLEAN,

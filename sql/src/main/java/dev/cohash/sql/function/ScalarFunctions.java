@@ -11,6 +11,8 @@ import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -35,6 +37,7 @@ public final class ScalarFunctions {
     NumberFunctions.addOverloads(OVERLOADS);
     TextFunctions.addOverloads(OVERLOADS);
     DateFunctions.addOverloads(OVERLOADS);
+    PeriodOverlap.addOverloads(OVERLOADS);
     CatalogFunctions.addOverloads(OVERLOADS);
   }
 
@@ -51,12 +54,6 @@ public final class ScalarFunctions {
     if (name.equals("to_char") && arguments.stream().anyMatch(TimeArithmetic::isTime)) {
       throw Errors.createUnsupportedError("to_char of a time", "Add it to a date first.");
     }
-    if (name.equals("date_trunc")
-        && arguments.size() == 2
-        && arguments.getLast().type().equals(DataType.INTERVAL)) {
-      throw Errors.createUnsupportedError(
-          "date_trunc of an interval", "Use extract to get its fields.");
-    }
     return findCall(name, arguments, context)
         .orElseThrow(
             () ->
@@ -66,7 +63,35 @@ public final class ScalarFunctions {
                     : createUndefinedError(name, arguments));
   }
 
-  public static Optional<Expression> findCall(
+  /** Returns the parameter types of the built-in functions that could take {@code arguments}. */
+  public static Collection<List<DataType>> listSignatures(String name, List<Expression> arguments) {
+    Set<List<DataType>> signatures = OVERLOADS.getSignatures(name);
+    if (!signatures.isEmpty() || arguments.isEmpty()) {
+      return signatures;
+    }
+    DataType firstType = Types.removeModifiers(arguments.getFirst().type());
+    List<DataType> types =
+        new ArrayList<>(Collections.nCopies(arguments.size(), OverloadResolver.ANY));
+    switch (name) {
+      case "concat", "pg_typeof" -> {}
+      case "concat_ws", "format" -> types.set(0, DataType.TEXT);
+      default -> {
+        DataType castType = Types.findType(name).filter(_ -> arguments.size() == 1).orElse(null);
+        if (castType == null
+            ? !ArrayFunctions.hasCall(name, arguments)
+            : !Types.canCast(firstType, castType, Types.CastContext.EXPLICIT)) {
+          return List.of();
+        }
+        // PostgreSQL has a function for each cast, except for those from and to text.
+        if (castType != null && !castType.kind().isString() && !firstType.kind().isString()) {
+          types.set(0, firstType);
+        }
+      }
+    }
+    return List.of(types);
+  }
+
+  private static Optional<Expression> findCall(
       String name, List<Expression> arguments, FunctionContext context) {
     return OVERLOADS
         .findCall(name, arguments, context)

@@ -20,6 +20,7 @@ import dev.cohash.sql.syntax.ParsedExpression.SubqueryComparison;
 import dev.cohash.sql.syntax.ParsedExpression.Subscript;
 import dev.cohash.sql.syntax.SortItem;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -36,6 +37,8 @@ final class ExpressionBuilder {
 
   private final QueryBuilder queries;
   private int nestingDepth;
+  private final IdentityHashMap<ParserRuleContext, ParsedExpression> repeatedOperands =
+      new IdentityHashMap<>();
   private int nodeCount;
 
   ExpressionBuilder(QueryBuilder queries) {
@@ -57,6 +60,18 @@ final class ExpressionBuilder {
     return context instanceof SqlGrammar.PlainOperandContext plain
         ? buildOperand(plain.operand())
         : buildNested(() -> buildPredicate(context));
+  }
+
+  /**
+   * Builds an operand that the text has once, and the tree several times. All copies are one node,
+   * and so have the same random numbers, but each counts toward the limit.
+   */
+  ParsedExpression buildRepeated(SqlGrammar.ExpressionContext context) {
+    return shareOperand(context, buildExpression(context));
+  }
+
+  private ParsedExpression shareOperand(ParserRuleContext context, ParsedExpression copy) {
+    return repeatedOperands.computeIfAbsent(context, _ -> copy);
   }
 
   @Nullable ParsedExpression buildOptional(SqlGrammar.@Nullable ExpressionContext context) {
@@ -185,7 +200,8 @@ final class ExpressionBuilder {
 
   private ParsedExpression buildComparison(
       String symbol, SqlGrammar.ExpressionContext left, SqlGrammar.OperandContext right) {
-    return new Operation(symbol, List.of(buildExpression(left), buildOperand(right)));
+    return new Operation(
+        symbol, List.of(buildRepeated(left), shareOperand(right, buildOperand(right))));
   }
 
   private ParsedExpression buildIn(SqlGrammar.InContext in) {

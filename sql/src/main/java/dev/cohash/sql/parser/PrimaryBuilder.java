@@ -183,7 +183,7 @@ final class PrimaryBuilder {
           parsedCase.value == null
               ? condition
               : new Operation(
-                  "=", List.of(expressions.buildExpression(parsedCase.value), condition)));
+                  "=", List.of(expressions.buildRepeated(parsedCase.value), condition)));
     }
     List<ParsedExpression> results =
         new ArrayList<>(expressions.buildExpressions(parsedCase.results));

@@ -1,5 +1,6 @@
 package dev.cohash.sql.syntax;
 
+import dev.cohash.common.catalog.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +98,10 @@ public sealed interface ParsedExpression {
       @Nullable WindowDefinition window)
       implements ParsedExpression {
 
+    /** Returns the call that a special syntax stands for, which no user's function replaces. */
     public static FunctionCall createCall(String name, List<ParsedExpression> arguments) {
       return new FunctionCall(
-          new QualifiedName(null, name), arguments, false, List.of(), false, null, null);
+          new QualifiedName(Schema.SYSTEM, name), arguments, false, List.of(), false, null, null);
     }
   }
 }

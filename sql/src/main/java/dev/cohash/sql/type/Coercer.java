@@ -48,6 +48,7 @@ public final class Coercer {
   private final ZoneId timeZone;
   private final DateOrder dateOrder;
 
+  private final InputSettings sessionSettings;
   private final Parameters parameters;
   private final ObjectNames objectNames;
 
@@ -57,15 +58,16 @@ public final class Coercer {
   public Coercer(InputSettings sessionSettings, Parameters parameters, ObjectNames objectNames) {
     this.timeZone = sessionSettings.timeZone();
     this.dateOrder = sessionSettings.dateOrder();
+    this.sessionSettings = sessionSettings;
     this.inputSettings = sessionSettings;
     this.parameters = parameters;
     this.objectNames = objectNames;
   }
 
-  /** Runs {@code binding} with literals read by {@code settings}, unless that is null. */
+  /** Runs {@code binding} with literals read by {@code settings}; if null, by the session's. */
   public <T> T applyInputSettings(@Nullable InputSettings settings, Supplier<T> binding) {
     InputSettings outerSettings = inputSettings;
-    inputSettings = Objects.requireNonNullElse(settings, outerSettings);
+    inputSettings = Objects.requireNonNullElse(settings, sessionSettings);
     T result = binding.get();
     inputSettings = outerSettings;
     return result;

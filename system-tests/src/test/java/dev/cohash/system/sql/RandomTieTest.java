@@ -20,9 +20,9 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs random queries in which a WITH query with ties or with a rounded sum hides the table {@code
- * orders}. Any choice among the ties is right, so each statement also returns the rows of the WITH
- * query, on which the reference repeats the query. It takes the properties of {@link
+ * Runs random queries in which a WITH query with ties, random numbers or a rounded sum hides the
+ * table {@code orders}. Any choice among the ties is right, so each statement also returns the rows
+ * of the WITH query, on which the reference repeats the query. It takes the properties of {@link
  * RandomQueryTest}.
  */
 final class RandomTieTest {
@@ -30,6 +30,10 @@ final class RandomTieTest {
   private static final long FIRST_SEED = Long.getLong("random.firstSeed", 0);
   private static final long DATA_SEED = Long.getLong("random.dataSeed", 2);
   private static final String TABLE_NAME = "orders";
+
+  private static final String RECURSION =
+      "WITH RECURSIVE r AS (SELECT order_id, channel, 0 AS depth FROM orders UNION ALL"
+          + " SELECT o.order_id, o.channel, depth + 1 FROM r JOIN orders o ON o.order_id = r.order_id + 1 WHERE depth < 2)";
 
   /** Queries for some rows of the table. */
   private static final List<String> SELECTIONS =
@@ -44,7 +48,19 @@ final class RandomTieTest {
           "SELECT * FROM orders WHERE order_id IN (SELECT order_id FROM line_items LIMIT 60)",
           "SELECT * FROM orders WHERE order_id IN (SELECT (array_agg(order_id))[1] FROM orders GROUP BY customer_id)",
           "SELECT * FROM orders WHERE store_id = ANY (SELECT (array_agg(store_id))[1] FROM stores GROUP BY format)",
-          "SELECT x.* FROM customers c, LATERAL (SELECT * FROM orders o WHERE o.customer_id = c.customer_id ORDER BY channel LIMIT 2) x");
+          "SELECT x.* FROM customers c, LATERAL (SELECT * FROM orders o WHERE o.customer_id = c.customer_id ORDER BY channel LIMIT 2) x",
+          "SELECT * FROM orders WHERE random() < 0.5",
+          "SELECT * FROM orders TABLESAMPLE BERNOULLI (50)",
+          "SELECT * FROM orders ORDER BY random() LIMIT 40",
+          "SELECT * FROM orders WHERE order_id IN ("
+              + RECURSION
+              + " SELECT order_id FROM r LIMIT 40)",
+          "SELECT * FROM orders WHERE order_id IN ("
+              + RECURSION
+              + " SELECT order_id FROM r WHERE random() < 0.2)",
+          "SELECT * FROM orders WHERE order_id IN ("
+              + RECURSION
+              + " SELECT DISTINCT ON (channel, depth) order_id FROM r)");
 
   /** Expressions for the last column of the table, whose alias is {@code o}. */
   private static final List<String> VALUES =
@@ -52,6 +68,7 @@ final class RandomTieTest {
           "row_number() OVER (PARTITION BY customer_id)",
           "row_number() OVER (ORDER BY channel)",
           "ntile(7) OVER (ORDER BY channel)",
+          "CASE floor(random() * 3) WHEN 0 THEN 10 WHEN 1 THEN 20 WHEN 2 THEN 30 END",
           "lag(shipping_fee) OVER (PARTITION BY customer_id ORDER BY channel)",
           "last_value(shipping_fee) OVER (PARTITION BY customer_id ORDER BY channel)",
           "count(*) OVER (PARTITION BY customer_id ORDER BY channel ROWS UNBOUNDED PRECEDING)",
@@ -91,7 +108,7 @@ final class RandomTieTest {
         Connection cohash = cluster.openConnection();
         ReferenceConnection reference = new ReferenceConnection(schema, false)) {
       schema.loadTables(cohash, true);
-      Sql.execute(cohash, "SET cohash.deadline = '2min'; SET cohash.answer_mode = " + answerMode);
+      Sql.execute(cohash, "SET cohash.deadline = '2min'");
       int comparedCount = 0;
       for (long seed = FIRST_SEED; comparedCount < QUERY_COUNT; seed++) {
         String query = QueryGenerator.generateQuery(schema, seed).sql();
@@ -99,6 +116,10 @@ final class RandomTieTest {
             query.contains(TABLE_NAME + " t") ? reference.executeQuery(query) : Optional.empty();
         if (shape.isPresent()) {
           String source = selectSource(table, comparedCount++);
+          // A recursion over a partitioned table needs the exact mode.
+          Sql.execute(
+              cohash,
+              "SET cohash.answer_mode = " + (source.contains(RECURSION) ? "exact" : answerMode));
           Optional<String> difference =
               findDifference(
                   cohash, reference, table, source, query, shape.get().typeNames().size());

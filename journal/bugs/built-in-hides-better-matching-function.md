@@ -1,0 +1,10 @@
+# A built-in function hid a user's function that matched better
+
+- **Found by** a model, testing independently.
+- **Symptom.** After `CREATE FUNCTION concat(text, text)` or `round(integer)`, calls silently went to the built-in function.
+- **Cause.** The binder took a built-in function whenever it accepted the arguments after casts, and otherwise the first function of that name on the search path, whatever its types.
+- **Fix.** `OverloadResolver` chooses among the built-in signatures and those of all schemas on the path, by PostgreSQL's steps. It replaces the looser rule for built-in functions and operators.
+  `date_trunc(text, date)` is no longer a signature, since PostgreSQL has none and it would hide the user's. `TRIM`, `EXTRACT` and other special syntax always mean the built-in function,
+  and a call that names a user's schema never does.
+- **Tests.** `built_in_hides_better_matching_function`, the scenario `calls_resolve_as_in_postgresql`, and `FunctionResolutionTest`, which compares 1,440 calls with PostgreSQL.
+- **Existing views** keep calling the built-in function, because a view records the functions that it called at its creation.
