@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -58,6 +59,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   private Runnable failureListener = () -> {};
   private volatile Runnable applyListener = () -> {};
   private MetadataVersion version = MetadataVersion.NONE;
+  private volatile boolean areExportsStalled;
   private int importCount;
   private boolean failsNextSync;
   private long writeCount;
@@ -101,6 +103,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     deltaLossCount++;
   }
 
+  /** Leaves each backlog file readable, but without its entries. */
+  public synchronized void emptyBacklogFiles() {
+    backlogFiles.replaceAll((_, _) -> List.of());
+  }
+
   /** Changes the rows of a replica in a way that no checksum shows. */
   public synchronized void damageReplica(int partitionIndex) {
     replicas.put(
@@ -112,6 +119,11 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   public synchronized void damageText(int partitionIndex) {
     replicas.put(
         partitionIndex, new Replica(getReplica(partitionIndex).contentId(), List.of("other text")));
+  }
+
+  /** While exports are stalled, their pieces are empty. */
+  public void setExportsStalled(boolean isStalled) {
+    areExportsStalled = isStalled;
   }
 
   public void allowWrites() {
@@ -255,8 +267,13 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
   }
 
   @Override
-  public synchronized List<BacklogEntry> readBacklogEntries() {
-    return backlogFiles.values().stream().flatMap(List::stream).toList();
+  public synchronized Set<Long> listBacklogFileIds() {
+    return new TreeSet<>(backlogFiles.keySet());
+  }
+
+  @Override
+  public synchronized List<BacklogEntry> readBacklogEntries(long fileId) {
+    return backlogFiles.getOrDefault(fileId, List.of());
   }
 
   @Override
@@ -280,7 +297,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
                     replica.contentId(),
                     Cbor.encodeValue(
                         new ExportedReplica(
-                            replica, loadVersionsByContentId.get(replica.contentId())))));
+                            replica, loadVersionsByContentId.get(replica.contentId()))),
+                    () -> areExportsStalled));
   }
 
   @Override
@@ -411,7 +429,8 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     return stagedBatches.getOrDefault(stagingId, Map.of()).getOrDefault(partitionIndex, List.of());
   }
 
-  private record MemoryExport(long contentId, byte[] bytes) implements Export {
+  private record MemoryExport(long contentId, byte[] bytes, BooleanSupplier isStalled)
+      implements Export {
     @Override
     public long getContentId() {
       return contentId;
@@ -425,7 +444,7 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
     @Override
     public byte[] readBytes(long offset, int maxByteCount) {
       int end = (int) Math.min(bytes.length, offset + Math.min(maxByteCount, MAX_PIECE_BYTES));
-      return Arrays.copyOfRange(bytes, (int) offset, end);
+      return Arrays.copyOfRange(bytes, (int) offset, isStalled.getAsBoolean() ? (int) offset : end);
     }
   }
 

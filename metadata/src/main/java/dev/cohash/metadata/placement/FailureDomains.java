@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Tells which nodes fail together. Zones count once every active node has one, and likewise racks,
@@ -74,6 +76,19 @@ public final class FailureDomains {
   /** Returns whether copies on {@code nodeIds} meet the constraint on zones or racks, if any. */
   public boolean isSeparated(Collection<Integer> nodeIds) {
     return widestLevel == Level.HOST || countDomains(widestLevel, nodeIds) > 1;
+  }
+
+  /** Returns whether {@code keptIds} are separated, or would not be with {@code removedIds}. */
+  public boolean keepsSeparation(Collection<Integer> keptIds, Collection<Integer> removedIds) {
+    return isSeparated(keptIds)
+        || !isSeparated(Stream.concat(keptIds.stream(), removedIds.stream()).toList());
+  }
+
+  /** Returns the zone or rack that {@link #isSeparated} counts for a node, if there is one. */
+  public Optional<String> findConstrainedDomain(int nodeId) {
+    return Optional.ofNullable(nodes.get(nodeId))
+        .filter(node -> widestLevel != Level.HOST && isLocated(widestLevel, node))
+        .map(_ -> getWidestDomain(nodeId));
   }
 
   /** Returns whether the distinct {@code nodeIds} are separated, and at least that many. */

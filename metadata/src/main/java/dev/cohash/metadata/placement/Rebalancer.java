@@ -108,16 +108,32 @@ public final class Rebalancer {
       return partition;
     }
     List<Integer> addedIds = subtractIds(partition.targetNodeIds(), partition.nodeIds());
-    if (addedIds.stream().allMatch(id -> condition.isCurrent().test(id, partitionIndex))) {
-      return new PartitionPlacement(partition.targetNodeIds(), List.of());
+    List<Integer> currentIds = selectCurrentIds(partition.targetNodeIds(), partitionIndex);
+    if (currentIds.containsAll(addedIds)) {
+      List<Integer> removedIds =
+          subtractIds(partition.nodeIds(), partition.targetNodeIds()).stream()
+              .filter(id -> !condition.isAbandoned(id))
+              .toList();
+      if (domains.keepsSeparation(currentIds, removedIds)) {
+        return new PartitionPlacement(partition.targetNodeIds(), List.of());
+      }
+      // The move waits for a target that lags, unless that one must be replaced too.
+      return partition.targetNodeIds().stream().anyMatch(condition::mustEvacuate)
+          ? new PartitionPlacement(partition.nodeIds(), List.of())
+          : partition;
     }
     // A move without a live source would only use up its nodes' share of concurrent moves.
     if (addedIds.stream().anyMatch(condition.stalledNodeIds()::contains)
         || addedIds.stream().anyMatch(condition.unwritableNodeIds()::contains)
-        || condition.stalledNodeIds().containsAll(partition.nodeIds())) {
+        || (condition.stalledNodeIds().containsAll(partition.nodeIds())
+            && !condition.isRebuildable().test(partitionIndex))) {
       return new PartitionPlacement(partition.nodeIds(), List.of());
     }
     return partition;
+  }
+
+  private List<Integer> selectCurrentIds(List<Integer> nodeIds, int partitionIndex) {
+    return nodeIds.stream().filter(id -> condition.isCurrent().test(id, partitionIndex)).toList();
   }
 
   /**
@@ -132,7 +148,7 @@ public final class Rebalancer {
     nodeIds.stream()
         .map(id -> subtractIds(nodeIds, List.of(id)))
         .filter(ids -> ids.stream().allMatch(id -> condition.isCurrent().test(id, partitionIndex)))
-        .filter(ids -> domains.isSeparated(ids) || !domains.isSeparated(nodeIds))
+        .filter(ids -> domains.keepsSeparation(ids, nodeIds))
         .min(
             Comparator.comparing(
                     (List<Integer> ids) -> ids.stream().anyMatch(condition::mustEvacuate))
@@ -177,16 +193,23 @@ public final class Rebalancer {
       candidateIds = leastLoadedId.map(id -> cells.get(getCellIndex(id))).orElse(candidateIds);
       targetIds.retainAll(candidateIds);
     }
+    // The move ends without the replicas that lag, if the others are separated.
+    List<Integer> currentIds = new ArrayList<>(selectCurrentIds(targetIds, partitionIndex));
     while (targetIds.size() < targetCount) {
       Comparator<Integer> bySpread = domains.compareAdditions(targetIds);
       Optional<Integer> addedId =
-          findCandidates(candidateIds, targetIds).min(bySpread.thenComparing(compareLoads()));
+          findCandidates(candidateIds, targetIds)
+              .min(
+                  bySpread
+                      .thenComparing(id -> !domains.isUsefulCopy(id, currentIds, 0))
+                      .thenComparing(compareLoads()));
       if (addedId.isEmpty()
           || findExpectedNodes(candidateIds)
               .anyMatch(id -> bySpread.compare(id, addedId.get()) < 0)) {
         return;
       }
       targetIds.add(addedId.get());
+      currentIds.add(addedId.get());
     }
     if (domains.isSeparated(targetIds)) {
       startMove(partitionIndex, targetIds);
@@ -355,9 +378,15 @@ public final class Rebalancer {
 
   private boolean canMove(int partitionIndex) {
     PartitionPlacement partition = partitions.get(partitionIndex);
-    return !partition.isMoving()
-        && partition.nodeIds().stream()
-            .anyMatch(id -> hasCapacity(id) && canSupply(id, partitionIndex));
+    if (partition.isMoving()) {
+      return false;
+    }
+    return partition.nodeIds().stream()
+            .anyMatch(id -> hasCapacity(id) && canSupply(id, partitionIndex))
+        || (partition.nodeIds().stream().allMatch(condition::mustEvacuate)
+            && partition.nodeIds().stream().anyMatch(condition.decommissionedNodeIds()::contains)
+            && partition.nodeIds().stream().noneMatch(id -> canSupply(id, partitionIndex))
+            && condition.isRebuildable().test(partitionIndex));
   }
 
   /** A replica on a full disk can be read, and the target then fetches the deltas that it lacks. */

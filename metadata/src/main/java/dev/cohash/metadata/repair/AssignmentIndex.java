@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.cluster.PartitionLoss;
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
@@ -206,17 +207,44 @@ final class AssignmentIndex {
       }
     }
     Map<Integer, List<Integer>> servingNodeIds = new TreeMap<>();
-    for (int index :
-        Sets.union(
-            heldDeltas.keySet(), Sets.difference(request.contentIds().keySet(), assignedIndexes))) {
+    Set<Integer> unassignedIndexes =
+        Sets.difference(request.contentIds().keySet(), assignedIndexes);
+    for (int index : Sets.union(heldDeltas.keySet(), unassignedIndexes)) {
       if (index == REPLICATED_PARTITION_INDEX) {
         servingNodeIds.put(index, placedNodeIds.stream().limit(REMOTE_PEER_COUNT).toList());
       } else if (index < placement.partitions().size()) {
         servingNodeIds.put(index, placement.getReplicaNodeIds(index));
       }
     }
+    Map<Integer, String> domains = new TreeMap<>();
+    if (!unassignedIndexes.isEmpty()) {
+      FailureDomains failureDomains = state.membership().computeFailureDomains();
+      servingNodeIds.computeIfPresent(
+          REPLICATED_PARTITION_INDEX,
+          (_, peerIds) -> addLocalPeers(peerIds, nodeId, failureDomains));
+      Stream.concat(Stream.of(nodeId), servingNodeIds.values().stream().flatMap(List::stream))
+          .distinct()
+          .forEach(
+              id ->
+                  failureDomains
+                      .findConstrainedDomain(id)
+                      .ifPresent(domain -> domains.put(id, domain)));
+    }
     return new CopyAssignment(
-        heldDeltas, heldVersion, servingNodeIds, assignBacklogs(state, nodeId));
+        heldDeltas,
+        heldVersion,
+        servingNodeIds,
+        assignBacklogs(state, nodeId),
+        domains.isEmpty() ? null : domains);
+  }
+
+  /** Adds nodes in the zone or rack of {@code nodeId}, since all peers may be in one other. */
+  private List<Integer> addLocalPeers(List<Integer> peerIds, int nodeId, FailureDomains domains) {
+    Stream<Integer> localIds =
+        placedNodeIds.stream()
+            .filter(id -> !domains.isSeparated(List.of(nodeId, id)))
+            .limit(REMOTE_PEER_COUNT);
+    return Stream.concat(peerIds.stream(), localIds).distinct().toList();
   }
 
   private Map<Integer, BacklogAssignment> assignBacklogs(MetadataState state, int nodeId) {

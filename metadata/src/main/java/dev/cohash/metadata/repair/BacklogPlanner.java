@@ -34,10 +34,16 @@ final class BacklogPlanner {
   private final FailureDomains domains;
   private final Set<Integer> writableIds;
   private final Set<Integer> usableIds;
+  private final Map<Integer, Long> copyVersions;
   private final HolderPlanner holderPlanner;
 
-  /** {@code usableIds} are the nodes that are neither lost nor decommissioned. */
-  BacklogPlanner(ReplicaInventory inventory, Set<Integer> usableIds) {
+  /**
+   * @param usableIds the nodes that are neither lost nor decommissioned
+   * @param copyVersions from {@link ReportHistory#findCopyVersions}
+   */
+  BacklogPlanner(
+      ReplicaInventory inventory, Set<Integer> usableIds, Map<Integer, Long> copyVersions) {
+    this.copyVersions = copyVersions;
     this.inventory = inventory;
     this.usableIds = usableIds;
     state = inventory.state();
@@ -124,9 +130,11 @@ final class BacklogPlanner {
             <= ReplicaInventory.MAX_DELTA_COUNT_WHILE_UP) {
       return NodeReport.UNKNOWN;
     }
-    return partition.nodeIds().stream()
-        .mapToLong(id -> inventory.findStoredVersion(id, partitionIndex))
-        .reduce(NodeReport.UNKNOWN, Math::max);
+    return Math.min(
+        copyVersions.getOrDefault(partitionIndex, Long.MAX_VALUE),
+        partition.nodeIds().stream()
+            .mapToLong(id -> inventory.findStoredVersion(id, partitionIndex))
+            .reduce(NodeReport.UNKNOWN, Math::max));
   }
 
   /** Returns {@code holderIds}, with further nodes if those in {@code countedIds} are too few. */

@@ -6,17 +6,23 @@ import com.google.common.collect.Sets;
 import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Chooses further holders for pending deltas that too few of their holders can keep. */
+/**
+ * Chooses further holders for pending deltas that too few of their holders can keep, and ends the
+ * duty of those that leave.
+ */
 final class HolderPlanner {
   private record Copies(int partitionIndex, Set<Integer> nodeIds) {}
 
@@ -47,15 +53,58 @@ final class HolderPlanner {
     if (domains.hasEnoughCopies(Sets.intersection(copyIds, usableIds), requiredCount)) {
       return List.of();
     }
-    state.placement().getReplicaNodeIds(partitionIndex).stream()
-        .filter(id -> inventory.findStoredVersion(id, partitionIndex) >= delta.loadVersion())
-        .forEach(copyIds::add);
+    copyIds.addAll(listAppliedCopies(partitionIndex, delta));
     if (copyIds.stream().noneMatch(inventory.reports()::containsKey)) {
       return List.of();
     }
     copyIds.retainAll(usableIds);
     return selectAdditions(partitionIndex, copyIds).stream()
         .map(nodeId -> new Command.AddHolders.Holder(partitionIndex, delta.stagingId(), nodeId))
+        .toList();
+  }
+
+  /** Returns the removal of each drained holder whose deltas enough other nodes report to have. */
+  List<Command> planRemovals() {
+    Set<Integer> holderIds = new TreeSet<>();
+    Set<Integer> neededIds = new HashSet<>();
+    Set<Integer> drainedIds = new HashSet<>(state.membership().decommissionedNodeIds());
+    state.placement().getNodeIds().forEach(drainedIds::remove);
+    state
+        .staging()
+        .pendingDeltas()
+        .forEach(
+            (index, deltas) -> {
+              for (PendingDelta delta : deltas) {
+                if (!Collections.disjoint(drainedIds, delta.holderNodeIds())) {
+                  (hasEnoughOtherCopies(index, delta) ? holderIds : neededIds)
+                      .addAll(delta.holderNodeIds());
+                }
+              }
+            });
+    return holderIds.stream()
+        .filter(id -> drainedIds.contains(id) && !neededIds.contains(id))
+        .<Command>map(
+            id -> new Command.RemoveHolder(state.placement().version(), id, state.getLoadVersion()))
+        .toList();
+  }
+
+  private boolean hasEnoughOtherCopies(int partitionIndex, PendingDelta delta) {
+    Set<Integer> copyIds = new HashSet<>(listAppliedCopies(partitionIndex, delta));
+    for (int nodeId : delta.holderNodeIds()) {
+      NodeReport report = inventory.reports().get(nodeId);
+      // Each addition of holders changes the placement's version.
+      if (report != null
+          && report.version().placementVersion() == state.placement().version()
+          && report.heldVersion() >= delta.loadVersion()) {
+        copyIds.add(nodeId);
+      }
+    }
+    return domains.hasEnoughCopies(Sets.intersection(copyIds, usableIds), requiredCount);
+  }
+
+  private List<Integer> listAppliedCopies(int partitionIndex, PendingDelta delta) {
+    return state.placement().getReplicaNodeIds(partitionIndex).stream()
+        .filter(id -> inventory.findStoredVersion(id, partitionIndex) >= delta.loadVersion())
         .toList();
   }
 

@@ -60,14 +60,14 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
     // The assigned nodes come first, so that an error names one of them if it can.
     checkReachable(partitionIndex, assignedIds);
     checkReachable(partitionIndex, inventory.state().membership().nodes().keySet());
-    Set<Integer> servingIds = inventory.state().getServingNodeIds();
+    ReplicaReinstatement reinstatement = new ReplicaReinstatement(inventory);
     Map<Integer, NodeReport> replicas =
         Maps.filterEntries(
             inventory.reports(),
             entry ->
                 assignedIds.contains(entry.getKey())
-                    || (servingIds.contains(entry.getKey())
-                        && entry.getValue().unassignedContentIds().containsKey(partitionIndex)));
+                    || (entry.getValue().unassignedContentIds().containsKey(partitionIndex)
+                        && reinstatement.canReinstate(entry.getKey(), partitionIndex)));
     Map<Integer, CompletableFuture<DescribeReplica.Description>> contents = new TreeMap<>();
     replicas.forEach(
         (nodeId, report) -> {
@@ -75,7 +75,8 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
           if (inventory.findStoredVersion(nodeId, partitionIndex)
                   >= inventory.state().getLoadVersion()
               || !report.version().includesVersion(inventory.state().getVersion())
-              || report.partitionIndexes().length == 0) {
+              || (report.partitionIndexes().length == 0
+                  && !report.unassignedContentIds().containsKey(partitionIndex))) {
             throw createNotLostException(partitionIndex, nodeId);
           }
           contents.put(nodeId, sendRequest(nodeId, new DescribeReplica(partitionIndex)));
@@ -120,16 +121,16 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
   public Optional<Command> planReinstatement(Map<Integer, Survivor> survivors) {
     Placement placement = inventory.state().placement();
     Map<Integer, PartitionPlacement> changes = new TreeMap<>();
-    survivors.forEach(
-        (index, survivor) -> {
-          List<Integer> servingIds = placement.getReplicaNodeIds(index);
-          if (!servingIds.contains(survivor.nodeId())) {
-            List<Integer> nodeIds =
-                new ReplicaReinstatement(inventory)
-                    .selectTargets(placement, servingIds, survivor.nodeId());
-            changes.put(index, new PartitionPlacement(nodeIds, List.of()));
-          }
-        });
+    for (Map.Entry<Integer, Survivor> entry : survivors.entrySet()) {
+      int nodeId = entry.getValue().nodeId();
+      List<Integer> servingIds = placement.getReplicaNodeIds(entry.getKey());
+      if (!servingIds.contains(nodeId)) {
+        placement = ReplicaReinstatement.addToCell(placement, nodeId, servingIds.getFirst());
+        List<Integer> nodeIds =
+            new ReplicaReinstatement(inventory).selectTargets(placement, servingIds, nodeId);
+        changes.put(entry.getKey(), new PartitionPlacement(nodeIds, List.of()));
+      }
+    }
     return changes.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -148,11 +149,13 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
       throw createNotLostException(partitionIndex, best.orElseThrow().nodeId());
     }
     Set<Integer> replicaIds = candidates.stream().map(Survivor::nodeId).collect(Collectors.toSet());
+    // The first delta of a partition needs no replica.
+    long baseVersion = Math.max(bestVersion, inventory.findContentVersion(partitionIndex, 0));
     Optional<PendingDelta> nextDelta =
         inventory.state().staging().getPendingDeltas(partitionIndex).stream()
-            .filter(delta -> delta.loadVersion() > bestVersion)
+            .filter(delta -> delta.loadVersion() > baseVersion)
             .findFirst();
-    if (bestVersion == NodeReport.UNKNOWN || nextDelta.isEmpty()) {
+    if (baseVersion == NodeReport.UNKNOWN || nextDelta.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     ReadDeltas request = new ReadDeltas(nextDelta.get().stagingId(), List.of(partitionIndex), 0);
@@ -172,14 +175,13 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
       int partitionIndex, List<Survivor> candidates) {
     Backlog backlog = inventory.state().staging().backlogs().get(partitionIndex);
     List<Integer> servingIds = inventory.state().placement().getReplicaNodeIds(partitionIndex);
-    Optional<Survivor> survivor =
-        findSurvivor(partitionIndex, candidates)
-            .filter(found -> servingIds.contains(found.nodeId()));
-    if (backlog == null || survivor.isEmpty()) {
+    Optional<Survivor> survivor = findSurvivor(partitionIndex, candidates);
+    if (backlog == null
+        || survivor.filter(found -> !servingIds.contains(found.nodeId())).isPresent()) {
       return CompletableFuture.completedFuture(null);
     }
-    FindBacklogDelta request =
-        new FindBacklogDelta(partitionIndex, backlog, survivor.get().replica().entry().contentId());
+    long contentId = survivor.map(found -> found.replica().entry().contentId()).orElse(0L);
+    FindBacklogDelta request = new FindBacklogDelta(partitionIndex, backlog, contentId);
     return checkNoneStores(
         partitionIndex,
         Maps.filterKeys(inventory.reports(), backlog.holderNodeIds()::contains).keySet(),

@@ -1,23 +1,28 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.backup.PurgeReplicas;
 import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Removes a decommissioned node from the membership once it has deleted its rows, since no purge
  * reaches it afterwards. A node that cannot delete them is removed with them, so that no outage
- * delays a decommission. Confined to the event loop.
+ * delays a decommission, unless it runs and the cluster still needs them. Confined to the event
+ * loop.
  */
 final class NodeRemovalPlanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeRemovalPlanner.class);
@@ -32,13 +37,18 @@ final class NodeRemovalPlanner {
     this.synchronizer = synchronizer;
   }
 
-  /** Returns the removals that are due, and starts the purges that precede the others. */
-  List<Command> planRemovals(ReplicaInventory inventory) {
+  /**
+   * Returns the removals that are due, and starts the purges that precede the others.
+   *
+   * @param recentReports also those of nodes that have just missed a poll
+   */
+  List<Command> planRemovals(ReplicaInventory inventory, Map<Integer, NodeReport> recentReports) {
     MetadataState state = inventory.state();
     purges.keySet().removeIf(nodeId -> !state.canRemoveNode(nodeId));
     List<Command> commands = new ArrayList<>();
     for (int nodeId : state.membership().decommissionedNodeIds()) {
-      if (!state.canRemoveNode(nodeId)) {
+      if (!state.canRemoveNode(nodeId)
+          || hasNeededReplica(inventory, nodeId, recentReports.get(nodeId))) {
         continue;
       }
       CompletableFuture<Boolean> purge =
@@ -66,13 +76,40 @@ final class NodeRemovalPlanner {
     return report != null
         && !report.hasWriteFailure()
         && report.unassignedContentIds().keySet().stream()
-            .allMatch(index -> countCopies(inventory, index) >= requiredCount);
+            .allMatch(index -> listCopies(inventory, index).size() >= requiredCount);
   }
 
-  private static long countCopies(ReplicaInventory inventory, int partitionIndex) {
+  /**
+   * Returns whether a former replica is the last of its partition or the last in a second zone, or
+   * a running node has yet to make the second copy.
+   */
+  private static boolean hasNeededReplica(
+      ReplicaInventory inventory, int nodeId, @Nullable NodeReport report) {
+    if (report == null) {
+      return false;
+    }
+    FailureDomains domains = inventory.state().membership().computeFailureDomains();
+    Placement placement = inventory.state().placement();
+    Set<Integer> writableIds = inventory.findWritableNodeIds();
+    for (int index : report.unassignedContentIds().keySet()) {
+      List<Integer> copyIds = listCopies(inventory, index);
+      boolean isBeingCopied =
+          copyIds.size() < placement.getRequiredCopyCount()
+              && placement.getReplicaNodeIds(index).stream()
+                  .anyMatch(id -> writableIds.contains(id) && !copyIds.contains(id));
+      if (copyIds.isEmpty()
+          || isBeingCopied
+          || !domains.keepsSeparation(copyIds, List.of(nodeId))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Integer> listCopies(ReplicaInventory inventory, int partitionIndex) {
     return inventory.state().placement().getReplicaNodeIds(partitionIndex).stream()
         .filter(nodeId -> inventory.findStoredVersion(nodeId, partitionIndex) != NodeReport.UNKNOWN)
-        .count();
+        .toList();
   }
 
   private CompletableFuture<Boolean> startPurge(MetadataState state, int nodeId) {

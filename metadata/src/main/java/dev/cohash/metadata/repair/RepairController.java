@@ -19,7 +19,6 @@ import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +57,7 @@ public final class RepairController {
   private final StatisticsRefresher refresher;
   private final NodeRemovalPlanner removalPlanner;
   private final Duration gracePeriod;
-  private final Map<Integer, NodeReport> lastReports = new HashMap<>();
+  private final ReportHistory reportHistory = new ReportHistory();
   private final WitnessPlanner witnessPlanner = new WitnessPlanner();
   private final OutageTracker outages = new OutageTracker();
   private CompletableFuture<?> publication = CompletableFuture.completedFuture(null);
@@ -149,10 +148,11 @@ public final class RepairController {
       return witnessPlanner.planChange(inventory, Set.of()).stream().toList();
     }
     refresher.startRoundIfDue(inventory);
-    lastReports.putAll(inventory.reports());
-    lastReports.keySet().retainAll(state.membership().nodes().keySet());
+    reportHistory.recordPoll(inventory, eventLoop.getTimeNanos());
+    Map<Integer, Long> copyVersions = reportHistory.findCopyVersions(state);
     List<Command> commands = new ArrayList<>();
-    Map<Integer, Long> releasableVersions = inventory.findReleasableVersions(lastReports);
+    Map<Integer, Long> releasableVersions =
+        inventory.findReleasableVersions(reportHistory.getLastReports(), copyVersions);
     if (!releasableVersions.isEmpty()) {
       commands.add(new Command.ReleaseDeltas(releasableVersions));
     }
@@ -160,19 +160,22 @@ public final class RepairController {
     Set<Integer> usableIds =
         Sets.difference(state.membership().getActiveNodeIds(), condition.lostNodeIds())
             .immutableCopy();
-    new BacklogPlanner(inventory, usableIds)
+    new BacklogPlanner(inventory, usableIds, copyVersions)
         .planChanges(releasableVersions.keySet())
         .ifPresent(commands::add);
     planPlacementChange(inventory, condition)
         .or(() -> planHolders(inventory, usableIds))
         .ifPresent(commands::add);
+    if (state.membership().getActiveNodeIds().size() < state.membership().nodes().size()) {
+      commands.addAll(new HolderPlanner(inventory, usableIds).planRemovals());
+    }
     if (state.restoreSource() != null
         && inventory.computeHealth(true).healthyPartitionCount()
             == state.catalog().partitionCount()) {
       commands.add(new Command.EndRestore());
     }
     witnessPlanner.planChange(inventory, condition.lostNodeIds()).ifPresent(commands::add);
-    commands.addAll(removalPlanner.planRemovals(inventory));
+    commands.addAll(removalPlanner.planRemovals(inventory, reportHistory.getRecentReports()));
     return List.copyOf(commands);
   }
 
@@ -260,6 +263,7 @@ public final class RepairController {
         lostIds,
         membership.decommissionedNodeIds(),
         inventory::isCurrent,
+        inventory::isRebuildable,
         index -> state.manifest().getEntry(index).statistics().countRows());
   }
 }

@@ -9,6 +9,7 @@ import dev.cohash.metadata.placement.FailureDomains;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.replication.Backlog;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
   /** Deltas kept for a replica that is down. Beyond them it copies the whole partition. */
   static final int MAX_DELTA_COUNT_WHILE_DOWN = 32;
 
-  /** Deltas kept for a replica that is up, so that a long copy can finish while loads go on. */
+  /** Deltas kept for a replica that is up, unless it reports a copy that needs more. */
   static final int MAX_DELTA_COUNT_WHILE_UP = 1_024;
 
   public ClusterHealth computeHealth(boolean quorumAvailable) {
@@ -148,10 +149,36 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
   }
 
   /**
+   * Returns whether a node without a replica can begin a partition: from the backup that is being
+   * restored, or because it is empty, or was before a delta that has a reachable holder.
+   */
+  boolean isRebuildable(int partitionIndex) {
+    Backlog backlog = state.staging().backlogs().get(partitionIndex);
+    List<PendingDelta> deltas = state.staging().getPendingDeltas(partitionIndex);
+    if (state.restoreSource() != null
+        || state.manifest().getEntry(partitionIndex).contentId() == 0) {
+      return true;
+    }
+    return (backlog != null
+            && backlog.baseContentId() == 0
+            && isAnyReachable(backlog.holderNodeIds()))
+        || (!deltas.isEmpty()
+            && deltas.getFirst().previousContentId() == 0
+            && isAnyReachable(deltas.getFirst().holderNodeIds()));
+  }
+
+  private boolean isAnyReachable(List<Integer> nodeIds) {
+    return nodeIds.stream().anyMatch(reports::containsKey);
+  }
+
+  /**
    * Returns, by partition, the load version up to which staged copies are no longer needed. Safety
    * rests on this poll alone; {@code lastReports} only tell what nodes that are down would need.
+   *
+   * @param copyVersions from {@link ReportHistory#findCopyVersions}
    */
-  Map<Integer, Long> findReleasableVersions(Map<Integer, NodeReport> lastReports) {
+  Map<Integer, Long> findReleasableVersions(
+      Map<Integer, NodeReport> lastReports, Map<Integer, Long> copyVersions) {
     Map<Integer, Long> releasableVersions = new TreeMap<>();
     FailureDomains domains = state.membership().computeFailureDomains();
     for (var entry : state.staging().pendingDeltas().entrySet()) {
@@ -161,7 +188,10 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
           partitionIndex == REPLICATED_PARTITION_INDEX
               ? state.placement().getNodeIds()
               : state.placement().partitions().get(partitionIndex).getAssignedNodeIds();
-      long version = findDurableVersion(partitionIndex, domains);
+      long version =
+          Math.min(
+              findDurableVersion(partitionIndex, domains),
+              copyVersions.getOrDefault(partitionIndex, Long.MAX_VALUE));
       int maxCountWhileDown = hasLeavingHolder(deltas) ? 0 : MAX_DELTA_COUNT_WHILE_DOWN;
       for (int nodeId : nodeIds) {
         NodeReport report = lastReports.get(nodeId);
@@ -199,7 +229,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         };
     nodeIds.sort(Comparator.comparingLong(getVersion).reversed());
     for (int count = state.placement().getRequiredCopyCount(); count <= nodeIds.size(); count++) {
-      if (domains.isSeparated(nodeIds.subList(0, count)) || !domains.isSeparated(nodeIds)) {
+      if (domains.keepsSeparation(nodeIds.subList(0, count), nodeIds)) {
         return getVersion.applyAsLong(nodeIds.get(count - 1));
       }
     }

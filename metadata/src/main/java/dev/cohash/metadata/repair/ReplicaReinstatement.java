@@ -10,8 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -23,28 +22,45 @@ record ReplicaReinstatement(ReplicaInventory inventory) {
   Placement planMoves(Placement planned) {
     Map<Integer, Long> bestVersions = new HashMap<>();
     List<PartitionPlacement> partitions = new ArrayList<>(planned.partitions());
-    Set<Integer> nodeIds = new TreeSet<>(inventory.state().getServingNodeIds());
-    for (int nodeId : nodeIds) {
-      NodeReport report = inventory.reports().get(nodeId);
-      if (report == null) {
-        continue;
-      }
-      for (int index : report.unassignedContentIds().keySet()) {
-        if (index == PartitionEntry.REPLICATED_PARTITION_INDEX) {
+    Placement placement = planned;
+    for (var entry : new TreeMap<>(inventory.reports()).entrySet()) {
+      int nodeId = entry.getKey();
+      for (int index : entry.getValue().unassignedContentIds().keySet()) {
+        if (!canReinstate(nodeId, index)) {
           continue;
         }
         long version = inventory.findStoredVersion(nodeId, index);
         if (version > bestVersions.computeIfAbsent(index, this::findAssignedVersion)) {
           bestVersions.put(index, version);
           List<Integer> servingIds = partitions.get(index).nodeIds();
+          placement = addToCell(placement, nodeId, servingIds.getFirst());
           partitions.set(
               index,
-              new PartitionPlacement(servingIds, selectTargets(planned, servingIds, nodeId)));
+              new PartitionPlacement(servingIds, selectTargets(placement, servingIds, nodeId)));
         }
       }
     }
     return new Placement(
-        planned.version(), planned.replicationFactor(), planned.cells(), partitions);
+        planned.version(), planned.replicationFactor(), placement.cells(), partitions);
+  }
+
+  /** A node that has never been in a cell may have the replicas of another cluster. */
+  boolean canReinstate(int nodeId, int partitionIndex) {
+    return partitionIndex != PartitionEntry.REPLICATED_PARTITION_INDEX
+        && (inventory.state().membership().decommissionedNodeIds().contains(nodeId)
+            || inventory.state().placement().findCellIndex(nodeId) >= 0);
+  }
+
+  /** Returns a decommissioned node that has left its cell to that of {@code peerId}. */
+  static Placement addToCell(Placement placement, int nodeId, int peerId) {
+    if (placement.findCellIndex(nodeId) >= 0) {
+      return placement;
+    }
+    List<List<Integer>> cells = new ArrayList<>(placement.cells());
+    int cellIndex = Math.max(0, placement.findCellIndex(peerId));
+    cells.set(cellIndex, Stream.concat(cells.get(cellIndex).stream(), Stream.of(nodeId)).toList());
+    return new Placement(
+        placement.version(), placement.replicationFactor(), cells, placement.partitions());
   }
 
   private long findAssignedVersion(int partitionIndex) {

@@ -106,6 +106,12 @@ public sealed interface Command {
   }
 
   /**
+   * Ends a decommissioned node's duty to hold the pending deltas up to {@code loadVersion}, if the
+   * placement is still at that version.
+   */
+  record RemoveHolder(long expectedVersion, int nodeId, long loadVersion) implements Command {}
+
+  /**
    * Creates or extends {@code Backlog}s, by partition index, if the placement is still at that
    * version. A change of holders increases that version, as {@link AddHolders} does.
    */

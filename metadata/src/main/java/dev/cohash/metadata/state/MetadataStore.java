@@ -264,6 +264,7 @@ public final class MetadataStore {
       case Command.ReleaseDeltas release -> editor.releaseDeltas(release.loadVersions());
       case Command.ChangeBacklogs change -> editor.changeBacklogs(change);
       case Command.AddHolders addition -> editor.addHolders(addition.holders());
+      case Command.RemoveHolder removal -> editor.removeHolder(removal);
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.PurgeStatistics purge -> editor.purgeStatistics(purge.liveEntries());
       case Command.PurgeKeys() -> {

@@ -97,6 +97,31 @@ public record Staging(
         backlogs);
   }
 
+  Staging removeHolder(int nodeId, long loadVersion) {
+    return new Staging(
+        lastStagingId,
+        openStagingIds,
+        Maps.toMap(
+            pendingDeltas.keySet(),
+            index ->
+                getPendingDeltas(index).stream()
+                    .map(
+                        delta ->
+                            delta.loadVersion() > loadVersion
+                                ? delta
+                                : removeHolderId(delta, nodeId))
+                    .toList()),
+        backlogs);
+  }
+
+  private static PendingDelta removeHolderId(PendingDelta delta, int nodeId) {
+    return new PendingDelta(
+        delta.loadVersion(),
+        delta.stagingId(),
+        delta.previousContentId(),
+        delta.holderNodeIds().stream().filter(id -> id != nodeId).toList());
+  }
+
   private static PendingDelta addHolderIds(PendingDelta delta, @Nullable Set<Integer> nodeIds) {
     return nodeIds == null
         ? delta

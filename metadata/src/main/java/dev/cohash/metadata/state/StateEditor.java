@@ -520,6 +520,12 @@ final class StateEditor {
     }
   }
 
+  void removeHolder(Command.RemoveHolder command) {
+    if (command.expectedVersion() == placement.version()) {
+      staging = staging.removeHolder(command.nodeId(), command.loadVersion());
+    }
+  }
+
   void changeBacklogs(Command.ChangeBacklogs command) {
     if (command.expectedVersion() != placement.version()) {
       return;

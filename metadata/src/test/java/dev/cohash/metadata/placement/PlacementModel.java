@@ -56,6 +56,7 @@ final class PlacementModel {
             lostIds,
             decommissionedIds,
             (id, _) -> !lostIds.contains(id),
+            _ -> false,
             _ -> rowCount);
     return Rebalancer.planStep(placement, condition, true);
   }

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three zones is down for more batches than the metadata lists. */
 class BacklogTest {
@@ -91,10 +92,41 @@ class BacklogTest {
     cluster.runUntil(() -> cluster.getState().staging().getPendingDeltas(0).isEmpty(), TIMEOUT);
   }
 
+  @ParameterizedTest(name = "isDeleted={0}")
+  @ValueSource(booleans = {true, false})
+  void substituteWritesALostBacklogFileAgain(boolean isDeleted) {
+    MemoryReplicaStorage disk = cluster.disks.get(substituteId);
+    if (isDeleted) {
+      disk.listBacklogFileIds().forEach(disk::dropBacklogEntries);
+    } else {
+      disk.emptyBacklogFiles();
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+
+    destroySurvivor();
+    cluster.startNode(substituteId);
+
+    endOutage();
+  }
+
+  @Test
+  void replicaOnAFullDiskSuppliesTheBaseOfTheBacklog() {
+    destroySurvivor();
+    DOWN_IDS.forEach(id -> cluster.disks.get(id).failWritesAfter(0, () -> {}));
+
+    DOWN_IDS.forEach(cluster::startNode);
+
+    long expectedContentId = cluster.getState().manifest().getEntry(0).contentId();
+    cluster.runUntil(
+        () -> cluster.disks.get(survivorId).getReplica(0).contentId() == expectedContentId,
+        TIMEOUT);
+  }
+
   @Test
   void partitionIsLostOnlyWithoutTheNextDeltaOfItsBacklog() {
     destroySurvivor();
-    // A full disk keeps the returned replicas from replaying.
+    // Full disks keep the returned replicas, and the one that could copy them, from replaying.
+    cluster.disks.get(survivorId).failWritesAfter(0, () -> {});
     DOWN_IDS.forEach(id -> cluster.disks.get(id).failWritesAfter(0, () -> {}));
     DOWN_IDS.forEach(cluster::startNode);
     cluster.simulation.runFor(Duration.ofMinutes(1));

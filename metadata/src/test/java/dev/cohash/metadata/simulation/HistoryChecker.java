@@ -9,15 +9,18 @@ import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.MemoryReplicaStorage.Replica;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionPlacement;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Keeps its own record of what committed, and checks the disks and the metadata against it. */
 final class HistoryChecker {
@@ -55,6 +58,7 @@ final class HistoryChecker {
   private boolean isDiskLost;
   private long loadVersion;
   private long checkedWriteCount = -1;
+  private long checkedZoneChangeCount = -1;
 
   HistoryChecker(Map<Integer, MemoryReplicaStorage> disks) {
     this.disks = disks;
@@ -185,23 +189,63 @@ final class HistoryChecker {
    * Checks P4 if anything changed: replicas are committed versions, and no copy is released early.
    */
   void checkDisks() {
-    long writeCount = disks.values().stream().mapToLong(MemoryReplicaStorage::getWriteCount).sum();
+    long writeCount = countWrites();
     if (writeCount != checkedWriteCount) {
       checkedWriteCount = writeCount;
       commitsByPartition.forEach(this::checkPartition);
     }
   }
 
+  /** Checks, if anything changed, that each commit is on the disks of members in two zones. */
+  void checkZones(MetadataState state) {
+    long changeCount = state.revision() + countWrites();
+    if (changeCount == checkedZoneChangeCount) {
+      return;
+    }
+    checkedZoneChangeCount = changeCount;
+    commitsByPartition.forEach(
+        (partitionIndex, commits) -> {
+          String[] zones = new String[commits.size()];
+          BitSet separatedIndexes = new BitSet();
+          for (NodeInfo node : state.membership().nodes().values()) {
+            findStoredCommits(disks.get(node.id()), partitionIndex, commits)
+                .forEach(
+                    index -> {
+                      if (zones[index] == null) {
+                        zones[index] = node.location().zone();
+                      } else if (!zones[index].equals(node.location().zone())) {
+                        separatedIndexes.set(index);
+                      }
+                    });
+          }
+          int index = separatedIndexes.nextClearBit(0);
+          if (index < commits.size()) {
+            throw new AssertionError(
+                "commit %d of partition %d is only in %s"
+                    .formatted(index, partitionIndex, zones[index]));
+          }
+        });
+  }
+
+  private long countWrites() {
+    return disks.values().stream().mapToLong(MemoryReplicaStorage::getWriteCount).sum();
+  }
+
+  /** Returns the indexes of the commits that a disk has applied or staged. */
+  private IntStream findStoredCommits(
+      MemoryReplicaStorage disk, int partitionIndex, List<Commit> commits) {
+    int appliedCount = countAppliedCommits(disk.getReplica(partitionIndex), commits);
+    return IntStream.range(0, commits.size())
+        .filter(
+            index ->
+                index < appliedCount
+                    || disk.getDeltaCount(commits.get(index).stagingId, partitionIndex) > 0);
+  }
+
   private void checkPartition(int partitionIndex, List<Commit> commits) {
     int[] copyCounts = new int[commits.size()];
     for (MemoryReplicaStorage disk : disks.values()) {
-      int appliedCount = countAppliedCommits(disk.getReplica(partitionIndex), commits);
-      for (int index = 0; index < commits.size(); index++) {
-        if (index < appliedCount
-            || disk.getDeltaCount(commits.get(index).stagingId, partitionIndex) > 0) {
-          copyCounts[index]++;
-        }
-      }
+      findStoredCommits(disk, partitionIndex, commits).forEach(index -> copyCounts[index]++);
     }
     for (int index = 0; index < commits.size(); index++) {
       if (copyCounts[index] < commits.get(index).requiredCopyCount) {

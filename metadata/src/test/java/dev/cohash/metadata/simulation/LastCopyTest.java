@@ -8,6 +8,7 @@ import dev.cohash.metadata.MemoryReplicaStorage.Replica;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.VersionLease;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -177,6 +178,26 @@ class LastCopyTest {
         () -> !cluster.getState().membership().nodes().containsKey(leavingId), TIMEOUT);
   }
 
+  @ParameterizedTest(name = "isSubstitute={0}")
+  @ValueSource(booleans = {true, false})
+  void holderOfDeltasThatOneReplicaHasAppliedLeaves(boolean isSubstitute) {
+    loader.loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    cluster.simulation.addInvariant(cluster.checker::checkDisks);
+    cluster.stopNode(getReplicaIds().getFirst());
+    loader.loadBatches(3);
+    PendingDelta delta = cluster.getState().staging().getPendingDeltas(0).getFirst();
+    int leavingId = isSubstitute ? findSubstitute(delta) : getReplicaIds().getLast();
+
+    cluster.decommissionNode(leavingId);
+
+    cluster.runUntil(
+        () -> !cluster.getState().membership().nodes().containsKey(leavingId), TIMEOUT);
+    cluster.stopNode(leavingId);
+    cluster.disks.remove(leavingId);
+    cluster.checker.checkDisks();
+  }
+
   @ParameterizedTest(name = "missedBatchCount={0}")
   @ValueSource(ints = {0, 1})
   void pairThatRestartsOnFullDisksIsNotLost(int missedBatchCount) {
@@ -209,6 +230,43 @@ class LastCopyTest {
     cluster.runUntil(() -> cluster.getState().membership().nodes().size() == 14, TIMEOUT);
     assertThat(cluster.disks.get(getReplicaIds().getFirst()).getReplica(0).contentId())
         .isEqualTo(cluster.getState().manifest().getEntry(0).contentId());
+  }
+
+  @ParameterizedTest(name = "batchCount={0}")
+  @ValueSource(ints = {5, 50})
+  void partitionThatWasEmptyIsRebuiltFromItsSubstitute(int batchCount) {
+    List<Integer> replicaIds = getReplicaIds();
+    cluster.stopNode(replicaIds.getFirst());
+    loader.loadBatches(batchCount);
+    cluster.stopNode(replicaIds.getLast());
+    // Without a leader, no move begins before the assessment.
+    cluster.leaderMask = 0;
+    replicaIds.forEach(cluster::decommissionNode);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    assertThatThrownBy(cluster.assessLoss(0)::join).hasMessageContaining("partition 0 is not lost");
+
+    cluster.leaderMask = 1;
+
+    cluster.runUntil(() -> Collections.disjoint(replicaIds, getReplicaIds()), TIMEOUT);
+    assertThat(cluster.disks.get(getReplicaIds().getFirst()).getReplica(0).contentId())
+        .isEqualTo(cluster.getState().manifest().getEntry(0).contentId());
+  }
+
+  @Test
+  void decommissionedNodeRestoresAPartitionThatIsDestroyedAfterItsMove() {
+    loader.loadBatches(1);
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    int leavingId = getReplicaIds().getFirst();
+    Replica expected = cluster.disks.get(leavingId).getReplica(0);
+    cluster.decommissionNode(leavingId);
+    cluster.runUntil(() -> cluster.getState().placement().findCellIndex(leavingId) < 0, TIMEOUT);
+
+    getReplicaIds().forEach(this::wipeNode);
+
+    cluster.runUntil(cluster::isConverged, TIMEOUT);
+    assertThat(cluster.getState().membership().nodes()).doesNotContainKey(leavingId);
+    assertThat(getReplicaIds())
+        .allMatch(id -> cluster.disks.get(id).getReplica(0).equals(expected));
   }
 
   /** Returns the node of partition 0 that stays down for the grace period. */

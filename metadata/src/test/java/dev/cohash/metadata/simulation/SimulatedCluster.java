@@ -212,7 +212,7 @@ final class SimulatedCluster {
         .allMatch(
             nodeId ->
                 disks.get(nodeId).listStagingIds().isEmpty()
-                    && disks.get(nodeId).readBacklogEntries().isEmpty()
+                    && disks.get(nodeId).listBacklogFileIds().isEmpty()
                     && disks.get(nodeId).getContentIds().equals(expected.get(nodeId)));
   }
 

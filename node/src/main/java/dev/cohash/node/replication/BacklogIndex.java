@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.Backlog;
 import dev.cohash.rpc.replication.BacklogEntry;
@@ -18,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's durable list of the committed batches that belong to {@link Backlog}s. The deltas
@@ -28,13 +30,17 @@ final class BacklogIndex {
   private static final int FILE_VERSION_COUNT = 256;
 
   private static final int PAGE_ENTRY_COUNT = 512;
+  private static final int VERIFIED_FILE_COUNT = 16;
 
   private final ReplicaStorage storage;
   private final NavigableMap<Long, BacklogEntry> entries = new TreeMap<>();
+  private int checkCount;
 
   BacklogIndex(ReplicaStorage storage) {
     this.storage = storage;
-    storage.readBacklogEntries().forEach(entry -> entries.put(entry.loadVersion(), entry));
+    for (long fileId : storage.listBacklogFileIds()) {
+      storage.readBacklogEntries(fileId).forEach(entry -> entries.put(entry.loadVersion(), entry));
+    }
   }
 
   /** Stores entries of distinct versions, and unites the partitions of a batch that is listed. */
@@ -66,12 +72,27 @@ final class BacklogIndex {
 
   /** Needs no disk space. An entry stays in a file that has others, and returns at a restart. */
   synchronized void retainEntries(Predicate<BacklogEntry> isNeeded) {
-    List<Long> fileIds =
-        entries.keySet().stream().map(version -> version / FILE_VERSION_COUNT).distinct().toList();
+    List<Long> fileIds = listFileIds();
     entries.values().removeIf(isNeeded.negate());
     fileIds.stream()
         .filter(id -> getFileEntries(id).isEmpty())
         .forEach(storage::dropBacklogEntries);
+  }
+
+  /** Writes again each file that was deleted. Each call also verifies the next few files. */
+  synchronized void repairFiles() {
+    List<Long> fileIds = listFileIds();
+    Set<Long> storedIds = storage.listBacklogFileIds();
+    int firstIndex = checkCount++ * VERIFIED_FILE_COUNT;
+    for (int index = 0; index < fileIds.size(); index++) {
+      long fileId = fileIds.get(index);
+      boolean isVerified = Math.floorMod(index - firstIndex, fileIds.size()) < VERIFIED_FILE_COUNT;
+      if (!storedIds.contains(fileId) || (isVerified && !isFileComplete(fileId))) {
+        LoggerFactory.getLogger(BacklogIndex.class)
+            .warn("The file backlog-{} is missing or incomplete; writing it again", fileId);
+        storage.writeBacklogEntries(fileId, List.copyOf(getFileEntries(fileId).values()));
+      }
+    }
   }
 
   synchronized Set<Long> listStagingIds() {
@@ -107,6 +128,26 @@ final class BacklogIndex {
         entries.tailMap(request.afterVersion(), false).values().stream()
             .limit(PAGE_ENTRY_COUNT)
             .toList());
+  }
+
+  private boolean isFileComplete(long fileId) {
+    Map<Long, BacklogEntry> storedEntries =
+        Maps.uniqueIndex(storage.readBacklogEntries(fileId), BacklogEntry::loadVersion);
+    return getFileEntries(fileId).values().stream()
+        .allMatch(
+            entry -> {
+              BacklogEntry stored = storedEntries.get(entry.loadVersion());
+              return stored != null
+                  && stored.stagingId() == entry.stagingId()
+                  && stored.getPartitionIndexes().equals(entry.getPartitionIndexes());
+            });
+  }
+
+  private List<Long> listFileIds() {
+    return entries.keySet().stream()
+        .map(version -> version / FILE_VERSION_COUNT)
+        .distinct()
+        .toList();
   }
 
   private SortedMap<Long, BacklogEntry> getFileEntries(long fileId) {

@@ -7,16 +7,19 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.Backlog;
 import dev.cohash.rpc.replication.BacklogAssignment;
 import dev.cohash.rpc.replication.BacklogEntry;
+import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class BacklogTracker {
    * @param storedVersions the load version up to which a holder has every entry and delta
    * @param missingDeltas the next deltas that a holder must fetch
    * @param replayDeltas the next deltas that a replica can apply
+   * @param contentVersions the load version of each content id in a backlog that is to be replayed
    * @param entrySourceIds the holders of the backlogs of which this node lacks entries
    */
   record Status(
@@ -42,6 +46,7 @@ final class BacklogTracker {
       Map<Integer, Long> storedVersions,
       ListMultimap<Integer, PendingDelta> missingDeltas,
       ListMultimap<Integer, PendingDelta> replayDeltas,
+      Map<Integer, Map<Long, Long>> contentVersions,
       Set<Integer> entrySourceIds) {
     /** Creates the status that {@link #compareBacklogs} fills. */
     Status(Map<Integer, BacklogAssignment> backlogs) {
@@ -50,7 +55,17 @@ final class BacklogTracker {
           new TreeMap<>(),
           MultimapBuilder.treeKeys().arrayListValues().build(),
           MultimapBuilder.treeKeys().arrayListValues().build(),
+          new TreeMap<>(),
           new TreeSet<>());
+    }
+
+    /** Returns {@link NodeReport#UNKNOWN} unless the pass found a content in {@code backlog}. */
+    long findContentVersion(int partitionIndex, Backlog backlog, long contentId) {
+      return Objects.equals(baseVersions.get(partitionIndex), backlog.baseVersion())
+          ? contentVersions
+              .getOrDefault(partitionIndex, Map.of())
+              .getOrDefault(contentId, NodeReport.UNKNOWN)
+          : NodeReport.UNKNOWN;
     }
 
     /** Omits the backlogs that {@code backlogs} has replaced since the pass. */
@@ -218,11 +233,21 @@ final class BacklogTracker {
     index
         .listDeltas(partitionIndex, backlog)
         .ifPresentOrElse(
-            deltas ->
-                deltas.stream()
-                    .dropWhile(delta -> delta.previousContentId() != contentId)
-                    .limit(MAX_DELTA_COUNT)
-                    .forEach(status.replayDeltas().get(partitionIndex)::add),
+            deltas -> {
+              status
+                  .contentVersions()
+                  .put(
+                      partitionIndex,
+                      deltas.stream()
+                          .collect(
+                              Collectors.toMap(
+                                  PendingDelta::previousContentId,
+                                  delta -> delta.loadVersion() - 1)));
+              deltas.stream()
+                  .dropWhile(delta -> delta.previousContentId() != contentId)
+                  .limit(MAX_DELTA_COUNT)
+                  .forEach(status.replayDeltas().get(partitionIndex)::add);
+            },
             () -> status.entrySourceIds().addAll(backlog.holderNodeIds()));
   }
 

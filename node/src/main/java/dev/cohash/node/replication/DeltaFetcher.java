@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class DeltaFetcher {
   private final Map<Integer, NodeInfo> nodesById;
   private final NavigableMap<Long, Map<Integer, MissingDelta>> missingDeltasByVersion =
       new TreeMap<>();
-  private final Set<Integer> unobtainableIndexes = new TreeSet<>();
+  private final Map<Integer, Long> unobtainableVersions = new TreeMap<>();
   private final Set<NodeInfo> unreachableSources = new HashSet<>();
 
   /** {@code progressListener} runs whenever further deltas are staged. */
@@ -95,8 +94,8 @@ final class DeltaFetcher {
             });
   }
 
-  /** Returns the partitions for which no source could supply a delta. */
-  CompletableFuture<Set<Integer>> fetchDeltas() {
+  /** Returns, by partition index, the load version of the first delta that no source supplied. */
+  CompletableFuture<Map<Integer, Long>> fetchDeltas() {
     while (!missingDeltasByVersion.isEmpty()) {
       Collection<MissingDelta> missingDeltas =
           missingDeltasByVersion.firstEntry().getValue().values();
@@ -104,16 +103,16 @@ final class DeltaFetcher {
       for (MissingDelta missing : missingDeltas) {
         missing.sources().removeAll(unreachableSources);
         if (missing.sources().isEmpty()) {
-          unobtainableIndexes.add(missing.partitionIndex());
+          unobtainableVersions.putIfAbsent(missing.partitionIndex(), missing.delta().loadVersion());
         }
       }
-      missingDeltas.removeIf(missing -> unobtainableIndexes.contains(missing.partitionIndex()));
+      missingDeltas.removeIf(missing -> unobtainableVersions.containsKey(missing.partitionIndex()));
       if (!missingDeltas.isEmpty()) {
         return fetchBatch(List.copyOf(missingDeltas));
       }
       missingDeltasByVersion.pollFirstEntry();
     }
-    return CompletableFuture.completedFuture(unobtainableIndexes);
+    return CompletableFuture.completedFuture(unobtainableVersions);
   }
 
   private boolean isStaged(MissingDelta missing) {
@@ -122,7 +121,7 @@ final class DeltaFetcher {
   }
 
   /** Asks one source for the deltas of one batch, and then continues with what is still missing. */
-  private CompletableFuture<Set<Integer>> fetchBatch(List<MissingDelta> missingDeltas) {
+  private CompletableFuture<Map<Integer, Long>> fetchBatch(List<MissingDelta> missingDeltas) {
     long stagingId = missingDeltas.getFirst().delta().stagingId();
     NodeInfo source = missingDeltas.getFirst().sources().getFirst();
     List<Integer> partitionIndexes = new ArrayList<>();

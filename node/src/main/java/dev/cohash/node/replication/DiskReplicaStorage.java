@@ -135,8 +135,13 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   }
 
   @Override
-  public List<BacklogEntry> readBacklogEntries() {
-    return getBacklogFiles().readEntries();
+  public Set<Long> listBacklogFileIds() {
+    return getBacklogFiles().listFileIds();
+  }
+
+  @Override
+  public List<BacklogEntry> readBacklogEntries(long fileId) {
+    return getBacklogFiles().readEntries(fileId);
   }
 
   @Override

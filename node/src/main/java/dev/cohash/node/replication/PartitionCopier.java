@@ -1,11 +1,14 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.BacklogAssignment;
 import dev.cohash.rpc.replication.NodeAssignment;
+import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.ReadPartition;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import java.time.Duration;
@@ -14,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +40,14 @@ final class PartitionCopier {
   private final ReplicationContext context;
   private final BackupSource backupSource;
   private final Supplier<NodeAssignment> latestAssignment;
+  private final Supplier<BacklogTracker.Status> backlogStatus;
   private final Runnable completionListener;
   private final Set<Integer> activeIndexes = new TreeSet<>();
   private final Set<Integer> delayedIndexes = new TreeSet<>();
   private final Set<Integer> copiedIndexes = new TreeSet<>();
+
+  /** By partition index, the load version of each copy that is in progress, or not yet current. */
+  private final Map<Integer, Long> copyVersions = new TreeMap<>();
 
   /** The partitions that the backup has failed to supply since it last supplied any. */
   private final Set<Integer> failedRestoreIndexes = new TreeSet<>();
@@ -50,7 +59,9 @@ final class PartitionCopier {
       ReplicationContext context,
       BackupSource backupSource,
       Supplier<NodeAssignment> latestAssignment,
+      Supplier<BacklogTracker.Status> backlogStatus,
       Runnable completionListener) {
+    this.backlogStatus = backlogStatus;
     this.context = context;
     this.backupSource = backupSource;
     this.latestAssignment = latestAssignment;
@@ -74,6 +85,12 @@ final class PartitionCopier {
 
   void retainCopiedIndexes(Set<Integer> laggingIndexes) {
     copiedIndexes.retainAll(laggingIndexes);
+    copyVersions.keySet().retainAll(Sets.union(copiedIndexes, activeIndexes));
+  }
+
+  /** Returns {@link NodeReport#copyVersions}. */
+  @Nullable Map<Integer, Long> getCopyVersions() {
+    return copyVersions.isEmpty() ? null : new TreeMap<>(copyVersions);
   }
 
   /** Returns false if the last copy of {@code replica} has just failed, or its peers are down. */
@@ -119,6 +136,7 @@ final class PartitionCopier {
     if (isCopied) {
       copiedIndexes.add(partitionIndex);
     } else {
+      copyVersions.remove(partitionIndex);
       delayedIndexes.add(partitionIndex);
       context.getEventLoop().scheduleTask(RETRY_DELAY, () -> delayedIndexes.remove(partitionIndex));
     }
@@ -131,7 +149,8 @@ final class PartitionCopier {
         .runRead(() -> backupSource.getPartition(indexFile, partitionIndex))
         .thenCompose(
             partition -> {
-              checkContent(partitionIndex, partition.contentId());
+              copyVersions.put(
+                  partitionIndex, checkBackupContent(partitionIndex, partition.contentId()));
               NodeAssignment assignment = latestAssignment.get();
               return context
                   .disk()
@@ -165,7 +184,7 @@ final class PartitionCopier {
     return readPiece(source, request)
         .thenCompose(
             piece -> {
-              checkContent(partitionIndex, piece.contentId());
+              copyVersions.put(partitionIndex, checkContent(partitionIndex, piece.contentId()));
               return context
                   .disk()
                   .writeParts(
@@ -184,25 +203,49 @@ final class PartitionCopier {
             });
   }
 
-  /** Accepts only committed content that is newer than the local replica. */
-  private void checkContent(int partitionIndex, long contentId) {
-    NodeAssignment assignment = latestAssignment.get();
-    long latestVersion = assignment.version().loadVersion();
+  /**
+   * Like {@link #checkContent}, but an empty replica needs no entries to accept a backlog's base.
+   */
+  private long checkBackupContent(int partitionIndex, long contentId) {
+    BacklogAssignment assigned = latestAssignment.get().copies().backlogs().get(partitionIndex);
+    return assigned != null
+            && contentId != 0
+            && assigned.backlog().baseContentId() == contentId
+            && !context.storage().getContentIds().containsKey(partitionIndex)
+        ? assigned.backlog().baseVersion()
+        : checkContent(partitionIndex, contentId);
+  }
+
+  /** Accepts only committed content that is newer than the local replica; returns its version. */
+  private long checkContent(int partitionIndex, long contentId) {
     long localContentId = context.storage().getContentIds().getOrDefault(partitionIndex, 0L);
-    boolean isNewer =
-        assignment.replicas().stream()
-            .filter(replica -> replica.partitionIndex() == partitionIndex)
-            .anyMatch(
-                replica ->
-                    ReplicaProgress.compareReplica(replica, contentId, latestVersion).loadVersion()
-                        > ReplicaProgress.compareReplica(replica, localContentId, latestVersion)
-                            .loadVersion());
-    if (!isNewer) {
+    long version = findVersion(partitionIndex, contentId);
+    if (version <= findVersion(partitionIndex, localContentId)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "content id %016x of partition %d is not a newer version"
               .formatted(contentId, partitionIndex));
     }
+    return version;
+  }
+
+  /** Returns {@link NodeReport#UNKNOWN} if no known deltas lead from a content to the latest. */
+  private long findVersion(int partitionIndex, long contentId) {
+    NodeAssignment assignment = latestAssignment.get();
+    long latestVersion = assignment.version().loadVersion();
+    BacklogAssignment assigned = assignment.copies().backlogs().get(partitionIndex);
+    return assignment.replicas().stream()
+        .filter(replica -> replica.partitionIndex() == partitionIndex)
+        .map(replica -> ReplicaProgress.compareReplica(replica, contentId, latestVersion))
+        .mapToLong(
+            progress ->
+                progress.needsCopy() && assigned != null
+                    ? backlogStatus
+                        .get()
+                        .findContentVersion(partitionIndex, assigned.backlog(), contentId)
+                    : progress.loadVersion())
+        .findAny()
+        .orElse(NodeReport.UNKNOWN);
   }
 
   private CompletableFuture<Void> copyPieces(

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +71,11 @@ final class Reconciler {
 
   private BacklogTracker.Status backlogStatus = new BacklogTracker.Status(Map.of());
   private long assignedLossCount;
-  private Set<Integer> unobtainableIndexes = Set.of();
+
+  /** The content ids for which {@link #assignment} was requested. */
+  private Map<Integer, Long> requestedContentIds = Map.of();
+
+  private Map<Integer, Long> unobtainableVersions = Map.of();
   private CompletableFuture<?> fetch = CompletableFuture.completedFuture(null);
   private boolean isRetryScheduled;
 
@@ -97,7 +102,9 @@ final class Reconciler {
     assignment = NodeAssignment.createEmpty(storedVersion);
     pass = new CoalescedTask<>(() -> runPass().exceptionally(Reconciler::logFailure));
     retirement = new ReplicaRetirement(context, new VersionLeases(context), refreshRequester);
-    copier = new PartitionCopier(context, backupSource, this::getAssignment, pass::requestRun);
+    copier =
+        new PartitionCopier(
+            context, backupSource, this::getAssignment, () -> backlogStatus, pass::requestRun);
   }
 
   NodeAssignment getAssignment() {
@@ -108,10 +115,12 @@ final class Reconciler {
    * Adopts {@code next} unless it is older than the current assignment.
    *
    * @param deltaLossCount that of the storage, before {@code next} was requested
+   * @param contentIds those of the request
    */
-  void offerAssignment(NodeAssignment next, long deltaLossCount) {
+  void offerAssignment(NodeAssignment next, long deltaLossCount, Map<Integer, Long> contentIds) {
     if (next.version().includesVersion(assignment.version())) {
       assignedLossCount = deltaLossCount;
+      requestedContentIds = contentIds;
       assignment = next;
       context.storage().setDistributionKeys(next.distributionKeys());
     }
@@ -130,6 +139,10 @@ final class Reconciler {
   }
 
   NodeReport createReport() {
+    return createReport(getHeldVersion());
+  }
+
+  private NodeReport createReport(long heldVersion) {
     List<ReplicaProgress> replicas = compareReplicas();
     return new NodeReport(
         processId,
@@ -142,7 +155,9 @@ final class Reconciler {
             ? Map.of()
             : backlogStatus.selectStoredVersions(assignment.copies().backlogs()),
         context.storage().getDisputedIndexes(),
-        context.disk().hasRecentWriteFailure());
+        context.disk().hasRecentWriteFailure(),
+        copier.getCopyVersions(),
+        heldVersion);
   }
 
   /** Returns content ids behind which no failed sync can take the stored replicas. */
@@ -174,7 +189,7 @@ final class Reconciler {
   }
 
   FindDeltas.Found findDeltas(FindDeltas request) {
-    NodeReport report = createReport();
+    NodeReport report = createReport(0);
     return new FindDeltas.Found(
         request.deltas().stream()
             .filter(
@@ -185,7 +200,7 @@ final class Reconciler {
   }
 
   private ListMultimap<Integer, PendingDelta> findMissingHeldDeltas(NodeAssignment heldAssignment) {
-    NodeReport report = createReport();
+    NodeReport report = createReport(0);
     ListMultimap<Integer, PendingDelta> missing =
         MultimapBuilder.treeKeys().arrayListValues().build();
     heldAssignment
@@ -233,6 +248,7 @@ final class Reconciler {
       return CompletableFuture.completedFuture(null);
     }
     NodeAssignment passAssignment = assignment;
+    Map<Integer, Long> passContentIds = requestedContentIds;
     MetadataVersion version = passAssignment.version();
     boolean isVersionStored = version.equals(storedVersion);
     boolean hasIdentity = storedVersion.clusterId() != 0;
@@ -281,7 +297,7 @@ final class Reconciler {
                 backlogStatus = status;
                 durableContentIds = new HashMap<>(context.storage().getContentIds());
                 durableContentIds.keySet().removeAll(copyingIndexes);
-                startCatchUp(passAssignment, copyingIndexes);
+                startCatchUp(passAssignment, passContentIds, copyingIndexes);
               } else {
                 LOGGER.warn("Cannot apply {}: {}", version, failure.toString());
               }
@@ -301,7 +317,10 @@ final class Reconciler {
   }
 
   /** Runs between passes, so a copy never starts while a pass writes to its partition. */
-  private void startCatchUp(NodeAssignment passAssignment, Set<Integer> skippedIndexes) {
+  private void startCatchUp(
+      NodeAssignment passAssignment,
+      Map<Integer, Long> passContentIds,
+      Set<Integer> skippedIndexes) {
     List<ReplicaProgress> laggingReplicas =
         ReplicaProgress.compareReplicas(passAssignment, context.storage().getContentIds()).stream()
             .filter(replica -> replica.loadVersion() < passAssignment.version().loadVersion())
@@ -311,7 +330,7 @@ final class Reconciler {
         laggingReplicas.stream()
             .map(ReplicaProgress::getPartitionIndex)
             .collect(Collectors.toSet());
-    copier.retainCopiedIndexes(laggingIndexes);
+    copier.retainCopiedIndexes(Sets.union(laggingIndexes, skippedIndexes));
     backupSource.retainFailures(Sets.union(laggingIndexes, skippedIndexes));
     ListMultimap<Integer, PendingDelta> heldDeltas = findMissingHeldDeltas(passAssignment);
     heldDeltas.putAll(backlogStatus.missingDeltas());
@@ -321,7 +340,7 @@ final class Reconciler {
         && heldDeltas.isEmpty()
         && backlogStatus.entrySourceIds().isEmpty()
         && copies.heldVersion() >= passAssignment.version().loadVersion()) {
-      unobtainableIndexes = Set.of();
+      unobtainableVersions = Map.of();
       return;
     }
     scheduleRetry();
@@ -336,12 +355,13 @@ final class Reconciler {
     }
     copier.startCopies(
         laggingReplicas.stream()
+            .filter(replica -> !awaitsAssignment(replica, passContentIds))
             .filter(
                 replica ->
                     (replica.needsCopy() && !isReplaying(replica.getPartitionIndex()))
                         || prefersCopy(replica)
                         || failedIndexes.contains(replica.getPartitionIndex())
-                        || unobtainableIndexes.contains(replica.getPartitionIndex()))
+                        || lacksUnobtainableDelta(replica))
             .map(ReplicaProgress::replica)
             .toList());
     if (fetch.isDone()) {
@@ -365,10 +385,25 @@ final class Reconciler {
               .thenCombine(
                   fetcher.fetchBacklogEntries(
                       backlogIndex, backlogStatus.entrySourceIds(), baseVersion),
-                  (indexes, _) -> indexes)
+                  (versions, _) -> versions)
               .handle(
-                  (indexes, failure) -> unobtainableIndexes = failure == null ? indexes : Set.of());
+                  (versions, failure) ->
+                      unobtainableVersions = failure == null ? versions : Map.of());
     }
+  }
+
+  /** A truncated list of deltas may omit a content that the request did not name. */
+  private boolean awaitsAssignment(ReplicaProgress progress, Map<Integer, Long> passContentIds) {
+    int index = progress.getPartitionIndex();
+    return progress.needsCopy()
+        && !progress.replica().latestDeltas().isEmpty()
+        && !Objects.equals(passContentIds.get(index), context.storage().getContentIds().get(index));
+  }
+
+  /** A fetch also misses a delta that was applied and released while it ran. */
+  private boolean lacksUnobtainableDelta(ReplicaProgress progress) {
+    Long version = unobtainableVersions.get(progress.getPartitionIndex());
+    return version != null && progress.loadVersion() < version;
   }
 
   private boolean isReplaying(int partitionIndex) {

@@ -1,23 +1,28 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.cluster.NodeInfo;
+import dev.cohash.rpc.replication.CopyAssignment;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.NodeAssignment;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Decides when a replica that is no longer assigned may be deleted: once two of the partition's
- * replicas confirm that they have its content, or a later one. The assignment alone is no evidence,
- * because they may have been destroyed since. Confined to the event loop.
+ * replicas confirm that they have its content, or a later one, and its deletion does not leave them
+ * in one zone or rack. The assignment alone is no evidence, because they may have been destroyed
+ * since. Confined to the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed check is repeated.
 final class ReplicaRetirement {
@@ -74,10 +79,10 @@ final class ReplicaRetirement {
       if (nowNanos - checkNanos >= 0 && !leases.hasEarlierPlacement(placementVersion)) {
         long expiryNanos = nowNanos + CHECK_INTERVAL.toNanos();
         nextCheckNanos.put(index, expiryNanos);
-        countCopies(assignment, index)
+        findCopies(assignment, index)
             .thenAccept(
-                copyCount -> {
-                  if (copyCount >= REQUIRED_COPY_COUNT) {
+                copyIds -> {
+                  if (hasEnoughCopies(assignment.copies(), copyIds)) {
                     confirmationExpiryNanos.put(index, expiryNanos);
                   }
                   // After a failure too, since the assignment's addresses may be outdated.
@@ -94,26 +99,42 @@ final class ReplicaRetirement {
     nextCheckNanos.replaceAll((_, nanos) -> nanos - limitNanos > 0 ? limitNanos : nanos);
   }
 
-  private CompletableFuture<Long> countCopies(NodeAssignment assignment, int partitionIndex) {
+  private boolean hasEnoughCopies(CopyAssignment copies, Set<Integer> copyIds) {
+    long domainCount = copies.countDomains(Sets.union(copyIds, Set.of(context.nodeId())));
+    return copyIds.size() >= REQUIRED_COPY_COUNT
+        && copies.countDomains(copyIds) >= Math.min(REQUIRED_COPY_COUNT, domainCount);
+  }
+
+  /** Returns the serving nodes that have this node's content of a partition, or a later one. */
+  private CompletableFuture<Set<Integer>> findCopies(
+      NodeAssignment assignment, int partitionIndex) {
     // A node, this one included, may have taken the port of one that is down.
-    List<Address> addresses =
+    Map<Address, Integer> nodeIds =
         assignment.copies().getServingNodeIds(partitionIndex).stream()
             .map(assignment::findNode)
             .flatMap(Optional::stream)
-            .map(NodeInfo::getAddress)
-            .filter(address -> !address.equals(context.transport().getLocalAddress()))
-            .distinct()
-            .toList();
+            .filter(node -> !node.getAddress().equals(context.transport().getLocalAddress()))
+            .collect(
+                Collectors.toMap(
+                    NodeInfo::getAddress,
+                    NodeInfo::id,
+                    (firstId, _) -> firstId,
+                    LinkedHashMap::new));
     DescribeReplica request = new DescribeReplica(partitionIndex);
     return context
         .disk()
         .runRead(() -> context.storage().describeReplica(partitionIndex))
         .thenCombine(
             Futures.collectSuccesses(
-                addresses,
+                nodeIds.keySet(),
                 address -> context.transport().sendRequest(address, request, REQUEST_TIMEOUT)),
             (local, others) ->
-                others.values().stream().filter(other -> includesContent(other, local)).count());
+                Set.copyOf(
+                    Maps.filterKeys(
+                            nodeIds,
+                            Maps.filterValues(others, other -> includesContent(other, local))
+                                ::containsKey)
+                        .values()));
   }
 
   private static boolean includesContent(

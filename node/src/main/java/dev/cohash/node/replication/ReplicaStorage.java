@@ -74,8 +74,10 @@ public interface ReplicaStorage {
 
   void dropStagedBatch(long stagingId);
 
-  /** Returns the entries of all intact files. */
-  List<BacklogEntry> readBacklogEntries();
+  Set<Long> listBacklogFileIds();
+
+  /** Returns no entries if the file is missing or corrupt. */
+  List<BacklogEntry> readBacklogEntries(long fileId);
 
   /** Creates or atomically replaces one file. */
   void writeBacklogEntries(long fileId, List<BacklogEntry> entries);

@@ -56,6 +56,8 @@ public final class ReplicationService implements AutoCloseable {
   /** A paused coordinator delays the queries that wait for a new version by about this long. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
+  private static final Duration FILE_CHECK_INTERVAL = Duration.ofSeconds(5);
+
   private record AssignmentReply(int coordinatorIndex, NodeAssignment assignment) {}
 
   private record VersionWait(long loadVersion, CompletableFuture<Void> future) {}
@@ -73,6 +75,7 @@ public final class ReplicationService implements AutoCloseable {
 
   // Confined to the event loop.
   private final List<VersionWait> versionWaits = new ArrayList<>();
+  private CompletableFuture<?> fileCheck = CompletableFuture.completedFuture(null);
   private int coordinatorIndex;
   private long minRevision;
   private long minLoadVersion;
@@ -134,6 +137,9 @@ public final class ReplicationService implements AutoCloseable {
     transport.addDisconnectListener(this::handleDisconnect);
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
     context.getEventLoop().scheduleRepeatedly(IDLE_INTERVAL, this::checkIdle);
+    context
+        .getEventLoop()
+        .scheduleRepeatedly(FILE_CHECK_INTERVAL, () -> checkBacklogFiles(backlogIndex));
   }
 
   /**
@@ -318,7 +324,7 @@ public final class ReplicationService implements AutoCloseable {
     // A registration is a log entry, which is slow while many nodes start.
     int hedgeCount = isRegistered ? coordinatorAddresses.size() - 1 : 0;
     return requestAssignment(request, askedIndex, hedgeCount)
-        .thenAccept(reply -> acceptAssignment(askedIndex, reply, deltaLossCount))
+        .thenAccept(reply -> acceptAssignment(askedIndex, request, reply, deltaLossCount))
         .exceptionally(
             failure -> {
               handleFetchFailure(askedIndex, failure);
@@ -359,13 +365,14 @@ public final class ReplicationService implements AutoCloseable {
     return reply.whenComplete((_, _) -> timer.cancelTimer());
   }
 
-  private void acceptAssignment(int askedIndex, AssignmentReply reply, long deltaLossCount) {
+  private void acceptAssignment(
+      int askedIndex, AssignmentRequest request, AssignmentReply reply, long deltaLossCount) {
     if (coordinatorIndex == askedIndex) {
       coordinatorIndex = reply.coordinatorIndex();
     }
     retryDelay = MIN_RETRY_DELAY;
     isRegistered = true;
-    reconciler.offerAssignment(reply.assignment(), deltaLossCount);
+    reconciler.offerAssignment(reply.assignment(), deltaLossCount, request.contentIds());
   }
 
   private void handleFetchFailure(int askedIndex, Throwable failure) {
@@ -404,6 +411,13 @@ public final class ReplicationService implements AutoCloseable {
     retryDelay =
         Duration.ofNanos(
             Math.min(AssignmentRequest.MAX_RETRY_DELAY.toNanos(), retryDelay.toNanos() * 3 / 2));
+  }
+
+  /** After a failed repair, the node reports a write failure, and so counts as no holder. */
+  private void checkBacklogFiles(BacklogIndex backlogIndex) {
+    if (fileCheck.isDone() && !reconciler.getAssignment().copies().backlogs().isEmpty()) {
+      fileCheck = context.disk().runWrite(backlogIndex::repairFiles);
+    }
   }
 
   private void checkIdle() {

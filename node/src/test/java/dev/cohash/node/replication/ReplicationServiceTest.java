@@ -268,7 +268,7 @@ class ReplicationServiceTest {
         new MetadataVersion(1, 1, 1, loadVersion),
         getRevision(),
         List.of(replica),
-        new CopyAssignment(Map.of(), loadVersion, Map.of(), Map.of()),
+        new CopyAssignment(Map.of(), loadVersion, Map.of(), Map.of(), null),
         NODES,
         Set.of(TABLE_ID),
         DistributionKeys.fromCatalog(CATALOG),

@@ -4,6 +4,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a node's replicas on stable storage.
@@ -18,6 +19,9 @@ import java.util.Set;
  *     {@link Backlog} that it holds
  * @param disputedIndexes the replicas that queries do not read, because a peer's differs
  * @param hasWriteFailure whether its disk was recently full or failing
+ * @param copyVersions by partition index, the load version of each copy that it is receiving or has
+ *     yet to bring up to date; null if there is none
+ * @param heldVersion as in {@link AssignmentRequest}
  */
 public record NodeReport(
     long processId,
@@ -28,7 +32,9 @@ public record NodeReport(
     Map<Integer, Long> unassignedContentIds,
     Map<Integer, Long> backlogVersions,
     Set<Integer> disputedIndexes,
-    boolean hasWriteFailure) {
+    boolean hasWriteFailure,
+    @Nullable Map<Integer, Long> copyVersions,
+    long heldVersion) {
   public static final long UNKNOWN = -1;
 
   /** Returns the load version of a replica, or {@link #UNKNOWN}. */
