@@ -8,6 +8,7 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.cohash.common.error.SqlState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,21 @@ final class RequestRegistry {
 
   /** For each role, so that no role evicts the entries of another. */
   private static final int MAX_RETAINED_COUNT = 10_000;
+
+  /** Stands for a request that failed without a result, and so may have committed. */
+  private static final RecordedResponse LOST_RESPONSE =
+      new RecordedResponse(
+          Response.createJson(
+              503,
+              Map.of(
+                  "error",
+                  new Response.ErrorDetail(
+                      SqlState.TRANSACTION_RESOLUTION_UNKNOWN.getCode(),
+                      "an earlier copy of the request failed without a result, and may have committed",
+                      "Check whether it took effect before you send it with another request_id."),
+                  "repeated",
+                  true)),
+          false);
 
   /** Includes the user, so that nobody can cancel or read another user's request. */
   private record RequestKey(String user, HashCode idHash) {
@@ -71,18 +87,20 @@ final class RequestRegistry {
         canceller.run();
       }
     }
+    RecordedResponse recorded = LOST_RESPONSE;
     try {
       ScriptResult result = script.get();
-      if (result.writes().mayHaveCommitted()) {
-        RecordedResponse response =
-            new RecordedResponse(result.toRepeatedResponse(), result.isIdempotent());
-        historiesByUser.getUnchecked(user).responsesByBodyHash().put(bodyHash, response);
-      } else if (earlier != null) {
-        return earlier.response();
+      if (!result.writes().mayHaveCommitted()) {
+        recorded = earlier;
+        return earlier == null ? result.toResponse() : earlier.response();
       }
+      recorded = new RecordedResponse(result.toRepeatedResponse(), result.isIdempotent());
       return result.toResponse();
     } finally {
       synchronized (this) {
+        if (recorded != null) {
+          historiesByUser.getUnchecked(user).responsesByBodyHash().put(bodyHash, recorded);
+        }
         cancellersByKey.remove(key);
       }
     }

@@ -25,12 +25,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the statements of one request in a session of their own. As in PostgreSQL's simple query
  * protocol, they share one implicit transaction, and the first failure ends them.
  */
 final class ScriptRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ScriptRunner.class);
+
   private final long startNanos;
   private final List<Notice> notices = new ArrayList<>();
   private final List<Notice> labelNotices = new ArrayList<>();
@@ -74,10 +78,10 @@ final class ScriptRunner implements AutoCloseable {
       SqlException error = StatementFailures.toSqlException(e);
       boolean isIdempotent = false;
       if (error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        isIdempotent = writes.hasOnlyPendingWrites() && session.hasBatchId();
         writes.recordUnknownOutcome();
-        isIdempotent = writes.countWrites().committed() == 0 && hasBatchId();
       }
-      session.abortTransaction();
+      runCleanup(session::abortTransaction);
       writes.recordTransactionEnd(); // Closing the session discards what a savepoint has kept.
       return createResult(
           Response.getStatus(error), isIdempotent, Response.ErrorDetail.fromException(error));
@@ -92,7 +96,7 @@ final class ScriptRunner implements AutoCloseable {
 
   @Override
   public void close() {
-    session.close();
+    runCleanup(session::close);
   }
 
   private void runStatements(
@@ -150,14 +154,13 @@ final class ScriptRunner implements AutoCloseable {
     }
   }
 
-  /** The transaction's settings last until its failure is followed by an abort. */
-  private boolean hasBatchId() {
-    StatementResult result =
-        session
-            .parseStatements("SHOW cohash.batch_id", List.of(), System.nanoTime())
-            .getFirst()
-            .execute(List.of(), System.nanoTime());
-    return result instanceof StatementResult.Rows rows && !"".equals(rows.rows().getValue(0, 0));
+  /** A failure of {@code cleanup} changes no outcome, so it must not replace the response. */
+  private static void runCleanup(Runnable cleanup) {
+    try {
+      cleanup.run();
+    } catch (RuntimeException e) {
+      LOG.error("Releasing the session of a request failed", e);
+    }
   }
 
   private void checkCancellation() {

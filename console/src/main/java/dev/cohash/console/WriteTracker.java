@@ -62,6 +62,11 @@ final class WriteTracker implements WriteListener {
     return () -> resolveWrites(pendingIndexes.tailSet(savepointIndex), Status.ROLLED_BACK);
   }
 
+  /** Returns whether the open transaction has written, and no earlier write has committed. */
+  boolean hasOnlyPendingWrites() {
+    return !pendingIndexes.isEmpty() && !countWrites().mayHaveCommitted();
+  }
+
   /** A commit, or else the running statement itself, has failed but may have taken effect. */
   void recordUnknownOutcome() {
     if (pendingIndexes.isEmpty()) {

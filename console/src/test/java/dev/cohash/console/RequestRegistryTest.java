@@ -1,8 +1,11 @@
 package dev.cohash.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RequestRegistryTest {
@@ -26,6 +29,23 @@ class RequestRegistryTest {
 
     assertThat(runRequest("maria", ROLLED_BACK, false)).isEqualTo(UNKNOWN);
     assertThat(runRequest("maria", COMMITTED, false)).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void doesNotRepeatARequestThatFailedWithoutAResult() {
+    AtomicInteger runCount = new AtomicInteger();
+    Supplier<ScriptResult> script =
+        () -> {
+          throw new IllegalStateException("run " + runCount.incrementAndGet());
+        };
+    assertThatThrownBy(() -> registry.runRequest("maria", "id", new byte[0], () -> {}, script))
+        .hasMessage("run 1");
+
+    Response response = registry.runRequest("maria", "id", new byte[0], () -> {}, script);
+
+    assertThat(Response.MAPPER.readTree(response.body()).at("/error/sqlstate").asString())
+        .isEqualTo("08007");
+    assertThat(runCount).hasValue(1);
   }
 
   /** Returns the counts in the response to a request whose script would give {@code writes}. */

@@ -6,8 +6,6 @@ import com.google.common.reflect.Reflection;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.MemoryPool;
-import dev.cohash.common.type.DataType;
-import dev.cohash.common.vector.Batch;
 import dev.cohash.pgwire.Client;
 import dev.cohash.pgwire.ClientMemory;
 import dev.cohash.pgwire.ClientSession;
@@ -51,6 +49,7 @@ class ScriptRunnerTest {
 
   /**
    * Returns a session of one INSERT under a batch id, whose commit fails with {@code commitError}.
+   * Its abort and its closing fail too.
    */
   private static ClientSession createSession(Client client, SqlState commitError) {
     ClientStatement insert =
@@ -63,23 +62,20 @@ class ScriptRunnerTest {
               client.writeListener().recordWrite();
               return new StatementResult.Command("INSERT 0 1");
             });
-    Batch batchId = Batch.fromRows(List.of(DataType.TEXT), List.of(List.of("orders-1")));
-    ClientStatement show =
-        Reflection.newProxy(
-            ClientStatement.class,
-            (_, _, _) -> new StatementResult.Rows("SHOW", List.of(), batchId));
     return Reflection.newProxy(
         ClientSession.class,
-        (_, method, arguments) ->
+        (_, method, _) ->
             switch (method.getName()) {
-              case "parseStatements" -> List.of(arguments[0].equals("INSERT") ? insert : show);
+              case "parseStatements" -> List.of(insert);
+              case "hasBatchId" -> true;
               case "getTimeZone" -> ZoneOffset.UTC;
               case "getTransactionStatus" -> ClientSession.TransactionStatus.IDLE;
               case "commitImplicitTransaction" -> throw new SqlException(commitError, "failed");
               case "abortTransaction" -> {
                 client.writeListener().recordTransactionEnd();
-                yield null;
+                throw new IllegalStateException("the abort failed");
               }
+              case "close" -> throw new IllegalStateException("the closing failed");
               default -> null;
             });
   }

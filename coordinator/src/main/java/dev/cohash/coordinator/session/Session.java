@@ -206,6 +206,11 @@ public final class Session implements ClientSession {
   }
 
   @Override
+  public boolean hasBatchId() {
+    return transaction.getAttempt().hasBatchId();
+  }
+
+  @Override
   public Map<String, String> getReportedSettings() {
     return settings.getReportedValues();
   }
