@@ -76,6 +76,17 @@ final class AnswerModeDefaultTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"charts, psql", "charts, pgcli", "charts, cohash sql", "maria, Metabase"})
+  void givesNoEstimatesAfterANameIsSet(String role, String client) throws SQLException {
+    try (Connection connection = openConnection(role, "any")) {
+      execute(connection, "SET application_name = '%s'".formatted(client));
+
+      assertThat(Sql.queryColumn(connection, "SHOW cohash.answer_mode"))
+          .containsExactly("explicit");
+    }
+  }
+
   @Test
   void appliesMembershipToOpenSessions() throws SQLException {
     try (Statement statement = admin.createStatement()) {

@@ -30,7 +30,9 @@ import java.util.TreeMap;
  * @param committedVersions the load version of each recent batch id
  */
 record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersions) {
-  private static final String SET_DEADLINE = "SET cohash.deadline = '1min'";
+  /** Behind a pooler, a session's setting would also apply to other clients. */
+  private static final String BEGIN_WITH_DEADLINE = "BEGIN; SET LOCAL cohash.deadline = '1min'";
+
   private static final String COLUMNS_QUERY =
       """
       SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull AND NOT atthasdef,
@@ -46,7 +48,7 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
   static TargetCatalog readCatalog(Connection connection) throws SQLException {
     TargetCatalog catalog = new TargetCatalog(new TreeMap<>(), new HashMap<>());
     try (Statement statement = connection.createStatement()) {
-      statement.execute(SET_DEADLINE);
+      statement.execute(BEGIN_WITH_DEADLINE);
       Map<RelationName, Integer> oids = new HashMap<>();
       ListMultimap<RelationName, Column> columns = ArrayListMultimap.create();
       Set<RelationName> visibleNames = new HashSet<>();
@@ -74,16 +76,19 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
       for (ResultSet row = statement.executeQuery(BATCHES_QUERY); row.next(); ) {
         catalog.committedVersions.put(row.getString(1), row.getLong(2));
       }
+      statement.execute("COMMIT");
     }
     return catalog;
   }
 
   static long readClusterId(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(SET_DEADLINE);
+      statement.execute(BEGIN_WITH_DEADLINE);
       ResultSet row = statement.executeQuery("SELECT cluster_id FROM cohash.identity");
       row.next();
-      return row.getLong(1);
+      long clusterId = row.getLong(1);
+      statement.execute("COMMIT");
+      return clusterId;
     }
   }
 

@@ -70,6 +70,13 @@ final class ShellSession implements AutoCloseable {
     properties.setProperty("assumeMinServerVersion", "9.4");
     connection = options.openConnection(0, properties);
     this.printer = printer;
+    // A pooler applies the driver's values by SET, which overrides the role's defaults.
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("RESET TimeZone; RESET DateStyle");
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   /**

@@ -300,12 +300,15 @@ public final class SessionSettings {
             : setting.getDefaultValue());
   }
 
-  /** Returns whether the label of an estimate is expected to reach the user. */
+  /**
+   * Returns whether the label of an estimate is expected to reach the user. A name that SET gave
+   * cannot allow estimates, since a pooler leaves it in place for a later client without a name.
+   */
   private boolean acceptsEstimates() {
-    List<String> clientNames =
-        List.of(getInitialValue(Setting.APPLICATION_NAME), getValue(Setting.APPLICATION_NAME));
-    return clientNames.stream().noneMatch(ClientNames::dropsLabel)
-        && (isAnalyst || hasLabelField || clientNames.stream().anyMatch(ClientNames::showsLabel));
+    String startupName = getInitialValue(Setting.APPLICATION_NAME);
+    return Stream.of(startupName, getValue(Setting.APPLICATION_NAME))
+            .noneMatch(ClientNames::dropsLabel)
+        && (isAnalyst || hasLabelField || ClientNames.showsLabel(startupName));
   }
 
   private void setStartupValue(String name, String value) {
