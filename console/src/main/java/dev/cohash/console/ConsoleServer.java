@@ -60,7 +60,7 @@ public final class ConsoleServer implements AutoCloseable {
           + " require-trusted-types-for 'script'";
 
   private static final int MAX_CONNECTION_COUNT = 2000;
-  private static final int MAX_LARGE_BODY_COUNT = 32;
+  private static final int MAX_LARGE_BODY_COUNT = 48;
   private static final int MAX_HEADER_BYTES = 32 << 10;
 
   private interface Handler {

@@ -32,8 +32,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** The rows of a full response, which the console sends back for a workbook. */
-  private static final int MAX_WORKBOOK_BODY_BYTES = 16 << 20;
+  /** The rows of a full response, at 3 bytes a character and with their label, for a workbook. */
+  private static final int MAX_WORKBOOK_BODY_BYTES = 32 << 20;
 
   /**
    * Bodies arrive before authentication. Beyond this size, they share a budget, with a permit for

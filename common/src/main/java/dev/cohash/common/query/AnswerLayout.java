@@ -2,6 +2,7 @@ package dev.cohash.common.query;
 
 import com.google.common.base.Splitter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a renderer cannot infer from the names and values of an answer.
@@ -10,11 +11,22 @@ import java.util.List;
  *     they are the bounds of each measure, and then the label.
  * @param rowStatuses the {@code _status} of each row; empty if the answer is exact, or has the
  *     label columns
+ * @param groupKeyIndexes the measures that are keys of an outer GROUP BY; not part of {@link
+ *     #formatText}
  */
-public record AnswerLayout(List<ColumnKind> columnKinds, List<String> rowStatuses) {
+public record AnswerLayout(
+    List<ColumnKind> columnKinds, List<String> rowStatuses, Set<Integer> groupKeyIndexes) {
   public static final AnswerLayout EMPTY = new AnswerLayout(List.of(), List.of());
 
   private static final List<String> STATUSES = List.of("present", "uncertain", "possibly_missing");
+
+  public AnswerLayout(List<ColumnKind> columnKinds, List<String> rowStatuses) {
+    this(columnKinds, rowStatuses, Set.of());
+  }
+
+  public AnswerLayout withGroupKeys(Set<Integer> indexes) {
+    return new AnswerLayout(columnKinds, rowStatuses, indexes);
+  }
 
   public enum ColumnKind {
     /** A value that has no interval. */

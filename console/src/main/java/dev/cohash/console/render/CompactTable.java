@@ -26,11 +26,17 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
    * One of the query's own columns, at the same index as in the result.
    *
    * @param measure whether it depends on an aggregate, and so is an estimate if approximate
+   * @param groupKey whether it is a measure by which an outer aggregate groups
    * @param label whether it is a call of a label function, such as {@code cohash_low}
    * @param lowIndex the result column of the lower bound, which the upper bound follows
    */
   public record Column(
-      String name, boolean numeric, boolean measure, boolean label, @Nullable Integer lowIndex) {}
+      String name,
+      boolean numeric,
+      boolean measure,
+      boolean groupKey,
+      boolean label,
+      @Nullable Integer lowIndex) {}
 
   /** A null cell is a NULL. */
   public record Row(String status, List<@Nullable String> cells) {}
@@ -52,6 +58,7 @@ public record CompactTable(List<Column> columns, List<Row> rows, boolean hasLabe
               column.name(),
               column.numeric(),
               isMeasure,
+              isMeasure && layout.groupKeyIndexes().contains(columns.size()),
               !isMeasure && kind != ColumnKind.KEY,
               labeled && isMeasure ? nextLowIndex : null));
       nextLowIndex += isMeasure ? 2 : 0;

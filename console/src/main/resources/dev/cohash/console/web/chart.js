@@ -15,6 +15,13 @@ let chosenMeasureName = null;
 export const listMeasureIndexes = ({ columns }) =>
   [...columns.keys()].filter((index) => columns[index].numeric && columns[index].measure);
 
+/** Without a key, a measure that is not a number labels the rows, such as the date of a first order. */
+function listKeyIndexes(columns) {
+  const indexes = [...columns.keys()].filter((index) => !columns[index].label);
+  const keyIndexes = indexes.filter((index) => !columns[index].measure || columns[index].group_key);
+  return keyIndexes.length > 0 ? keyIndexes : indexes.filter((index) => !columns[index].numeric);
+}
+
 const listTimes = (points) => [...new Set(points.map(({ time }) => time))];
 
 const sumMagnitudes = (points) => points.reduce((sum, point) => sum + getMagnitude(point), 0);
@@ -85,11 +92,9 @@ function drawPlot(result, measureIndex, keyIndexes) {
 
 /** Returns null for a result that a chart would not clarify. */
 export function createChart(result) {
-  const measureIndexes = listMeasureIndexes(result.compact);
   const { columns, rows, has_label_columns: hasLabelColumns } = result.compact;
-  const keyIndexes = [...columns.keys()].filter(
-    (index) => !columns[index].measure && !columns[index].label,
-  );
+  const measureIndexes = listMeasureIndexes(result.compact).filter((index) => !columns[index].group_key);
+  const keyIndexes = listKeyIndexes(columns);
   const lacksErrorBars = result.label?.answer !== "exact" && !hasLabelColumns;
   if (lacksErrorBars || !measureIndexes.length || rows.length < 2) {
     return null;

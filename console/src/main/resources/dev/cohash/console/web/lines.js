@@ -57,9 +57,13 @@ function createTimeLabels(times, scaleTime) {
 
 /** Returns a function that tells whether no period lies between two of the sorted `times`. */
 function createAdjacencyTest(times) {
-  const isMonthly = times.every((time) => new Date(time).toISOString().includes("-01T00:00:00"));
-  const toNumber = (time) =>
-    isMonthly ? new Date(time).getUTCFullYear() * 12 + new Date(time).getUTCMonth() : time / 1000;
+  // A month is keyed by its first day, or by its last, which precedes a first day.
+  const offset = [0, 86400000].find((millis) =>
+    times.every((time) => new Date(time + millis).toISOString().includes("-01T00:00:00")),
+  );
+  const isMonthly = offset !== undefined;
+  const countMonths = (date) => date.getUTCFullYear() * 12 + date.getUTCMonth();
+  const toNumber = (time) => (isMonthly ? countMonths(new Date(time + offset)) : time / 1000);
   const isMidnight = times.every((time) => time % 86400000 === 0);
   const finestStep = !isMonthly && isMidnight ? 86400 : 1;
   // Years and quarters start in January, and weeks on any day.

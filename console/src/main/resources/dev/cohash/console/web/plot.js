@@ -13,17 +13,21 @@ const parseNumber = (text) => Number(text ?? NaN);
 /** The `_status` column is followed by five other label columns. */
 const STATUS_INDEX_FROM_END = -6;
 
+export const getRowStatus = ({ compact, rows, row_statuses: rowStatuses }, rowIndex) =>
+  compact.has_label_columns
+    ? rows[rowIndex].at(STATUS_INDEX_FROM_END)
+    : (rowStatuses[rowIndex] ?? "present");
+
 /** Returns the status and the text of a measure in a row that the server has not formatted. */
-function describeRawRow({ compact, rows, row_statuses: rowStatuses }, rowIndex, measureIndex) {
+function describeRawRow(result, rowIndex, measureIndex) {
+  const { compact, rows } = result;
   const values = rows[rowIndex];
   const lowIndex = compact.columns[measureIndex].low_index;
   const value = values[measureIndex];
   const [low, high] = lowIndex === null ? [value, value] : values.slice(lowIndex);
   const interval = `${low ?? "unbounded"} to ${high ?? "unbounded"}`;
   return [
-    compact.has_label_columns
-      ? values.at(STATUS_INDEX_FROM_END)
-      : (rowStatuses[rowIndex] ?? "present"),
+    getRowStatus(result, rowIndex),
     low === value && high === value ? value : value === null ? interval : `${value} (${interval})`,
   ];
 }

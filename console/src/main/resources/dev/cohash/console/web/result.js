@@ -11,13 +11,14 @@ import {
   formatCount,
 } from "./dom.js";
 import { downloadCsv, downloadWorkbook } from "./export.js";
+import { getRowStatus } from "./plot.js";
 
 const STATUSES = {
   uncertain: {
     text: "uncertain",
     tone: "warning",
     explanation:
-      "Uncertain rows are in the result by their estimates, but may not be by their true values.",
+      "An uncertain row has a value that is unknown or could differ, or is in the result only by its estimates.",
   },
   possibly_missing: {
     text: "possibly missing",
@@ -51,10 +52,17 @@ function createExportButtons(result) {
   ];
 }
 
+function describeRowCount(result) {
+  const missingCount = result.rows.filter((_, index) => getRowStatus(result, index) === "possibly_missing").length;
+  const count = result.row_count - missingCount;
+  const suffix = missingCount > 0 ? `, and ${formatCount(missingCount)} possibly missing` : "";
+  return `${formatCount(count)} ${count === 1 ? "row" : "rows"}${suffix}`;
+}
+
 function createLabelBanner(result, runExactly) {
   const { label } = result;
   const exportButtons = createExportButtons(result);
-  const rowCount = `${formatCount(result.row_count)} ${result.row_count === 1 ? "row" : "rows"}`;
+  const rowCount = describeRowCount(result);
   if (!label) {
     return createBanner("", rowCount, "", result.notices, ...exportButtons);
   }
@@ -75,10 +83,10 @@ function createLabelBanner(result, runExactly) {
   );
 }
 
-function createCell(column, text, values, columnIndex) {
+function createCell(column, text, values, columnIndex, isExact) {
   const className = `${column.numeric ? "numeric" : ""} ${text === null ? "null" : ""}`;
   const cell = createElement("td", { className }, text ?? "NULL");
-  if (column.low_index !== null) {
+  if (column.low_index !== null && !isExact) {
     const [low, high] = values.slice(column.low_index).map((bound) => bound ?? "unbounded");
     const estimate = values[columnIndex] ?? "unknown";
     cell.title =
@@ -87,7 +95,7 @@ function createCell(column, text, values, columnIndex) {
   return cell;
 }
 
-function createRowsTable({ compact, rows }) {
+function createRowsTable({ compact, rows, label }) {
   const hasStatus = compact.rows.some(({ status }) => status in STATUSES);
   const headers = compact.columns.map(({ name, numeric }) => ({
     name,
@@ -99,7 +107,7 @@ function createRowsTable({ compact, rows }) {
       "tr",
       { className: status },
       ...cells.map((text, index) =>
-        createCell(compact.columns[index], text, rows[rowIndex], index),
+        createCell(compact.columns[index], text, rows[rowIndex], index, label?.answer === "exact"),
       ),
       hasStatus && createElement("td", { className: "status" }, badge),
     );

@@ -17,6 +17,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.coordinator.query.GroupKeys;
 import dev.cohash.coordinator.query.QueryRunner;
 import dev.cohash.coordinator.role.RoleManager;
 import dev.cohash.coordinator.settings.SessionSettings;
@@ -293,13 +294,16 @@ final class StatementExecutor {
 
   private StatementResult.Rows selectRows(QueryPlan plan, Execution execution) {
     Answer answer =
-        announceLabel(queryRunner.runQuery(plan, execution.read(), execution.receiptNanos()));
+        announceLabel(plan, queryRunner.runQuery(plan, execution.read(), execution.receiptNanos()));
     return new StatementResult.Rows("SELECT", answer.columns(), answer.result());
   }
 
-  private Answer announceLabel(Answer answer) {
+  private Answer announceLabel(QueryPlan plan, Answer answer) {
     if (answer.label() != null) {
-      noticeListener.accept(Notice.createLabel(answer.label().formatNotice(), answer.layout()));
+      noticeListener.accept(
+          Notice.createLabel(
+              answer.label().formatNotice(),
+              answer.layout().withGroupKeys(GroupKeys.listColumnIndexes(plan))));
     }
     return answer;
   }
@@ -308,6 +312,7 @@ final class StatementExecutor {
   private StatementResult copyToClient(Statement.CopyTo copy, Execution execution) {
     Answer answer =
         announceLabel(
+            copy.plan(),
             copy.copiesTable()
                 ? queryRunner.runExactQuery(copy.plan(), execution.read())
                 : queryRunner.runQuery(copy.plan(), execution.read(), execution.receiptNanos()));

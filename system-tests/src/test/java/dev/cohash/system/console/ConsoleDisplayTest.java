@@ -68,6 +68,55 @@ class ConsoleDisplayTest {
   }
 
   @Test
+  void joinsTheLastDaysOfAdjacentMonths() {
+    page.runSql(
+        "SELECT (date '2024-02-01' + interval '1 month' * (id % 10))::date - 1, count(*) FROM sales WHERE id % 10 IN (0, 1, 2, 4) GROUP BY 1");
+
+    page.awaitText(".banner", "Exact");
+    assertThat(
+            String.valueOf(page.findElement(".line").getDomAttribute("d")).replaceAll("[^ML]", ""))
+        .isEqualTo("MLLM");
+  }
+
+  @Test
+  void chartsAnInnerAggregateAsTheKeyOfAnOuterOne() {
+    page.runSql(
+        """
+        SELECT first_day, count(*) FROM (SELECT min(date '2024-01-01' + (id % 5)::int) AS first_day FROM sales GROUP BY id % 20) t GROUP BY 1;
+        WITH buyers AS (SELECT count(*) AS sale_count FROM sales GROUP BY least(id % 20, 10))
+        SELECT sale_count + 1 AS size, count(*) AS buyer_count FROM buyers GROUP BY sale_count ORDER BY 1""");
+
+    page.awaitText("#results", "Finished");
+    assertThat(page.listTexts(".chart option")).containsExactly("count", "buyer_count");
+    assertThat(page.listTexts(".chart .time")).contains("2024-01-01");
+  }
+
+  @Test
+  void givesAnExactNullNoInterval() {
+    page.runSql("SELECT sum(id) FROM sales WHERE id % 2 = 2");
+
+    page.awaitText(".banner", "Exact");
+    assertThat(page.findElement("#results td").getDomProperty("title")).isEmpty();
+  }
+
+  @Test
+  void countsPossiblyMissingRowsSeparately() {
+    page.runSql(
+        "SET cohash.sample_percent = 25; SELECT id % 80, count(*) FROM sales GROUP BY 1 ORDER BY 2 DESC LIMIT 10");
+
+    page.awaitText(".banner.warning", "10 rows, and ");
+  }
+
+  @Test
+  void exportsAResponseOfThreeByteCharactersAsAWorkbook() {
+    page.runSql(
+        "SELECT CASE WHEN n > 1000 THEN repeat('語', 10000) END FROM generate_series(1, 1700) n");
+    page.awaitText(".banner", "1,700 rows");
+
+    assertThat(page.downloadFile(".export-xlsx", "query-result.xlsx")).isNotEmptyFile();
+  }
+
+  @Test
   void keepsColumnsThatAreOnlyNamedLikeBounds() {
     page.runSql(
         "SET cohash.sample_percent = 50; SELECT id AS x, id - 1 AS x_low, id + 1 AS x_high FROM sales LIMIT 3");
