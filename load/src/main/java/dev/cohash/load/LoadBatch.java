@@ -83,6 +83,7 @@ public final class LoadBatch implements AutoCloseable {
   private StatementKeyCheck keyCheck;
   private final ContentDigest digest = new ContentDigest(this::listTableKeys);
   private final Map<Integer, Long> readVersions = new HashMap<>();
+  private final Map<Integer, Long> sourceVersions = new HashMap<>();
   private final Map<Integer, WrittenTable> writtenTablesById = new TreeMap<>();
   private final Map<Integer, Runnable> writeReleasesByTableId = new HashMap<>();
   private CatalogOverlay overlay = CatalogOverlay.EMPTY;
@@ -115,6 +116,21 @@ public final class LoadBatch implements AutoCloseable {
         table.id(), tableId -> context.metadata().retainWrites(tableId, readVersion));
   }
 
+  /**
+   * Precedes {@link #dropTable} or {@link #truncateTable} of all {@code tables}. The commit will
+   * not see their spooled rows, so their key violations are reported here.
+   *
+   * @param checksReferences false if a copy of the rows keeps their foreign keys
+   */
+  public void checkDiscardedRows(List<Table> tables, boolean checksReferences) {
+    var _ =
+        runKeyCheck(
+            () -> {
+              tables.forEach(table -> keyCheck.checkAllRows(table, checksReferences));
+              return true;
+            });
+  }
+
   /** Discards the writes to a table that the transaction drops. */
   public void dropTable(Table table) {
     rows.dropTable(table);
@@ -123,6 +139,7 @@ public final class LoadBatch implements AutoCloseable {
       getStatementOrder().endSegment();
     }
     readVersions.remove(table.id());
+    sourceVersions.remove(table.id());
     keyCheck.resetIndexes();
   }
 
@@ -190,7 +207,7 @@ public final class LoadBatch implements AutoCloseable {
       Table table, Batch newRows, ColumnDefaults defaults, ConflictAction onConflict) {
     RowPage page = RowPage.numberRows(table, onConflict, newRows);
     digestRows(page, defaults);
-    return appendRows(page.fillDefaults(defaults));
+    return appendRows(page.fillDefaults(defaults), WriteOverlay.isWithinLimits(rows, table));
   }
 
   /**
@@ -258,6 +275,7 @@ public final class LoadBatch implements AutoCloseable {
     }
     long rowCount = 0;
     recordRead(table, changes, readVersion);
+    boolean canSupersedeRows = WriteOverlay.isWithinLimits(rows, table);
     for (RowChange change : changes) {
       Batch changed = change.selectRows(result);
       if (change.kind() == RowChange.Kind.DELETE) {
@@ -266,7 +284,9 @@ public final class LoadBatch implements AutoCloseable {
         rowCount += changed.rowCount();
       } else {
         rowCount +=
-            appendRows(RowPage.numberRows(table, change.kind().toConflictAction(), changed));
+            appendRows(
+                RowPage.numberRows(table, change.kind().toConflictAction(), changed),
+                canSupersedeRows);
       }
     }
     return rowCount;
@@ -319,6 +339,7 @@ public final class LoadBatch implements AutoCloseable {
     Table table = write.table();
     ClusterState state = getLastKnownState().replaceManifest(manifest);
     LoadContext.checkTableUnchanged(table, state.catalog());
+    retainConcurrentWrites(table, state.getLoadVersion());
     StepChain.WriteResult result =
         steps.writeOnNodes(write, !hasRelatedRows(table), overlay, state, spool, progressListener);
     return result.rowCount()
@@ -451,6 +472,7 @@ public final class LoadBatch implements AutoCloseable {
     stagedRows.add(rows);
     keyCheck.close();
     readVersions.clear();
+    sourceVersions.clear();
     beginRows();
   }
 
@@ -494,13 +516,14 @@ public final class LoadBatch implements AutoCloseable {
               List.of(),
               ImmutableSetMultimap.of(),
               spooled.pages(),
+              Map.of(table.id(), readVersion),
               Map.of(table.id(), readVersion)));
       return 0;
     }
     if (!spooled.deletions().isEmpty()) {
       stageReferencingRows(table);
     }
-    if (!spooled.isEmpty() && !table.primaryKey().isEmpty()) {
+    if (!spooled.isEmpty()) {
       recordRead(table, changes, readVersion);
     }
     for (DeletedKeys.Page page : spooled.deletions()) {
@@ -522,10 +545,13 @@ public final class LoadBatch implements AutoCloseable {
   }
 
   private void recordRead(Table table, List<RowChange> changes, long readVersion) {
-    if (changes.stream()
-        .anyMatch(
-            change ->
-                change.kind() == RowChange.Kind.DELETE || change.kind() == RowChange.Kind.UPSERT)) {
+    sourceVersions.merge(table.id(), readVersion, Math::min);
+    if (!table.primaryKey().isEmpty()
+        && changes.stream()
+            .anyMatch(
+                change ->
+                    change.kind() == RowChange.Kind.DELETE
+                        || change.kind() == RowChange.Kind.UPSERT)) {
       readVersions.merge(table.id(), readVersion, Math::min);
     }
   }
@@ -596,14 +622,16 @@ public final class LoadBatch implements AutoCloseable {
         rows.getSkippedKeys(),
         rows.getSkippedPartitions(),
         rows.flushPages(),
-        Map.copyOf(readVersions));
+        Map.copyOf(readVersions),
+        Map.copyOf(sourceVersions));
   }
 
   private void recordTable(Table table) {
     writtenTablesById.computeIfAbsent(table.id(), _ -> WrittenTable.fromTable(table));
   }
 
-  private long appendRows(RowPage page) {
+  /** {@code canSupersedeRows} is whether the table was within the limits before the statement. */
+  private long appendRows(RowPage page, boolean canSupersedeRows) {
     recordTable(page.table());
     page.checkNotNullConstraints();
     int rowCount = page.rows().rowCount();
@@ -616,8 +644,7 @@ public final class LoadBatch implements AutoCloseable {
       return appendNewRows(page.table(), pages);
     }
     // Past the limits no statement can read the table, and the commit rejects a repeated key.
-    if (page.onConflict() == ConflictAction.REPLACE
-        && WriteOverlay.isWithinLimits(rows, page.table())) {
+    if (page.onConflict() == ConflictAction.REPLACE && canSupersedeRows) {
       supersedeRows(page.table(), page.getKeys(), true);
     }
     rows.appendRows(page);

@@ -89,6 +89,21 @@ public record KeyRanges(long[] bounds) {
     return position >= 0 || ~position % 2 == 1;
   }
 
+  /** Returns whether a range contains one of {@code sortedValues}, which are in ascending order. */
+  public boolean containsAnyValue(long[] sortedValues) {
+    if (sortedValues.length < bounds.length / 2) {
+      return Arrays.stream(sortedValues).anyMatch(this::containsValue);
+    }
+    for (int index = 0; index < bounds.length; index += 2) {
+      int position = Arrays.binarySearch(sortedValues, bounds[index]);
+      if (position >= 0
+          || (~position < sortedValues.length && sortedValues[~position] <= bounds[index + 1])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean overlapsWith(KeyRanges other) {
     int index = 0;
     int otherIndex = 0;

@@ -38,6 +38,14 @@ public final class KeyViolations {
             .formatted(row, referenced.name()));
   }
 
+  /** Returns the error for a foreign key that held when the statement read the tables. */
+  public static SqlException createConcurrentViolation(SqlException violation) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access: after a concurrent batch, " + violation.getMessage(),
+        "Nothing was loaded. Send the batch again.");
+  }
+
   /** {@code key} describes the deleted key. */
   public static SqlException createRestrictedDeletion(Table table, String key, Table referencing) {
     return new SqlException(

@@ -135,10 +135,10 @@ final class SchemaChanges {
       checkRemoval(before.getTable(rename.tableId())); // A copy may take the name.
     }
     if (change instanceof CatalogChange.DropTables drop) {
-      dropTables(drop.names(), state, preview.catalog(), batch);
+      dropTables(drop.names(), state, preview.catalog(), batch, false);
     }
     if (change instanceof CatalogChange.ReplaceTable replace) {
-      dropTables(List.of(replace.name()), state, preview.catalog(), batch);
+      dropTables(List.of(replace.name()), state, preview.catalog(), batch, true);
     }
     recordAlteration(change, state.getLoadVersion());
     overlay = overlay.appendChanges(resolveChange(change, before));
@@ -347,7 +347,11 @@ final class SchemaChanges {
   }
 
   private void dropTables(
-      List<RelationName> names, ClusterState state, Catalog after, @Nullable LoadBatch batch) {
+      List<RelationName> names,
+      ClusterState state,
+      Catalog after,
+      @Nullable LoadBatch batch,
+      boolean hasCopy) {
     List<Table> namedTables = findRelations(names, state.catalog()).tables();
     CatalogOverlay.checkCascadedTablesEmpty(
         state.catalog(),
@@ -359,7 +363,9 @@ final class SchemaChanges {
                         && state.manifest().hasRows(tableId))));
     recordRemovals(namedTables, state.getLoadVersion());
     if (batch != null) {
-      CatalogOverlay.listDroppedTables(state.catalog(), after).forEach(batch::dropTable);
+      List<Table> droppedTables = CatalogOverlay.listDroppedTables(state.catalog(), after);
+      batch.checkDiscardedRows(droppedTables, !hasCopy);
+      droppedTables.forEach(batch::dropTable);
     }
   }
 

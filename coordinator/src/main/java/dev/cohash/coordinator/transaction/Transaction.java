@@ -374,6 +374,7 @@ public final class Transaction {
     schemaChanges.recordRemovals(tables, readVersion);
     // A truncation has no delta for a partition that an earlier batch has emptied.
     requireDurability(tables.stream().map(Table::id).collect(Collectors.toSet()), readVersion);
+    getBatch().checkDiscardedRows(tables, true);
     tables.forEach(getBatch()::truncateTable);
   }
 

@@ -15,6 +15,7 @@ import java.util.TreeSet;
  * @param skippedKeys the stored keys for which ON CONFLICT DO NOTHING skipped a row
  * @param skippedPartitions by table id, the indexes of the partitions that had {@code skippedKeys}
  * @param readVersions by table id, the earliest version from whose rows its writes were derived
+ * @param sourceVersions likewise, also for insertions, whose rows may derive from any table
  */
 public record BatchContents(
     Set<Integer> truncatedTableIds,
@@ -22,7 +23,8 @@ public record BatchContents(
     List<DeletedKeys.Page> skippedKeys,
     ImmutableSetMultimap<Integer, Integer> skippedPartitions,
     List<SpooledPage> pages,
-    Map<Integer, Long> readVersions) {
+    Map<Integer, Long> readVersions,
+    Map<Integer, Long> sourceVersions) {
   /** Returns about the size of the rows in the heap. */
   public long estimateByteCount() {
     return pages.stream().mapToLong(SpooledPage::estimateByteCount).sum();

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.Distribution;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
@@ -58,6 +59,7 @@ public final class BatchRouter implements AutoCloseable {
   private final ClusterState clusterState;
   private final BatchContents contents;
   private final RowSink sink;
+  private final ReadVersionCheck readCheck;
   private final RoutingState state;
   private final RowMover mover;
   private final Map<Integer, Batch> splitRows = new HashMap<>();
@@ -68,12 +70,14 @@ public final class BatchRouter implements AutoCloseable {
     this.clusterState = clusterState;
     this.contents = contents;
     this.sink = sink;
-    this.state = new RoutingState(context, clusterState, contents.truncatedTableIds());
+    this.readCheck = new ReadVersionCheck(context, contents, clusterState);
+    this.state = new RoutingState(context, clusterState, contents.truncatedTableIds(), readCheck);
     this.mover = new RowMover(context, clusterState, state, sink);
   }
 
   /** {@code countsStoredRows} is as in {@link KeySplitter#detectKeys}. */
   public Routing routeBatch(boolean countsStoredRows) {
+    readCheck.checkReadVersions();
     Set<Integer> skippingTableIds = checkSkippedKeys();
     state.getCatalog().tables().forEach(this::routeTruncation);
     routeDeletions();
@@ -102,7 +106,7 @@ public final class BatchRouter implements AutoCloseable {
                 table.id(),
                 state.getKeyRanges(table),
                 deletedKeys.affectsTable(table),
-                new ReadVersionCheck(context, contents, clusterState).checkReadVersion(table),
+                readCheck.getCheckedVersion(table),
                 coverParentKeys(rows),
                 coverKeyHashes(rows),
                 deletedKeys.isTruncated(table)));
@@ -162,9 +166,9 @@ public final class BatchRouter implements AutoCloseable {
   }
 
   /** Returns the {@link TableWrite#parentKeys} of {@code rows}. */
-  private static KeyRanges coverParentKeys(TableRows rows) {
+  private KeyRanges coverParentKeys(TableRows rows) {
     Table table = rows.getTable();
-    KeyRanges[] ranges = {KeyRanges.EMPTY};
+    KeyRanges[] ranges = {state.getOldParentKeys(table)};
     table
         .findParentKey()
         .filter(table::cascadesDeletes)
@@ -178,6 +182,8 @@ public final class BatchRouter implements AutoCloseable {
 
   private void routeRows(TableRows rows, RowSink tableSink) {
     if (rows.getRowCount() > 0) {
+      // The copy that ALTER TABLE makes of a carried table has the same rows under another id.
+      state.extendRouteDigest(rows.getTable().id());
       new TableRouter(state, rows, mover).routeRows(tableSink);
       mover.finishTable(rows.getTable());
     }
@@ -207,6 +213,7 @@ public final class BatchRouter implements AutoCloseable {
       }
       return;
     }
+    state.addOldParentKeys(table, KeyRanges.ALL);
     int[] partitions =
         IntStream.range(
                 PartitionEntry.REPLICATED_PARTITION_INDEX, state.getCatalog().partitionCount())
@@ -237,11 +244,30 @@ public final class BatchRouter implements AutoCloseable {
     for (DeletedKeys.Page page : deletions) {
       Table table = page.table();
       Batch keys = page.readKeys();
+      List<Integer> parentKey =
+          table
+              .findParentKey()
+              .filter(table::cascadesDeletes)
+              .map(ForeignKey::columnIndexes)
+              .orElse(List.of());
       if (table.primaryKey().isEmpty()) {
+        if (!parentKey.isEmpty()) {
+          state.addOldParentKeys(table, KeyRanges.coverKeys(keys.selectColumns(parentKey)));
+        }
         routeDeletedRows(table, keys);
         continue;
       }
-      int[] partitions = state.getLocator().locateKeys(table, keys);
+      ParentKeyCollector oldParents = new ParentKeyCollector();
+      int[] partitions =
+          state
+              .getLocator()
+              .locateKeys(
+                  table,
+                  keys,
+                  null,
+                  parentKey,
+                  (_, stored, rowIndex) -> oldParents.addKey(stored, rowIndex));
+      state.addOldParentKeys(table, oldParents.coverKeys());
       state.extendRouteDigest(RoutingState.hashRoutes(partitions));
       state.addKeyRanges(table, KeyRanges.coverKeys(keys));
       sink.addRows(table.id(), RowRole.DELETED_KEY, keys, partitions);
@@ -251,8 +277,11 @@ public final class BatchRouter implements AutoCloseable {
       }
     }
     deletions.forEach(page -> state.getDeletedKeys().addDeletedKeys(page.table(), page.readKeys()));
-    ReferenceCheck check = new ReferenceCheck(context, clusterState, state.getDeletedKeys());
-    deletions.forEach(page -> check.checkReferences(page.table(), page.readKeys()));
+    deletions.forEach(
+        page ->
+            new ReferenceCheck(
+                    context, clusterState, state.getDeletedKeys(), readCheck, page.table())
+                .checkReferences(page.table(), page.readKeys()));
   }
 
   /**

@@ -94,8 +94,15 @@ final class ForeignKeyResolver {
     for (int position = 0; position < partitions.length; position++) {
       partitions[position] = keyPartitions[distinct.keyIndexes()[position]];
       if (partitions[position] == ABSENT) {
-        throw KeyViolations.createMissingReference(
-            referenced, rows.describeRow(group.rowNumbers()[position], foreignKey.columnIndexes()));
+        throw state
+            .getReadCheck()
+            .classifyViolation(
+                KeyViolations.createMissingReference(
+                    referenced,
+                    rows.describeRow(group.rowNumbers()[position], foreignKey.columnIndexes())),
+                rows.getTable(),
+                referenced,
+                group.keys().selectRows(new int[] {position}));
       }
     }
     return partitions;

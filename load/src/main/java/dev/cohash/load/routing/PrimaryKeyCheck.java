@@ -112,6 +112,7 @@ final class PrimaryKeyCheck {
     Batch keys = selectColumns(group.keys(), table.primaryKey());
     Batch parentKeys = selectColumns(group.keys(), changeableParentKey);
     BitSet movedPositions = new BitSet();
+    ParentKeyCollector oldParents = new ParentKeyCollector();
     int[] storedPartitions =
         state
             .getLocator()
@@ -122,9 +123,13 @@ final class PrimaryKeyCheck {
                     ? null
                     : Arrays.stream(rowNumbers).mapToInt(routes::getPartition).toArray(),
                 changeableParentKey,
-                (position, stored, rowIndex) ->
-                    movedPositions.set(
-                        position, !areEqual(parentKeys.getRow(position), stored.getRow(rowIndex))));
+                (position, stored, rowIndex) -> {
+                  if (!areEqual(parentKeys.getRow(position), stored.getRow(rowIndex))) {
+                    movedPositions.set(position);
+                    oldParents.addKey(stored, rowIndex);
+                  }
+                });
+    state.addOldParentKeys(table, oldParents.coverKeys());
     if (containedParentKey != null) {
       searchHomePartitions(group.keys(), containedParentKey, storedPartitions);
     }

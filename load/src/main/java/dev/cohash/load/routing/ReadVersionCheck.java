@@ -1,61 +1,133 @@
 package dev.cohash.load.routing;
 
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.ConflictingKeys;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.ReferenceSearch;
 import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.IntFunction;
 
 /**
  * Fails with 40001 if a batch up to {@code state} has written a row that this batch replaces or
  * deletes because of an earlier read. It compares this batch's exact keys, where the commit has
  * only their ranges, which for many hashed keys overlap those of any other batch.
  */
-record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterState state) {
-  /** Returns the {@link TableWrite#readVersion} of {@code table}. */
-  long checkReadVersion(Table table) {
-    long readVersion = contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION);
-    if (readVersion >= state.getLoadVersion()) {
-      return readVersion;
+public record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterState state) {
+  /**
+   * Returns the keys that a statement on {@code table} must not change, on either write path.
+   *
+   * @param laterWrites returns the writes to a table id since the statement's read
+   */
+  public static ConflictingKeys collectConflicts(
+      Table table,
+      boolean deletesRows,
+      Catalog catalog,
+      IntFunction<List<TableWrite>> laterWrites) {
+    List<TableWrite> writes = laterWrites.apply(table.id());
+    if (table.primaryKey().isEmpty()) {
+      if (deletesRows && writes.stream().anyMatch(TableWrite::removesRows)) {
+        throw KeyViolations.createConcurrentWriteError(table);
+      }
+      return new ConflictingKeys(table, List.of(), List.of());
     }
-    List<TableWrite> laterWrites = listWrites(table, readVersion);
-    if (table.primaryKey().isEmpty() && laterWrites.stream().anyMatch(TableWrite::removesRows)) {
-      throw KeyViolations.createConcurrentWriteError(table);
-    }
-    if (!laterWrites.isEmpty()
-        && Stream.concat(streamDeletedKeys(table), streamWrittenKeys(table))
-            .anyMatch(keys -> containsWrittenKey(keys, laterWrites))) {
-      throw KeyViolations.createConcurrentWriteError(table);
-    }
-    if (hasWrittenDescendants(table, readVersion)) {
-      streamDeletedKeys(table).forEach(keys -> checkCascade(table, keys, readVersion));
-    }
-    return state.getLoadVersion();
+    Set<Integer> deletedIds = deletesRows ? catalog.listCascadingTableIds(table) : Set.of();
+    return new ConflictingKeys(
+        table,
+        writes.stream()
+            .map(write -> new ConflictingKeys.WrittenKeys(write.keys(), write.keyHashes()))
+            .toList(),
+        catalog.tables().stream()
+            .filter(other -> other.id() != table.id() && deletedIds.contains(other.id()))
+            .map(
+                child ->
+                    new ConflictingKeys.WrittenDescendant(
+                        child,
+                        laterWrites.apply(child.id()).stream()
+                            .map(TableWrite::parentKeys)
+                            .toList()))
+            .filter(child -> !child.parentKeys().isEmpty())
+            .toList());
   }
 
-  /** Checks the rows to which the deletion of {@code keys} cascades. */
-  private void checkCascade(Table parent, Batch keys, long readVersion) {
-    for (Table child : listCascadingChildren(parent)) {
-      long[] sortedValues = sortValues(KeyRanges.getRangeValues(keys));
-      if (listWrites(child, readVersion).stream()
-          .anyMatch(write -> overlapsWith(sortedValues, write.parentKeys()))) {
-        throw KeyViolations.createConcurrentWriteError(child);
+  /** Precedes the key checks, which would report some conflicts as violations. */
+  void checkReadVersions() {
+    for (Table table : state.catalog().tables()) {
+      long readVersion = getReadVersion(table);
+      if (readVersion < state.getLoadVersion()) {
+        checkTable(table, readVersion);
       }
-      if (hasWrittenDescendants(child, readVersion)) {
-        findChildKeys(child, keys, childKeys -> checkCascade(child, childKeys, readVersion));
+    }
+  }
+
+  /** Returns the {@link TableWrite#readVersion} of {@code table} after the check. */
+  long getCheckedVersion(Table table) {
+    return Math.max(getReadVersion(table), state.getLoadVersion());
+  }
+
+  /**
+   * Returns 40001 instead of the foreign key {@code violation} if a batch may have caused it since
+   * a statement derived the writes of {@code table} from stored rows.
+   *
+   * @param otherKey the primary key of the missing or the referencing row of {@code other}
+   */
+  SqlException classifyViolation(SqlException violation, Table table, Table other, Batch otherKey) {
+    long sourceVersion = contents.sourceVersions().getOrDefault(table.id(), Long.MAX_VALUE);
+    return sourceVersion < state.getLoadVersion()
+            && !other.primaryKey().isEmpty()
+            && listWrites(other.id(), sourceVersion).stream()
+                .anyMatch(
+                    write -> write.keys().containsAnyValue(KeyRanges.getRangeValues(otherKey)))
+        ? KeyViolations.createConcurrentViolation(violation)
+        : violation;
+  }
+
+  private long getReadVersion(Table table) {
+    return contents.readVersions().getOrDefault(table.id(), TableWrite.NO_READ_VERSION);
+  }
+
+  private void checkTable(Table table, long readVersion) {
+    List<DeletedKeys.Page> deletions =
+        contents.deletions().stream().filter(page -> page.table().id() == table.id()).toList();
+    ConflictingKeys conflicts =
+        collectConflicts(
+            table,
+            !deletions.isEmpty(),
+            state.catalog(),
+            tableId -> listWrites(tableId, readVersion));
+    if (!conflicts.writtenKeys().isEmpty()) {
+      deletions.forEach(page -> conflicts.checkChangedKeys(page.readKeys()));
+      contents.pages().stream()
+          .filter(page -> page.getTable().id() == table.id())
+          .filter(page -> page.getOnConflict() == ConflictAction.REPLACE)
+          .forEach(page -> conflicts.checkChangedKeys(page.readColumns(table.primaryKey())));
+    }
+    if (!conflicts.descendants().isEmpty()) {
+      deletions.forEach(page -> checkCascade(table, page.readKeys(), conflicts));
+    }
+  }
+
+  /** Checks the deleted {@code keys} of {@code parent}, and the rows to which they cascade. */
+  private void checkCascade(Table parent, Batch keys, ConflictingKeys conflicts) {
+    conflicts.checkDeletedKeys(parent.id(), keys);
+    for (Table child : listCascadingChildren(parent)) {
+      if (!Collections.disjoint(
+          state.catalog().listCascadingTableIds(child), conflicts.listParentIds())) {
+        findChildKeys(child, keys, childKeys -> checkCascade(child, childKeys, conflicts));
       }
     }
   }
@@ -77,14 +149,6 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
     }
   }
 
-  private boolean hasWrittenDescendants(Table table, long readVersion) {
-    return listCascadingChildren(table).stream()
-        .anyMatch(
-            child ->
-                !listWrites(child, readVersion).isEmpty()
-                    || hasWrittenDescendants(child, readVersion));
-  }
-
   private List<Table> listCascadingChildren(Table parent) {
     return state.catalog().tables().stream()
         .filter(
@@ -98,46 +162,7 @@ record ReadVersionCheck(LoadContext context, BatchContents contents, ClusterStat
         .toList();
   }
 
-  private List<TableWrite> listWrites(Table table, long readVersion) {
-    return context.metadata().listWrites(table.id(), readVersion, state.getLoadVersion());
-  }
-
-  private Stream<Batch> streamDeletedKeys(Table table) {
-    return contents.deletions().stream()
-        .filter(page -> page.table().id() == table.id())
-        .map(DeletedKeys.Page::readKeys);
-  }
-
-  private Stream<Batch> streamWrittenKeys(Table table) {
-    return contents.pages().stream()
-        .filter(page -> page.getTable().id() == table.id() && !table.primaryKey().isEmpty())
-        .map(page -> page.readColumns(table.primaryKey()));
-  }
-
-  private static boolean containsWrittenKey(Batch keys, List<TableWrite> writes) {
-    long[] sortedValues = sortValues(KeyRanges.getRangeValues(keys));
-    long[] sortedHashes = sortValues(RowHash.hashRows(keys, 0));
-    return writes.stream()
-        .anyMatch(
-            write ->
-                overlapsWith(sortedValues, write.keys())
-                    && overlapsWith(sortedHashes, write.keyHashes()));
-  }
-
-  private static long[] sortValues(long[] values) {
-    Arrays.sort(values);
-    return values;
-  }
-
-  private static boolean overlapsWith(long[] sortedValues, KeyRanges ranges) {
-    long[] bounds = ranges.bounds();
-    for (int index = 0; index < bounds.length; index += 2) {
-      int position = Arrays.binarySearch(sortedValues, bounds[index]);
-      if (position >= 0
-          || (~position < sortedValues.length && sortedValues[~position] <= bounds[index + 1])) {
-        return true;
-      }
-    }
-    return false;
+  private List<TableWrite> listWrites(int tableId, long readVersion) {
+    return context.metadata().listWrites(tableId, readVersion, state.getLoadVersion());
   }
 }

@@ -15,8 +15,15 @@ import dev.cohash.rpc.load.FindKeys;
  * Rejects a deletion that would leave a foreign key dangling. It cascades along the parent keys
  * that declare ON DELETE CASCADE; every other foreign key restricts it, unless the referencing row
  * is deleted too.
+ *
+ * @param target the table from which a statement deletes
  */
-record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys deletedKeys) {
+record ReferenceCheck(
+    LoadContext context,
+    ClusterState state,
+    DeletedKeys deletedKeys,
+    ReadVersionCheck readCheck,
+    Table target) {
   /**
    * Checks the references to the rows of {@code table} with {@code keys}, and to those deleted with
    * them.
@@ -58,8 +65,12 @@ record ReferenceCheck(LoadContext context, ClusterState state, DeletedKeys delet
     int rowIndex =
         Booleans.indexOf(deletedKeys.markRemovedRows(referencing, result.outputs()), false);
     if (rowIndex >= 0) {
-      throw KeyViolations.createRestrictedDeletion(
-          table, "key " + keys.getRow(result.keyIndexes()[rowIndex]), referencing);
+      throw readCheck.classifyViolation(
+          KeyViolations.createRestrictedDeletion(
+              table, "key " + keys.getRow(result.keyIndexes()[rowIndex]), referencing),
+          target,
+          referencing,
+          result.outputs().getFirst().selectRows(new int[] {rowIndex}));
     }
   }
 }

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,16 @@ final class RoutingState implements AutoCloseable {
   private final Map<Integer, KeySplitter> splitters = new HashMap<>();
 
   private final Map<Integer, KeyRanges> keyRanges = new HashMap<>();
+  private final Map<Integer, KeyRanges> oldParentKeys = new ConcurrentHashMap<>();
+  private final ReadVersionCheck readCheck;
   private long routeDigest;
 
-  RoutingState(LoadContext context, ClusterState clusterState, Set<Integer> truncatedTableIds) {
+  RoutingState(
+      LoadContext context,
+      ClusterState clusterState,
+      Set<Integer> truncatedTableIds,
+      ReadVersionCheck readCheck) {
+    this.readCheck = readCheck;
     this.context = context;
     this.clusterState = clusterState;
     memory = new ScratchMemory(context.spoolDirectory());
@@ -124,6 +132,21 @@ final class RoutingState implements AutoCloseable {
   /** Returns ranges that cover the keys that the batch writes or deletes. */
   KeyRanges getKeyRanges(Table table) {
     return keyRanges.getOrDefault(table.id(), KeyRanges.EMPTY);
+  }
+
+  /** Records the parents of stored rows that the batch deletes or moves. Thread-safe. */
+  void addOldParentKeys(Table table, KeyRanges ranges) {
+    if (table.findParentKey().filter(table::cascadesDeletes).isPresent()) {
+      oldParentKeys.merge(table.id(), ranges, KeyRanges::computeUnion);
+    }
+  }
+
+  KeyRanges getOldParentKeys(Table table) {
+    return oldParentKeys.getOrDefault(table.id(), KeyRanges.EMPTY);
+  }
+
+  ReadVersionCheck getReadCheck() {
+    return readCheck;
   }
 
   static long hashRoutes(int[] partitions) {

@@ -2,9 +2,11 @@ package dev.cohash.load.routing;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.RowHash;
 import dev.cohash.load.batch.BatchRows;
@@ -24,7 +26,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 
@@ -38,6 +42,9 @@ import java.util.stream.IntStream;
 final class RowMover implements AutoCloseable {
   /** The primary keys of stored rows that leave their {@code partitions}. */
   private record LeavingRows(DeletedKeys.Page keys, int[] partitions) {}
+
+  private static final Set<TypeKind> INEXACTLY_HASHED_KINDS =
+      Set.of(TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
 
   private final LoadContext context;
   private final ClusterState clusterState;
@@ -175,9 +182,25 @@ final class RowMover implements AutoCloseable {
     Batch carried =
         rows.selectRows(Arrays.stream(liveIndexes).filter(index -> !isReplaced[index]).toArray());
     // The staged copies are stale if a concurrent batch has changed any of these rows.
-    state.extendRouteDigest(Arrays.stream(RowHash.hashRows(carried, 0)).sum());
+    state.extendRouteDigest(hashExactly(carried));
     return carried.rowCount() == 0
         ? List.of()
         : List.of(new SpooledPage(RowPage.numberRows(table, ConflictAction.ERROR, carried), spool));
+  }
+
+  /**
+   * Ignores the order of {@code rows}. Unlike {@link RowHash}, tells 1.5 from 1.50 and 0 from -0.
+   */
+  private static long hashExactly(Batch rows) {
+    long[] hashes = RowHash.hashRows(rows, 0);
+    for (int columnIndex = 0; columnIndex < rows.columns().size(); columnIndex++) {
+      if (INEXACTLY_HASHED_KINDS.contains(rows.types().get(columnIndex).kind())) {
+        for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
+          long valueHash = Objects.hashCode(rows.getValue(rowIndex, columnIndex));
+          hashes[rowIndex] = Hashing.murmur3_128().hashLong(hashes[rowIndex] + valueHash).asLong();
+        }
+      }
+    }
+    return Arrays.stream(hashes).sum();
   }
 }

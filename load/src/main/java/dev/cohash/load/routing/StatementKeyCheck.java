@@ -3,15 +3,19 @@ package dev.cohash.load.routing;
 import static dev.cohash.load.key.KeyIndex.ABSENT;
 
 import com.google.common.primitives.Booleans;
+import com.google.common.primitives.Ints;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
+import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchRows;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.digest.StatementOrder;
+import dev.cohash.load.key.DistinctKeys;
 import dev.cohash.load.key.KeyFingerprintSet;
 import dev.cohash.load.spool.RowPage;
 import dev.cohash.load.spool.ScratchMemory;
@@ -205,6 +209,34 @@ public final class StatementKeyCheck implements AutoCloseable {
   }
 
   /**
+   * Checks the primary key of each row that the batch has for {@code table}, and its foreign keys
+   * if {@code checksReferences}.
+   */
+  public void checkAllRows(Table table, boolean checksReferences) {
+    List<ForeignKey> foreignKeys = checksReferences ? table.foreignKeys() : List.of();
+    if (isResend
+        || batchRows.countRows(table.id()) == 0
+        || (table.primaryKey().isEmpty() && foreignKeys.isEmpty())) {
+      return;
+    }
+    ClusterState state = stateSupplier.apply(table);
+    try (var _ = context.metadata().leaseVersion(state);
+        ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
+      KeyFingerprintSet seenKeys = new KeyFingerprintSet(statementMemory);
+      batchRows
+          .readRows(table)
+          .forEach(
+              page -> {
+                context.checkCancellation();
+                if (!table.primaryKey().isEmpty()) {
+                  checkKeys(page, seenKeys, state);
+                }
+                foreignKeys.forEach(key -> checkReferences(page, key, state));
+              });
+    }
+  }
+
+  /**
    * Returns a time column of the committed row that has the key of the only row of {@code page}.
    * Without a key, it returns the column's latest time, as a batch is usually resent before the
    * next.
@@ -270,6 +302,24 @@ public final class StatementKeyCheck implements AutoCloseable {
           throw page.createKeyConflict(rowIndex, "it already exists");
         }
       }
+    }
+  }
+
+  private void checkReferences(RowPage page, ForeignKey foreignKey, ClusterState state) {
+    Table referenced = state.catalog().getTable(foreignKey.referencedTableId());
+    Batch keys = page.rows().selectColumns(foreignKey.columnIndexes());
+    boolean[] isWritten = getWrittenKeys(referenced).markKeys(keys);
+    int[] rowIndexes =
+        Arrays.stream(DistinctKeys.findKeys(keys).firstRowIndexes())
+            .filter(rowIndex -> !isWritten[rowIndex])
+            .toArray();
+    int position =
+        Ints.indexOf(
+            createLocator(referenced, state).locateKeys(referenced, keys.selectRows(rowIndexes)),
+            ABSENT);
+    if (position >= 0) {
+      throw KeyViolations.createMissingReference(
+          referenced, page.describeRow(rowIndexes[position], foreignKey.columnIndexes()));
     }
   }
 

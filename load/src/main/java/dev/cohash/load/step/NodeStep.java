@@ -9,12 +9,14 @@ import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.ConflictingKeys;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.request.WriteJobs;
+import dev.cohash.load.routing.ReadVersionCheck;
 import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.load.staging.StagedDeltas;
 import dev.cohash.metadata.commit.PartitionDelta;
@@ -140,8 +142,7 @@ final class NodeStep implements BatchStep {
       } catch (SqlException e) {
         // A parent that is no longer in the partition may have moved to another.
         throw removals != null && e.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION
-            ? LoadContext.createRetryableError(
-                "could not serialize access: after a concurrent batch, " + e.getMessage())
+            ? KeyViolations.createConcurrentViolation(e)
             : e;
       }
     }
@@ -224,7 +225,16 @@ final class NodeStep implements BatchStep {
                     false)),
             deletedIds.stream()
                 .filter(id -> id != table.id())
-                .map(id -> new TableWrite(id, context.getWrittenKeys(id), true)))
+                .map(
+                    id ->
+                        new TableWrite(
+                            id,
+                            context.getWrittenKeys(id),
+                            true,
+                            TableWrite.NO_READ_VERSION,
+                            KeyRanges.EMPTY,
+                            KeyRanges.ALL,
+                            false)))
         .toList();
   }
 
@@ -253,7 +263,20 @@ final class NodeStep implements BatchStep {
                 key ->
                     new WriteTask.Reference(key, state.catalog().getTable(key.referencedTableId())))
             .toList();
-    List<KeyRanges> conflictingKeys = listConflictingKeys(writes, state.catalog());
+    ConflictingKeys conflictingKeys =
+        ReadVersionCheck.collectConflicts(
+            table,
+            deletionCount > 0,
+            state.catalog(),
+            tableId ->
+                writes.stream()
+                    .filter(write -> write.tableId() == tableId)
+                    .filter(
+                        write ->
+                            tableId != table.id()
+                                || table.primaryKey().isEmpty()
+                                || write.keys().overlapsWith(keys))
+                    .toList());
     Map<Integer, PartitionStatistics> measured = new HashMap<>();
     new WriteJobs(
             context,
@@ -281,35 +304,13 @@ final class NodeStep implements BatchStep {
     // The children of a key that was split since may be in any partition.
     boolean hasNewSplitKeys = !splitParentKeys.containsAll(listSplitParentKeys(table, state));
     Predicate<TableWrite> isConflict =
-        table.primaryKey().isEmpty()
-            ? write -> deletionCount > 0 && write.removesRows()
-            : write ->
-                mayRepeatRemoteKeys(write.keys())
-                    || (hasNewSplitKeys && keys.overlapsWith(write.keys()));
+        write ->
+            mayRepeatRemoteKeys(write.keys())
+                || (hasNewSplitKeys && keys.overlapsWith(write.keys()));
     if ((deletionCount > 0 && !new LocalConstraints(table, state).isLocallyReferenced())
         || writes.stream().filter(write -> write.tableId() == table.id()).anyMatch(isConflict)) {
       throw KeyViolations.createConcurrentWriteError(table);
     }
-  }
-
-  /**
-   * Returns the keys of the table that {@code writes} have written, or given children that cascade.
-   */
-  private List<KeyRanges> listConflictingKeys(List<TableWrite> writes, Catalog catalog) {
-    List<KeyRanges> ranges = new ArrayList<>();
-    for (TableWrite write : writes) {
-      Table written = catalog.getTable(write.tableId());
-      if (written.id() == table.id()) {
-        ranges.add(write.keys());
-      } else if (deletionCount > 0
-          && written
-              .findParentKey()
-              .filter(key -> key.referencedTableId() == table.id() && written.cascadesDeletes(key))
-              .isPresent()) {
-        ranges.add(write.parentKeys());
-      }
-    }
-    return ranges.stream().filter(keys::overlapsWith).toList();
   }
 
   /**

@@ -13,8 +13,8 @@ import java.util.Objects;
  * @param removesRows whether the batch deletes rows of the table
  * @param readVersion if the batch chose or computed these writes from stored rows, the version that
  *     it read; overlapping keys of any later batch then conflict, however often it is checked again
- * @param parentKeys covers the parents of the rows written, if their deletion cascades to them;
- *     null in formats 1 and 2
+ * @param parentKeys covers the old and new parents of the rows that the batch writes, moves or
+ *     deletes by their own keys, if deletions cascade from those parents; null in formats 1 and 2
  * @param keyHashes covers the hashes of the same keys as {@code keys}, which may represent a key by
  *     its first column alone; null if it was not recorded
  * @param isTruncation whether the batch truncates the table; null if it was not recorded

@@ -2,7 +2,7 @@ package dev.cohash.node.load;
 
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
-import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.load.ConflictingKeys;
 import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.manifest.PartitionStatistics;
@@ -22,8 +22,8 @@ import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.ColumnReader;
 import dev.cohash.storage.table.RowChunks;
 import dev.cohash.storage.table.TableSnapshot;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,34 +38,37 @@ record DeltaCheck(
   /** Fails on a violation, and otherwise returns the negated statistics of the removed rows. */
   PartitionStatistics checkDeltas() {
     TableSnapshot newRows = selectRows(SegmentKind.INSERTED, SegmentKind.UPSERTED);
+    RowRemoval removal = new RowRemoval(base, step, scratch);
+    checkConflicts(removal);
     if (!task.table().primaryKey().isEmpty()) {
-      checkConflicts(selectRows(SegmentKind.UPSERTED));
-      checkConflicts(selectRows(SegmentKind.DELETED_KEYS));
       if (task.mayRepeatKeys()) {
         checkDistinctKeys(newRows);
       }
       checkNewKeys(selectRows(SegmentKind.INSERTED));
     }
     task.references().forEach(reference -> checkReferences(newRows, reference));
-    return new RowRemoval(base, step, scratch).computeStatistics();
+    return removal.computeStatistics();
   }
 
-  private void checkConflicts(TableSnapshot rows) {
-    if (rows.getOrdinalCount() == 0 || task.conflictingKeys().isEmpty()) {
-      return;
+  private void checkConflicts(RowRemoval removal) {
+    ConflictingKeys conflicts = task.conflictingKeys();
+    if (!conflicts.writtenKeys().isEmpty()) {
+      scanKeys(selectRows(SegmentKind.UPSERTED), conflicts::checkChangedKeys);
+      scanKeys(selectRows(SegmentKind.DELETED_KEYS), conflicts::checkChangedKeys);
     }
-    TableLayout layout = rows.readLayout();
-    RowChunks.scanLiveRows(
-        rows,
-        layout.types(),
-        layout.primaryKey(),
-        (keys, _) -> {
-          long[] values = KeyRanges.getRangeValues(keys);
-          if (task.conflictingKeys().stream()
-              .anyMatch(ranges -> Arrays.stream(values).anyMatch(ranges::containsValue))) {
-            throw KeyViolations.createConcurrentWriteError(task.table());
-          }
-        });
+    for (int tableId : conflicts.listParentIds()) {
+      removal
+          .selectDeletedRows(tableId)
+          .ifPresent(rows -> scanKeys(rows, keys -> conflicts.checkDeletedKeys(tableId, keys)));
+    }
+  }
+
+  private static void scanKeys(TableSnapshot rows, Consumer<Batch> keyConsumer) {
+    if (rows.getOrdinalCount() > 0) {
+      TableLayout layout = rows.readLayout();
+      RowChunks.scanLiveRows(
+          rows, layout.types(), layout.primaryKey(), (keys, _) -> keyConsumer.accept(keys));
+    }
   }
 
   private void checkDistinctKeys(TableSnapshot rows) {

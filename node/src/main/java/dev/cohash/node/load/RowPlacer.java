@@ -5,7 +5,9 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.load.RowChange;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.TextDictionary;
 import dev.cohash.common.vector.TextVector;
@@ -19,7 +21,9 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Decides which rows of a write the partition that computed them can store, and check, by itself.
@@ -123,8 +127,31 @@ final class RowPlacer {
       Arrays.stream(matches.keyRowIndexes()).forEach(local::set);
       return local;
     }
+    Batch newKeys = columns.apply(table.findParentKey().orElseThrow().columnIndexes());
+    readParentKeys(
+        matches,
+        (storedKeys, start) -> {
+          for (int index = 0; index < storedKeys.rowCount(); index++) {
+            int rowIndex = matches.keyRowIndexes()[start + index];
+            local.set(rowIndex, storedKeys.getRow(index).equals(newKeys.getRow(rowIndex)));
+          }
+        });
+    return local;
+  }
+
+  /** Returns ranges that cover the parent keys of the stored rows with the primary {@code keys}. */
+  KeyRanges coverStoredParents(Batch keys) {
+    LongStream.Builder values = LongStream.builder();
+    readParentKeys(
+        findRows(table, keys),
+        (parentKeys, _) -> Arrays.stream(KeyRanges.getRangeValues(parentKeys)).forEach(values));
+    return KeyRanges.coverValues(values.build().toArray());
+  }
+
+  /** {@code consumer} receives each chunk, and the index of its first row in {@code matches}. */
+  private void readParentKeys(KeyLookup.Matches matches, ObjIntConsumer<Batch> consumer) {
     List<Integer> parentKey = table.findParentKey().orElseThrow().columnIndexes();
-    Batch newKeys = columns.apply(parentKey);
+    List<DataType> types = parentKey.stream().map(table.getColumnTypes()::get).toList();
     RowChunks.gatherChunks(
         partition.getTable(table.id()),
         parentKey.stream()
@@ -132,14 +159,7 @@ final class RowPlacer {
             .toList(),
         matches.ordinals(),
         matches.ordinals().length,
-        (vectors, start, rowCount) -> {
-          Batch storedKeys = new Batch(newKeys.types(), vectors, rowCount);
-          for (int index = 0; index < rowCount; index++) {
-            int rowIndex = matches.keyRowIndexes()[start + index];
-            local.set(rowIndex, storedKeys.getRow(index).equals(newKeys.getRow(rowIndex)));
-          }
-        });
-    return local;
+        (vectors, start, rowCount) -> consumer.accept(new Batch(types, vectors, rowCount), start));
   }
 
   private KeyLookup.Matches findRows(Table searched, Batch keys) {

@@ -190,8 +190,12 @@ final class TableWriter implements AutoCloseable {
               : KeyRanges.coverKeys(isDeletion ? rows : rows.selectColumns(table.primaryKey())),
           table
               .findParentKey()
-              .filter(key -> !isDeletion && table.cascadesDeletes(key))
-              .map(key -> KeyRanges.coverKeys(rows.selectColumns(key.columnIndexes())))
+              .filter(table::cascadesDeletes)
+              .map(
+                  key ->
+                      isDeletion && !table.primaryKey().isEmpty()
+                          ? placer.coverStoredParents(rows)
+                          : KeyRanges.coverKeys(rows.selectColumns(key.columnIndexes())))
               .orElse(KeyRanges.EMPTY));
     }
 

@@ -50,8 +50,8 @@ public record RunWriteJob(
    *
    * @param receipts one for each partition that it did not skip
    * @param holderNodeIds the nodes that have all deltas of the job on stable storage
-   * @param keys covers the primary keys in the deltas, like {@code parentKeys} their parent keys if
-   *     deletions cascade along those
+   * @param keys covers the primary keys in the deltas, like {@code parentKeys} the parents of the
+   *     written and deleted rows if deletions cascade from those
    */
   public record Result(
       List<Receipt> receipts, List<Integer> holderNodeIds, KeyRanges keys, KeyRanges parentKeys) {}

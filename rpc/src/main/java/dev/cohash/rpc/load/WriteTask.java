@@ -2,7 +2,7 @@ package dev.cohash.rpc.load;
 
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
-import dev.cohash.common.load.KeyRanges;
+import dev.cohash.common.load.ConflictingKeys;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Address;
@@ -50,14 +50,13 @@ public sealed interface WriteTask {
    * @param deltas all deltas of each partition
    * @param mayRepeatKeys false if the rows are known to have distinct primary keys
    * @param references the foreign keys to check, which reference the parent or replicated tables
-   * @param conflictingKeys replacing or deleting a key in these ranges fails with 40001
    */
   record CheckDeltas(
       List<DeltaRange> deltas,
       Table table,
       boolean mayRepeatKeys,
       List<Reference> references,
-      List<KeyRanges> conflictingKeys)
+      ConflictingKeys conflictingKeys)
       implements WriteTask {}
 
   record Reference(ForeignKey key, Table referencedTable) {}

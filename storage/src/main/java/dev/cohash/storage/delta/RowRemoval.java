@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The rows of a snapshot that the deletions and upserts of a batch affect. A row that an upsert
@@ -58,14 +59,14 @@ public final class RowRemoval {
     if (deltas.removesRows() || !movedRowsByTableId.isEmpty()) {
       for (TableLayout layout : base.readLayouts()) {
         int tableId = layout.tableId();
+        TableSnapshot table = base.findTable(tableId).orElse(null);
+        if (table == null) {
+          continue;
+        }
         if (deltas.selectRows(tableId, SegmentKind.TRUNCATION).getOrdinalCount() > 0) {
-          truncateTable(layout, base.getTable(tableId), base.getStatistics().getTable(tableId));
+          truncateTable(layout, table, base.getStatistics().getTable(tableId));
         } else {
-          addTable(
-              layout,
-              base.getTable(tableId),
-              deltas,
-              movedRowsByTableId.getOrDefault(tableId, Bitmap.EMPTY));
+          addTable(layout, table, deltas, movedRowsByTableId.getOrDefault(tableId, Bitmap.EMPTY));
         }
       }
     }
@@ -75,6 +76,17 @@ public final class RowRemoval {
   Bitmap getDeletedRows(int tableId) {
     TableRemoval removal = tables.get(tableId);
     return removal == null ? Bitmap.EMPTY : removal.deleted;
+  }
+
+  /** Returns the rows of {@link #getDeletedRows} as the live rows of a table, if there are any. */
+  public Optional<TableSnapshot> selectDeletedRows(int tableId) {
+    return Optional.ofNullable(tables.get(tableId))
+        .map(
+            removal -> {
+              Bitmap otherRows = uniteBitmaps(removal.table, removal.deleted);
+              otherRows.flipBits(removal.table.getOrdinalCount());
+              return removal.table.replaceDeletedRows(otherRows);
+            });
   }
 
   /** Returns the negated counts and sums of the deleted and replaced rows. */

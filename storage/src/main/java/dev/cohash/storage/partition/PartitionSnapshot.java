@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -149,6 +150,16 @@ public final class PartitionSnapshot {
 
   /** Returns a table, which is empty if this partition has none of its rows. */
   public TableSnapshot getTable(int tableId) {
+    return findTable(tableId)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "the table with id %d was dropped".formatted(tableId)));
+  }
+
+  /** Like {@link #getTable}, but empty for a dropped table. Any thread may drop one at any time. */
+  public Optional<TableSnapshot> findTable(int tableId) {
     CorruptDataException knownCorruption = corruption;
     if (knownCorruption != null) {
       throw knownCorruption;
@@ -156,11 +167,10 @@ public final class PartitionSnapshot {
     // Compaction removes such rows without changing the content id, so they must not read as
     // absent.
     if (isTableDropped(tableId)) {
-      throw new SqlException(
-          SqlState.UNDEFINED_TABLE, "the table with id %d was dropped".formatted(tableId));
+      return Optional.empty();
     }
     runs.forEach(Run::verifyDirectoryPages);
-    return tables.getOrDefault(tableId, TableSnapshot.EMPTY);
+    return Optional.of(tables.getOrDefault(tableId, TableSnapshot.EMPTY));
   }
 
   /**
