@@ -247,6 +247,12 @@ public record Table(
     };
   }
 
+  /** Returns whether rows may be stored under the hash of values that can no longer be read. */
+  public boolean hasDroppedHashColumn() {
+    return distribution instanceof Distribution.Hashed(List<Integer> columnIndexes)
+        && columnIndexes.stream().anyMatch(index -> columns.get(index).isDropped());
+  }
+
   public OptionalInt findColumnIndex(String columnName) {
     return IntStream.range(0, columns.size())
         .filter(index -> columns.get(index).name().equals(columnName))

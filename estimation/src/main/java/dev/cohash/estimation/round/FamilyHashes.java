@@ -225,7 +225,7 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
   /** Returns empty unless {@code node} can output the placing columns of {@code table}. */
   private Optional<KeyedPlan> readColumns(PlanNode node, Table table) {
     if (node instanceof PlanNode.Scan scan) {
-      return scan.tableId() == table.id()
+      return scan.tableId() == table.id() && !table.hasDroppedHashColumn()
           ? Optional.of(extendScan(scan, listPlacingColumns(table)))
           : Optional.empty();
     }

@@ -298,13 +298,13 @@ public final class BatchRouter implements AutoCloseable {
     switch (table.distribution()) {
       case Distribution.Replicated _ ->
           sendRows.accept(rows, PartitionEntry.REPLICATED_PARTITION_INDEX);
-      case Distribution.Hashed(List<Integer> columnIndexes) ->
+      case Distribution.Hashed(List<Integer> columnIndexes) when !table.hasDroppedHashColumn() ->
           sink.addRows(
               table.id(),
               RowRole.DELETED_KEY,
               rows,
               state.computePartitions(rows.selectColumns(columnIndexes)));
-      case Distribution.Colocated _ ->
+      case Distribution.Hashed _, Distribution.Colocated _ ->
           Maps.filterValues(
                   new RowSearch(context, clusterState, table, rows).searchPartitions(),
                   indexes -> indexes.length > 0)

@@ -105,7 +105,13 @@ final class RoutedStep implements BatchStep {
                 validation.loadVersion(),
                 committed.getLoadVersion())
             .isEmpty()) {
-      validation = validateRows(base.get());
+      try {
+        validation = validateRows(base.get());
+      } catch (SqlException e) {
+        throw e.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION && hasPassedEarlierCheck(committed)
+            ? KeyViolations.createConcurrentViolation(e)
+            : e;
+      }
       hasChangedBase = false;
     }
 
@@ -156,6 +162,13 @@ final class RoutedStep implements BatchStep {
       context.metadata().abortBatch(staging.stagingId());
       staging = null;
     }
+  }
+
+  /** A repetition of statements that read tables would write other rows. */
+  private boolean hasPassedEarlierCheck(ClusterState committed) {
+    return !contents.sourceVersions().isEmpty()
+        && validation != null
+        && validation.loadVersion() < committed.getLoadVersion();
   }
 
   private void checkTables(ClusterState state) {

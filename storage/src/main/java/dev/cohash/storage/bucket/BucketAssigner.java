@@ -2,8 +2,8 @@ package dev.cohash.storage.bucket;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.PartitionHash;
@@ -16,16 +16,17 @@ import dev.cohash.storage.sort.BucketAssignment;
 import dev.cohash.storage.table.TableSnapshot;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Assigns the rows of new segments to buckets, parents first. A root row is in the bucket of its
  * distribution key, and a child in that of its parent. A row without a parent, and a child of a
- * split key, is in the bucket of its own primary key, or of all its values if it has none.
+ * split key, is in the bucket of its own primary key, or of all its values if it has none. A row
+ * keeps its bucket once a purge has erased one of those values.
  */
 public final class BucketAssigner {
 
@@ -55,6 +56,11 @@ public final class BucketAssigner {
     private final SegmentSorter rows;
     private final BucketRanges parentRanges;
     private final boolean hasKey;
+    private final boolean hasErasedKey;
+
+    /** By the index of a segment of the source; empty unless {@code hasErasedKey}. */
+    private final boolean[] hasValidBuckets;
+
     private final KeyHashReader ownKeyReader;
     private final KeyHashReader parentKeyReader;
     private final long[] splitHashes;
@@ -66,16 +72,15 @@ public final class BucketAssigner {
       this.rows = rows;
       this.parentRanges = parentRanges;
       TableLayout layout = rows.layout();
-      List<Integer> ownKey =
-          layout.hasParent()
-              ? layout.primaryKey()
-              : requireNonNull(rootKeys.keysByTableId().get(layout.tableId())).columnIndexes();
-      hasKey = !ownKey.isEmpty();
-      ownKeyReader =
-          new KeyHashReader(
-              rows.source(),
-              layout.types(),
-              hasKey ? ownKey : IntStream.range(0, layout.types().size()).boxed().toList());
+      List<Integer> hashColumns = rootKeys.listHashColumns(layout);
+      hasKey = !layout.hasParent() || !layout.primaryKey().isEmpty();
+      hasErasedKey = !Collections.disjoint(hashColumns, layout.erasedColumns());
+      hasValidBuckets = new boolean[hasErasedKey ? rows.source().getSegmentCount() : 0];
+      for (int index = 0; index < hasValidBuckets.length; index++) {
+        Segment segment = rows.source().getSegment(index);
+        hasValidBuckets[index] = segment.isBucketed() && !segment.hasCollapsedBuckets(hashColumns);
+      }
+      ownKeyReader = new KeyHashReader(rows.source(), layout.types(), hashColumns);
       parentKeyReader = new KeyHashReader(rows.source(), layout.types(), layout.parentKey());
       splitHashes = Longs.toArray(rootKeys.getSplitHashes(layout.parentTableId()));
       Arrays.sort(splitHashes);
@@ -92,12 +97,10 @@ public final class BucketAssigner {
         rows.parents().copyTo(start, count, parents);
         detachFromSplitKeys(count);
       }
-      long[] hashes = hashParentlessRows(count);
-      for (int index = 0, hashIndex = 0; index < count; index++) {
+      int[] ownBuckets = assignParentlessRows(count);
+      for (int index = 0, ownIndex = 0; index < count; index++) {
         int bucketIndex =
-            parents[index] < 0
-                ? PartitionHash.getBucket(hashes[hashIndex++])
-                : parentRanges.findBucket(parents[index]);
+            parents[index] < 0 ? ownBuckets[ownIndex++] : parentRanges.findBucket(parents[index]);
         buckets[index] = (byte) bucketIndex;
         counts[bucketIndex + 1]++;
       }
@@ -114,15 +117,36 @@ public final class BucketAssigner {
       }
     }
 
-    private long[] hashParentlessRows(int count) {
+    private int[] assignParentlessRows(int count) {
       int selectedCount = 0;
       for (int index = 0; index < count; index++) {
         ordinals[selectedCount] = ordinals[index];
         selectedCount += parents[index] < 0 ? 1 : 0;
       }
-      return hasKey || selectedCount == 0
-          ? ownKeyReader.readHashes(ordinals, selectedCount)
-          : ownKeyReader.readHashesOfNonNullValues(ordinals, selectedCount);
+      long[] hashes =
+          hasKey || selectedCount == 0
+              ? ownKeyReader.readHashes(ordinals, selectedCount)
+              : ownKeyReader.readHashesOfNonNullValues(ordinals, selectedCount);
+      int[] ownBuckets = new int[selectedCount];
+      for (int index = 0; index < selectedCount; index++) {
+        ownBuckets[index] =
+            hasErasedKey
+                ? findStoredBucket(ordinals[index], hashes[index])
+                : PartitionHash.getBucket(hashes[index]);
+      }
+      return ownBuckets;
+    }
+
+    /**
+     * Keeps the bucket of a row whose hash can no longer be computed. If it has none, the ordinal
+     * stands for the erased values, since rows that now look equal are not one family.
+     */
+    private int findStoredBucket(int ordinal, long hash) {
+      TableSnapshot source = rows.source();
+      int segmentIndex = source.findSegment(ordinal);
+      return hasValidBuckets[segmentIndex]
+          ? source.findBucket(segmentIndex, ordinal)
+          : PartitionHash.getBucket(hash + Hashing.murmur3_128().hashInt(ordinal).asLong());
     }
   }
 

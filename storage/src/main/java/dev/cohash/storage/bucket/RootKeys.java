@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.storage.file.ByteOutput;
+import dev.cohash.storage.segment.TableLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,20 @@ public record RootKeys(Map<Integer, RootKey> keysByTableId) {
 
   public RootKeys {
     keysByTableId = ImmutableSortedMap.copyOf(keysByTableId);
+  }
+
+  /**
+   * Returns the columns on which a row is hashed if it does not take the bucket of a parent; none
+   * for a root whose key is unknown.
+   */
+  public List<Integer> listHashColumns(TableLayout layout) {
+    if (layout.hasParent()) {
+      return layout.primaryKey().isEmpty()
+          ? IntStream.range(0, layout.types().size()).boxed().toList()
+          : layout.primaryKey();
+    }
+    RootKey key = keysByTableId.get(layout.tableId());
+    return key == null ? List.of() : key.columnIndexes;
   }
 
   public Set<Long> getSplitHashes(int tableId) {

@@ -9,6 +9,7 @@ import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.bucket.RootKeys.RootKey;
 import dev.cohash.storage.key.KeyHashReader;
 import dev.cohash.storage.segment.Run;
+import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.TableSnapshot;
 import java.util.Collection;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides which runs of a store are written in bucket order. Such a run follows only others of its
@@ -63,15 +66,34 @@ public final class BucketPolicy {
   /** Returns the first run that must be rewritten in bucket order, or the run count. */
   public int findFirstUnorderedRun(PartitionSnapshot snapshot) {
     List<Run> runs = snapshot.getRuns();
-    if (snapshot.isBucketed() || !isLarge(snapshot, 0)) {
+    if (!isLarge(snapshot, 0)) {
       return runs.size();
+    }
+    int validRunCount = countRunsInBucketOrder(snapshot);
+    if (validRunCount == runs.size()) {
+      return validRunCount;
     }
     Set<Integer> rootTableIds =
         new HashSet<>(snapshot.getVersion().rootKeys().keysByTableId().keySet());
     rootTableIds.addAll(getDistributionKeys().columnIndexesByTableId().keySet());
-    return hasAllRoots(rootTableIds, snapshot.readLayouts())
-        ? (int) runs.stream().takeWhile(Run::isBucketed).count()
-        : runs.size();
+    return hasAllRoots(rootTableIds, snapshot.readLayouts()) ? validRunCount : runs.size();
+  }
+
+  /** Counts the leading runs that have buckets, none of which have collapsed. */
+  private static int countRunsInBucketOrder(PartitionSnapshot snapshot) {
+    RootKeys rootKeys = snapshot.getVersion().rootKeys();
+    Map<Integer, List<Integer>> hashColumnsByTableId =
+        snapshot.readLayouts().stream()
+            .filter(layout -> !layout.erasedColumns().isEmpty())
+            .collect(Collectors.toMap(TableLayout::tableId, rootKeys::listHashColumns));
+    Predicate<Segment> isCollapsed =
+        segment ->
+            segment.hasCollapsedBuckets(
+                hashColumnsByTableId.getOrDefault(segment.getTableId(), List.of()));
+    return (int)
+        snapshot.getRuns().stream()
+            .takeWhile(run -> run.isBucketed() && run.getSegments().stream().noneMatch(isCollapsed))
+            .count();
   }
 
   /**

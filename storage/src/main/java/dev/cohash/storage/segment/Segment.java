@@ -88,13 +88,27 @@ public final class Segment {
 
   /** See {@link TableLayout#erasedColumns}. */
   public boolean isErased(int columnIndex) {
+    return hasColumnFlag(columnIndex, TableLayout.ERASED_FLAG);
+  }
+
+  /**
+   * Returns whether format version 4 may have computed the buckets from the NULLs of an erased one
+   * of {@code hashColumns}, which puts any number of unrelated rows in one bucket.
+   */
+  public boolean hasCollapsedBuckets(List<Integer> hashColumns) {
+    return isBucketed()
+        && hashColumns.stream()
+            .anyMatch(index -> isErased(index) && !hasColumnFlag(index, TableLayout.UNHASHED_FLAG));
+  }
+
+  private boolean hasColumnFlag(int columnIndex, int flag) {
     long kindOffset =
         getLayoutOffset()
             + TableLayout.COLUMNS_OFFSET
             + (long) columnIndex * TableLayout.COLUMN_SIZE;
     return columnIndex >= 0
         && columnIndex < columnCount
-        && (memory.get(BYTE, kindOffset) & TableLayout.ERASED_FLAG) != 0;
+        && (memory.get(BYTE, kindOffset) & flag) != 0;
   }
 
   public TableLayout readLayout() {

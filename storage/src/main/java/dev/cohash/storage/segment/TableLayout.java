@@ -22,7 +22,8 @@ import java.util.stream.IntStream;
  * <pre>
  * layout  = tableId:i32 parentTableId:i32 sortColumn:i16 columnCount:i16 depth:i16
  *           (kind:u8 scale:i16) per column, primaryKey parentKey omittedKeySources
- * kind     = the code of the type, plus 128 if the column is erased (from format version 4)
+ * kind     = the code of the type, plus 128 if the column is erased (from format version 4),
+ *            plus 64 if its NULLs have not determined buckets (from format version 5)
  * each key = count:i16 columnIndex:i16*
  * </pre>
  *
@@ -58,6 +59,7 @@ public record TableLayout(
   static final int COLUMNS_OFFSET = 14;
   static final int COLUMN_SIZE = 3;
   static final int ERASED_FLAG = 0x80;
+  static final int UNHASHED_FLAG = 0x40;
 
   /** The index of a kind is its stored code. */
   private static final List<TypeKind> KINDS =
@@ -212,7 +214,7 @@ public record TableLayout(
     output.writeInt(tableId).writeInt(parentTableId);
     output.writeShort(sortColumn).writeShort(types.size()).writeShort(depth);
     for (int index = 0; index < types.size(); index++) {
-      int flag = erasedColumns.contains(index) ? ERASED_FLAG : 0;
+      int flag = erasedColumns.contains(index) ? ERASED_FLAG | UNHASHED_FLAG : 0;
       output
           .writeByte(KINDS.indexOf(types.get(index).kind()) | flag)
           .writeShort(types.get(index).scale());
@@ -238,7 +240,10 @@ public record TableLayout(
       }
       types.add(
           new DataType(
-              KINDS.get(kind & ~ERASED_FLAG), DataType.UNSPECIFIED, input.getShort(), null));
+              KINDS.get(kind & ~(ERASED_FLAG | UNHASHED_FLAG)),
+              DataType.UNSPECIFIED,
+              input.getShort(),
+              null));
     }
     return new TableLayout(
         tableId,

@@ -112,8 +112,17 @@ public final class TableSnapshot {
   }
 
   /** Returns the index of the segment that holds {@code ordinal}. */
-  int findSegment(int ordinal) {
+  public int findSegment(int ordinal) {
     return findRange(segmentStarts, ordinal);
+  }
+
+  /** Returns the bucket of {@code ordinal}, which is in a bucketed segment. */
+  public int findBucket(int segmentIndex, int ordinal) {
+    int bucketIndex = 0;
+    for (int step = Buckets.COUNT / 2; step > 0; step /= 2) {
+      bucketIndex += getBucketStart(segmentIndex, bucketIndex + step) <= ordinal ? step : 0;
+    }
+    return bucketIndex;
   }
 
   /** Returns the last index, before the final one, of a start that is at most {@code ordinal}. */
@@ -133,10 +142,7 @@ public final class TableSnapshot {
   OrdinalRange findEnclosingRange(int first, int last) {
     int segmentIndex = findSegment(first);
     if (segments[segmentIndex].isBucketed()) {
-      int bucketIndex = 0;
-      for (int step = Buckets.COUNT / 2; step > 0; step /= 2) {
-        bucketIndex += getBucketStart(segmentIndex, bucketIndex + step) <= first ? step : 0;
-      }
+      int bucketIndex = findBucket(segmentIndex, first);
       int end = getBucketStart(segmentIndex, bucketIndex + 1);
       if (last < end) {
         return new OrdinalRange(getBucketStart(segmentIndex, bucketIndex), end);

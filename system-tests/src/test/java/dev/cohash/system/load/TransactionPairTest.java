@@ -36,12 +36,11 @@ final class TransactionPairTest {
   private static final int RANDOM_PAIR_COUNT = Integer.getInteger("random.pairCount", 20);
   private static final int THREAD_COUNT = 4;
 
-  /** The arguments are the schema and the split threshold. */
   private static final String SCHEMA =
       """
-      CREATE SCHEMA %1$s; SET search_path=%1$s;
+      CREATE SCHEMA {schema}; SET search_path={schema};
       CREATE TABLE products (id int PRIMARY KEY, name text) DISTRIBUTED REPLICATED;
-      CREATE TABLE customers (id int PRIMARY KEY, seg text) DISTRIBUTED BY (id) WITH (split_threshold=%2$s);
+      CREATE TABLE customers (id int PRIMARY KEY, seg text) DISTRIBUTED BY (id) WITH (split_threshold={split_threshold});
       CREATE TABLE orders (id int PRIMARY KEY, cid int, amt numeric) COLOCATE WITH customers (cid) ON DELETE CASCADE;
       CREATE TABLE lines (oid int, n int, pid int REFERENCES products, qty int, PRIMARY KEY (oid,n)) COLOCATE WITH orders (oid) ON DELETE CASCADE;
       CREATE TABLE notes (oid int, n int, txt text, w int, x numeric) COLOCATE WITH lines (oid,n) ON DELETE CASCADE;
@@ -49,7 +48,7 @@ final class TransactionPairTest {
       CREATE TABLE returns (id int PRIMARY KEY, oid int REFERENCES orders) DISTRIBUTED BY (id);
       INSERT INTO products SELECT g, 'p' FROM generate_series(1,9) g;
       INSERT INTO customers SELECT g, 's' FROM generate_series(1,6) g;
-      INSERT INTO orders SELECT g, CASE WHEN g>20 THEN 6 ELSE g%%5+1 END, 1.5 FROM generate_series(1,32) g;
+      INSERT INTO orders SELECT g, CASE WHEN g>20 THEN 6 ELSE g%5+1 END, 1.5 FROM generate_series(1,32) g;
       INSERT INTO lines SELECT g, h, h, 1 FROM generate_series(1,32) g, generate_series(1,2) h;
       INSERT INTO notes SELECT g, 1, 't', g, 1.5 FROM generate_series(1,32) g;
       INSERT INTO tags VALUES (NULL,'dummy')
@@ -207,7 +206,8 @@ final class TransactionPairTest {
       String schema = "s" + schemaCount.incrementAndGet();
       try (Connection first = openConnection();
           Connection second = openConnection()) {
-        Sql.execute(first, SCHEMA.formatted(schema, splitThreshold));
+        Sql.execute(
+            first, SCHEMA.replace("{schema}", schema).replace("{split_threshold}", splitThreshold));
         Sql.execute(second, "SET search_path = " + schema);
         Outcome outcome = runSteps(steps, List.of(first, second), schema);
         Sql.execute(first, "ROLLBACK; DROP SCHEMA %s CASCADE".formatted(schema));
