@@ -7,6 +7,7 @@ import dev.cohash.demo.retail.RetailLoader;
 import dev.cohash.demo.retail.RetailOptions;
 import dev.cohash.demo.retail.RetailTable;
 import dev.cohash.launcher.SqlUrl;
+import dev.cohash.launcher.TlsParameters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,7 +75,11 @@ public final class GenerateCommand implements Callable<Integer> {
       writeFiles(generator, destination.outputDirectory);
     }
     if (destination.sqlUrls != null) {
-      loadCluster(generator, destination.sqlUrls);
+      loadCluster(
+          generator,
+          destination.sqlUrls.stream()
+              .map(url -> TlsParameters.addDefaults(url, System.getenv()))
+              .toList());
     }
     return 0;
   }

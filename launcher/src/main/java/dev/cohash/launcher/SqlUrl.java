@@ -36,7 +36,7 @@ public final class SqlUrl {
   /** {@code driverProperties} are those of the PostgreSQL JDBC driver. */
   public static Connection openConnection(String url, Properties driverProperties)
       throws SQLException {
-    Matcher matcher = URL.matcher(url);
+    Matcher matcher = URL.matcher(TlsParameters.translateUrl(url));
     if (!matcher.matches()) {
       throw new SQLException(
           "expected a URL of the form postgresql://user:password@host:port/cohash", "08001");

@@ -6,15 +6,16 @@ import com.google.common.primitives.Bytes;
 import dev.cohash.common.error.SqlState;
 import java.io.IOException;
 import java.net.Socket;
+import java.security.AlgorithmParameters;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
+import java.security.spec.PSSParameterSpec;
 import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties a SCRAM exchange to the server's certificate, by tls-server-end-point (RFC 5929).
@@ -26,25 +27,40 @@ record ChannelBinding(byte[] certificateHash) {
   private static final String MECHANISM = "SCRAM-SHA-256";
   private static final String BOUND_MECHANISM = MECHANISM + "-PLUS";
   private static final String BOUND_HEADER = "p=tls-server-end-point,,";
-  private static final Pattern SIGNATURE_NAME =
-      Pattern.compile("(?:MD5|SHA1|SHA(?<bits>\\d{3}))with.*");
+  private static final String PSS_SIGNATURE = "RSASSA-PSS";
+  private static final Pattern WEAK_HASH_NAME = Pattern.compile("MD5|SHA-?1");
 
   static ChannelBinding fromSocket(Socket socket) throws IOException {
     if (socket instanceof SSLSocket tls
         && tls.getSession().getLocalCertificates()[0] instanceof X509Certificate certificate) {
-      Matcher signature = SIGNATURE_NAME.matcher(certificate.getSigAlgName());
-      if (signature.matches()) {
-        try {
+      try {
+        String hashName = findHashName(certificate);
+        // libpq cannot bind by SHA-512/256, and would fail if that were offered.
+        if (hashName != null && !hashName.contains("/")) {
           return new ChannelBinding(
               MessageDigest.getInstance(
-                      "SHA-" + Objects.requireNonNullElse(signature.group("bits"), "256"))
+                      WEAK_HASH_NAME.matcher(hashName).matches() ? "SHA-256" : hashName)
                   .digest(certificate.getEncoded()));
-        } catch (GeneralSecurityException e) {
-          throw new IOException("cannot hash a certificate signed by " + signature.group(), e);
         }
+      } catch (GeneralSecurityException e) {
+        throw new IOException(
+            "cannot hash a certificate signed by " + certificate.getSigAlgName(), e);
       }
     }
     return new ChannelBinding(new byte[0]);
+  }
+
+  /** Returns the hash function of the certificate's signature. Ed25519, for one, has none. */
+  private static @Nullable String findHashName(X509Certificate certificate)
+      throws GeneralSecurityException, IOException {
+    String signatureName = certificate.getSigAlgName();
+    if (signatureName.equals(PSS_SIGNATURE)) {
+      AlgorithmParameters parameters = AlgorithmParameters.getInstance(PSS_SIGNATURE);
+      parameters.init(certificate.getSigAlgParams());
+      return parameters.getParameterSpec(PSSParameterSpec.class).getDigestAlgorithm();
+    }
+    int hashNameEnd = signatureName.indexOf("with");
+    return hashNameEnd < 0 ? null : signatureName.substring(0, hashNameEnd);
   }
 
   List<String> listMechanisms() {

@@ -2,6 +2,7 @@ package dev.cohash.cli.client;
 
 import dev.cohash.launcher.LocalCluster;
 import dev.cohash.launcher.SqlUrl;
+import dev.cohash.launcher.TlsParameters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -38,7 +39,8 @@ public final class ConnectionOptions {
    */
   public Connection openConnection(int firstIndex, Properties driverProperties)
       throws IOException, SQLException {
-    List<String> candidates = listUrls();
+    List<String> candidates =
+        listUrls().stream().map(url -> TlsParameters.addDefaults(url, System.getenv())).toList();
     Properties properties = new Properties();
     properties.setProperty("loginTimeout", LOGIN_TIMEOUT_SECONDS);
     properties.setProperty("tcpKeepAlive", "true");

@@ -53,10 +53,11 @@ final class InteractiveShell {
     }
   }
 
-  private static final class PasswordFreeHistory extends DefaultHistory {
+  /** Also omits the line that continues such a statement after a backslash command. */
+  private final class PasswordFreeHistory extends DefaultHistory {
     @Override
     protected boolean matchPatterns(@Nullable String ignoredPatterns, String line) {
-      return line.toLowerCase(Locale.ROOT).contains("password");
+      return (pendingText + line).toLowerCase(Locale.ROOT).contains("password");
     }
   }
 

@@ -64,7 +64,10 @@ public final class TemporaryTables {
                 new SystemTable(
                     Schema.TEMPORARY,
                     contents.table().name().localName(),
-                    contents.table().columns(),
+                    // A table declares the scale of a computed numeric, and a view must not.
+                    contents.view() == null
+                        ? contents.table().columns()
+                        : contents.view().definition().columns(),
                     contents.rows()::toRows,
                     contents.view()))
         .toList();

@@ -32,6 +32,9 @@ final class BlockCutter {
   /** The quote of CSV, or the backslash of the text format. */
   private final byte escape;
 
+  /** Inside the quotes of CSV, it precedes a quote or itself. It may be the quote. */
+  private final byte quotedEscape;
+
   private byte[] buffer = new byte[0];
   private int start;
   private int end;
@@ -50,6 +53,7 @@ final class BlockCutter {
     this.maxRecordCount = maxRecordCount;
     isCsv = options.format() == CopyOptions.Format.CSV;
     escape = (byte) (isCsv ? options.quote() : '\\');
+    quotedEscape = (byte) options.escape();
   }
 
   /** Returns null at the end of the input, or at a line with only the end marker. */
@@ -115,6 +119,10 @@ final class BlockCutter {
       byte value = buffer[position];
       if (value == escape) {
         return position;
+      } else if (value == quotedEscape
+          && position + 1 < end
+          && (buffer[position + 1] == escape || buffer[position + 1] == quotedEscape)) {
+        position++;
       } else if (value == '\r' || (value == '\n' && buffer[position - 1] != '\r')) {
         quotedLineCount++;
       }

@@ -71,11 +71,6 @@ public final class CopyParser {
       new BinaryCopy(input, table, columnIndexes, memory).cutInput(maxRecordCount);
       return;
     }
-    if (options.format() == CopyOptions.Format.CSV && options.escape() != options.quote()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "COPY with an ESCAPE other than the QUOTE character is not supported");
-    }
     byte[] prefix = input.readNBytes(HEADER_SEARCH_BYTES);
     memory.reserveBytes(prefix.length);
     FileHeader header;

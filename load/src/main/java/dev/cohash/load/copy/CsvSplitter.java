@@ -103,18 +103,18 @@ final class CsvSplitter {
    */
   private boolean readSyntaxCharacter(char character) {
     if (isAfterEscape) {
-      if (character != options.quote() && character != options.escape()) {
-        throw createEscapeError();
+      if (character == options.quote() || character == options.escape()) {
+        isAfterEscape = false;
+        return false;
       }
-      isAfterEscape = false;
-      return false;
+      appendLoneEscape();
     }
     boolean followsQuotes = isAfterQuotes;
     isAfterQuotes = false;
     if (character == options.quote()) {
       return readQuote(followsQuotes);
     }
-    if (character == options.escape()) {
+    if (character == options.escape() && (isInQuotes || character != header.delimiter())) {
       if (!isInQuotes) {
         checkUnquotedText();
       }
@@ -146,7 +146,9 @@ final class CsvSplitter {
     if (isInQuotes || followsQuotes) {
       isAfterQuotes = isInQuotes;
       isInQuotes = !isInQuotes;
-      return !followsQuotes; // The second of two quotes is data.
+      // The second of two quotes is data, unless COPY has another escape.
+      return !followsQuotes
+          || (dialect == Dialect.POSTGRESQL && options.escape() != options.quote());
     }
     isQuoteAfterText = isFieldQuoted || !isBlank(field, 0, fieldLength);
     if (isQuoteAfterText && dialect == Dialect.SPREADSHEET) {
@@ -164,7 +166,7 @@ final class CsvSplitter {
   private void appendText(char[] buffer, int start, int end) {
     if (start < end) {
       if (isAfterEscape) {
-        throw createEscapeError();
+        appendLoneEscape();
       }
       if (isFieldQuoted && !isInQuotes && !isBlank(buffer, start, end)) {
         checkUnquotedText();
@@ -175,6 +177,15 @@ final class CsvSplitter {
         appendData(buffer, start, end);
       }
     }
+  }
+
+  /** An escape that precedes neither a quote nor itself is data in PostgreSQL. */
+  private void appendLoneEscape() {
+    if (dialect == Dialect.SPREADSHEET) {
+      throw createEscapeError();
+    }
+    isAfterEscape = false;
+    appendData(new char[] {options.escape()}, 0, 1);
   }
 
   private void checkUnquotedText() {

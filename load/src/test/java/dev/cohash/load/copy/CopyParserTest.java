@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -100,12 +101,12 @@ class CopyParserTest {
 
   /** Any text is split into the same records and lines whether or not it is cut at each record. */
   @ParameterizedTest
-  @EnumSource(names = {"TEXT", "CSV"})
-  void cutsWhereTheSplittersEndRecords(Format format) throws IOException {
+  @CsvSource({"TEXT, \"", "CSV, \"", "CSV, \\", "CSV, ','"})
+  void cutsWhereTheSplittersEndRecords(Format format, char escape) throws IOException {
     List<String> tokens =
         List.of(
             "1", "7,", "7\t", "\"", "\"\"", ",\"", "\\", "\r", "\n", "\r\n", "ö", "\n7,", "\n7\t");
-    CopyOptions options = createOptions(format, Header.ABSENT);
+    CopyOptions options = createOptions(format, Header.ABSENT, escape);
     Random random = new Random(1);
     for (int iteration = 0; iteration < 5_000; iteration++) {
       String text =
@@ -287,6 +288,23 @@ class CopyParserTest {
         new Distribution.Replicated());
   }
 
+  /** PostgreSQL 15 stores the same values. */
+  @Test
+  void readsAnEscapeOtherThanTheQuote() throws IOException {
+    String text =
+        """
+        1,"a\\"b\\\\"
+        2,"a\\b""c"
+        3,a\\
+        4,"a\\
+        b\\,"
+        """;
+
+    assertThat(parseRows(text.getBytes(UTF_8), createOptions(Format.CSV, Header.ABSENT, '\\')))
+        .map(List::getLast)
+        .containsExactly("a\"b\\", "a\\bc", "a\\", "a\\\nb\\,");
+  }
+
   @Test
   void decodesByteEscapes() throws IOException {
     assertThat(
@@ -383,8 +401,12 @@ class CopyParserTest {
   }
 
   private static CopyOptions createOptions(Format format, Header header) {
+    return createOptions(format, header, '"');
+  }
+
+  private static CopyOptions createOptions(Format format, Header header, char escape) {
     return format == Format.CSV
-        ? new CopyOptions(format, header, ',', "", '"', '"', Set.of(), Set.of())
+        ? new CopyOptions(format, header, ',', "", '"', escape, Set.of(), Set.of())
         : new CopyOptions(format, header, '\t', "\\N", '"', '"', Set.of(), Set.of());
   }
 

@@ -167,13 +167,17 @@ class SqlShellTest {
       typeKeys(shell, "\u0003", "ERROR 57014");
       typeKeys(shell, "SELECT 'my password', 6 * 7000;\r", "42000");
       typeKeys(shell, "SELECT 6\r\\d sales\r* 8000;\r", "48000");
+      typeKeys(shell, "SELECT 'password',\r\\d sales\r'secret', 7 * 7000;\r", "49000");
       typeKeys(shell, "BEGIN; SELCT;\r", "ERROR 42601");
       typeKeys(shell, "END;\r", "rolled back");
       typeKeys(shell, "\\q\r", "");
 
       assertThat(shell.waitFor(TIMEOUT)).isTrue();
       assertThat(shell.exitValue()).isZero();
-      assertThat(historyFile).content().contains("max(s.region").doesNotContain("password");
+      assertThat(historyFile)
+          .content()
+          .contains("max(s.region")
+          .doesNotContain("password", "secret");
     } finally {
       shell.descendants().forEach(ProcessHandle::destroyForcibly);
       shell.destroyForcibly();
