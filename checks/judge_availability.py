@@ -106,15 +106,19 @@ def judge_exact_refusals(queries: list[dict], timeline: Timeline, commit_log: Co
                 availability.are_all_coordinators_healthy
                 and availability.minimum_partition_count == timeline.partition_count
                 and not _is_pinned_version_unavailable(query, availability, commit_log)
-                and not has_contradictory_settings(query)
+                and not is_refused_sample(query)
             ):
                 verdict.add_check(query["error"] and str(query["error"]), query)
     return verdict
 
 
-def has_contradictory_settings(query: dict) -> bool:
-    """Returns whether the query asks for a sample although it must be exact, and so may be refused."""
-    return _requires_exact_answer(query) and "cohash.sample_percent" in query["settings"]
+def is_refused_sample(query: dict) -> bool:
+    """Returns whether the query got the documented error for asking for a sample although it must be exact."""
+    return (
+        _requires_exact_answer(query)
+        and "cohash.sample_percent" in query["settings"]
+        and get_sqlstate(query) == "53000"
+    )
 
 
 def _requires_exact_answer(query: dict) -> bool:

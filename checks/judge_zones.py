@@ -2,7 +2,7 @@
 
 from commit_log import CommitLog, is_acknowledged
 from history import get_deadline_seconds, get_sqlstate, parse_label
-from judge_availability import has_contradictory_settings
+from judge_availability import is_refused_sample
 from judge_loads import KEY_VIOLATIONS, is_conflict
 from timeline import DEGRADING_KINDS, Fault, Tolerances
 from verdict import Verdict
@@ -38,7 +38,7 @@ def judge_zone_loss(history: dict, commit_log: CommitLog, faults: list[Fault], t
                 and query["coordinator"] not in fault.processes
                 and get_deadline_seconds(query) >= MINIMUM_DEADLINE_SECONDS
                 and "cohash.load_version" not in query["settings"]
-                and not has_contradictory_settings(query)
+                and not is_refused_sample(query)
                 and query["connected_at"] > _get_last_fault_end(query["coordinator"], fault, faults)
             ):
                 verdict.add_check(_find_query_failure(query), query)

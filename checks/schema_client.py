@@ -12,8 +12,6 @@ from load_client import DISK_FAILURES, RETRY_DELAY_SECONDS, RETRYABLE_FAILURES, 
 from schema import ALTERED_TABLES
 
 STEP_TIMEOUT_SECONDS = 180
-# A coordinator uses its last known catalog only after it has waited this long for a quorum.
-QUORUM_WAIT_SECONDS = 10
 UNDEFINED_TABLE = "42P01"
 INSUFFICIENT_PRIVILEGE = "42501"
 DISTRIBUTIONS = ("DISTRIBUTED REPLICATED", "DISTRIBUTED BY (id)", "COLOCATE WITH {prefix}shippers (shipper_code)")
@@ -76,16 +74,14 @@ class SchemaClient:
         """`expected` is a query's first value, an SQLSTATE, or empty for a statement's success."""
         started_at = time.time()
         while True:
-            attempt_started_at, error = time.time(), None
+            error = None
             try:
                 actual = self._read_value(self._random.choice(endpoints or self._endpoints), sql)
             except (OSError, SqlError) as exception:
                 error = describe_error(exception)
                 actual = error["sqlstate"]
             self._has_unknown_outcome |= actual in UNKNOWN_OUTCOMES
-            used_old_catalog = actual.startswith("42") and time.time() - attempt_started_at >= QUORUM_WAIT_SECONDS
-            is_transient = actual in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES | DISK_FAILURES
-            is_retryable = error and (is_transient or used_old_catalog)
+            is_retryable = error and actual in UNKNOWN_OUTCOMES | RETRYABLE_FAILURES | DISK_FAILURES
             if actual == expected or not is_retryable or time.time() > started_at + STEP_TIMEOUT_SECONDS:
                 break
             time.sleep(RETRY_DELAY_SECONDS)

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.system.BucketOrder;
 import dev.cohash.system.NodeWrites;
 import dev.cohash.system.Sql;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -206,8 +204,6 @@ final class RandomWriteTest {
   private void restartNode(TestCluster cluster, Path directory) {
     int nodeId = random.nextInt(NODE_COUNT);
     cluster.awaitReplication();
-    // Queries avoid the node of the previous restart until a heartbeat summary has it as up.
-    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
     cluster.stopNode(nodeId);
     if (random.nextBoolean()) {
       assertThatCode(
