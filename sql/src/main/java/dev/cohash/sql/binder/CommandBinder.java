@@ -339,7 +339,11 @@ public final class CommandBinder {
           .map(SystemTable::view)
           .ifPresent(existing -> checkReplacement(existing.definition(), view));
       return new Statement.CreateTemporaryView(
-          new TemporaryView(view, context.getDependencyColumnNames(), context.getCatalog()),
+          new TemporaryView(
+              view,
+              context.getDependencyColumnNames(),
+              context.getCatalog(),
+              context.getFunctionContext().session().transactionTime()),
           create.orReplace());
     }
     if (create.orReplace()) {

@@ -37,6 +37,7 @@ import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.syntax.TableReference;
 import dev.cohash.sql.syntax.TableReference.JoinKind;
 import dev.cohash.sql.type.Types;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -155,25 +156,24 @@ final class FromBinder {
 
     View.Dependency dependency = resolveDependency(name);
     checkNotReassigned(dependency.name());
-    Optional<List<String>> originalNames = findOriginalColumnNames(dependency.name());
+    Optional<List<Column>> originalColumns = findOriginalColumns(dependency.name());
     Source source =
         bindRelation(
             name,
             dependency.name(),
-            originalNames.isPresent() ? Integer.MAX_VALUE : dependency.columnCount());
+            originalColumns.isPresent() ? Integer.MAX_VALUE : dependency.columnCount());
     Namespace.Relation relation = source.namespace().relations().getFirst();
     context.getAccess().checkRelation(dependency.name(), outer.view());
     context.getAccess().registerColumns(dependency.name(), relation.fields(), outer.view());
     if (outer.view() == null) {
       context.recordDependency(dependency);
       if (!dependency.name().isTemporary()) {
-        context.recordColumnNames(
-            dependency.name(), Lists.transform(relation.fields(), Field::name));
+        context.recordColumns(dependency.name(), relation.fields());
       }
     }
     List<Field> fields =
-        originalNames
-            .map(names -> selectFields(relation.fields(), names))
+        originalColumns
+            .map(columns -> selectFields(relation.fields(), columns))
             .orElse(relation.fields());
     return new Source(
         source.plan(),
@@ -236,8 +236,8 @@ final class FromBinder {
    * Returns the columns that {@code relationName} had when the temporary view that is being bound
    * was created. The relation may have been replaced since, so its column count means nothing.
    */
-  private Optional<List<String>> findOriginalColumnNames(RelationName relationName) {
-    return findTemporaryView().map(view -> view.dependencyColumnNames().get(relationName));
+  private Optional<List<Column>> findOriginalColumns(RelationName relationName) {
+    return findTemporaryView().map(view -> view.dependencyColumns().get(relationName));
   }
 
   /** Fails if a rename has changed what {@code name} means to the temporary view being bound. */
@@ -260,9 +260,32 @@ final class FromBinder {
         .map(SystemTable::view);
   }
 
-  /** Returns those of {@code names} that {@code fields} still has. */
-  private static List<Field> selectFields(List<Field> fields, List<String> names) {
-    return names.stream().flatMap(name -> Namespace.findField(fields, name).stream()).toList();
+  /**
+   * Returns a field for each of {@code originalColumns}. One that {@code fields} lacks keeps its
+   * name, which could otherwise bind to an enclosing query, or drop out of a natural join.
+   */
+  private List<Field> selectFields(List<Field> fields, List<Column> originalColumns) {
+    // dbt creates a view of a model, converts the columns of its table, and then reads the view.
+    Instant transactionTime = context.getFunctionContext().session().transactionTime();
+    boolean acceptsNewTypes =
+        findTemporaryView().orElseThrow().transactionTime().equals(transactionTime);
+    return originalColumns.stream()
+        .map(
+            column ->
+                Namespace.findField(fields, column.name())
+                    .filter(
+                        field ->
+                            acceptsNewTypes
+                                || hasSameOperators(
+                                    field.value().type().kind(), column.type().kind()))
+                    .orElseGet(() -> new Field(column.name(), context.createChangedColumn(column))))
+        .toList();
+  }
+
+  private static boolean hasSameOperators(TypeKind first, TypeKind second) {
+    return first == second
+        || (first.isInteger() && second.isInteger())
+        || List.of(TypeKind.TEXT, TypeKind.VARCHAR).containsAll(List.of(first, second));
   }
 
   private Source bindSystemTable(SystemTable table) {
@@ -313,10 +336,11 @@ final class FromBinder {
         bindViewQuery(context, view, context.getViewQuery(reference, () -> parseView(view)));
     // The catalog does not know a temporary view, so it lets the view's tables change.
     if (view.name().isTemporary()
-        && !Lists.transform(
-                query.fields(),
-                field -> context.getCoercer().convertForOutput(field.value()).type())
-            .equals(Lists.transform(view.columns(), Column::type))) {
+        && (context.readsChangedColumn(query.plan())
+            || !Lists.transform(
+                    query.fields(),
+                    field -> context.getCoercer().convertForOutput(field.value()).type())
+                .equals(Lists.transform(view.columns(), Column::type)))) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the columns that temporary view \"%s\" reads have changed".formatted(view.name()),

@@ -1,8 +1,10 @@
 package dev.cohash.sql.binder;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.View;
@@ -36,6 +38,7 @@ import dev.cohash.sql.type.PseudoTypeEraser;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,7 +67,8 @@ final class StatementContext {
   private final Set<Variable> groupingSetInputs = new HashSet<>();
   private final SharedDependences sharedDependences = new SharedDependences();
   private final Map<Variable, Expression> mergedColumns = new HashMap<>();
-  private final Map<RelationName, List<String>> dependencyColumnNames = new LinkedHashMap<>();
+  private final Map<RelationName, List<Field>> dependencyFields = new LinkedHashMap<>();
+  private final Set<Variable> changedColumns = new HashSet<>();
   private final IdentityHashMap<Object, Long> randomSeeds = new IdentityHashMap<>();
   private final IdentityHashMap<QualifiedName, ParsedQuery> viewQueries = new IdentityHashMap<>();
   private final Set<SqlFunction.Signature> functions = new LinkedHashSet<>();
@@ -260,13 +264,33 @@ final class StatementContext {
     return inlinedFunctions;
   }
 
-  void recordColumnNames(RelationName relationName, List<String> columnNames) {
-    dependencyColumnNames.put(relationName, List.copyOf(columnNames));
+  void recordColumns(RelationName relationName, List<Field> fields) {
+    dependencyFields.put(relationName, fields);
+  }
+
+  /**
+   * Stands for a column that was dropped, renamed or retyped since a temporary view was created.
+   */
+  Variable createChangedColumn(Column original) {
+    Variable variable = createVariable(original.name(), original.type());
+    changedColumns.add(variable);
+    return variable;
+  }
+
+  boolean readsChangedColumn(PlanNode plan) {
+    return !changedColumns.isEmpty()
+        && !Collections.disjoint(Plans.getFreeVariables(plan), changedColumns);
   }
 
   /** Returns the columns of each permanent table or view that the statement's own text names. */
-  Map<RelationName, List<String>> getDependencyColumnNames() {
-    return dependencyColumnNames;
+  Map<RelationName, List<Column>> getDependencyColumnNames() {
+    return Map.copyOf(
+        Maps.transformValues(
+            dependencyFields,
+            fields ->
+                fields.stream()
+                    .map(field -> new Column(field.name(), field.value().type(), true))
+                    .toList()));
   }
 
   /** Records that the column {@code variable} of a USING join stands for {@code value}. */
