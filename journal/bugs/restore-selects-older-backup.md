@@ -10,6 +10,6 @@
 
 My first idea was to break the tie by catalog version. That fails after a cluster is put back from a copy: the abandoned history has the higher one. For the same reason a backup to a directory with a higher load version is refused with `55000`, since it would succeed and never be selected.
 
-**What remains.** Two overlapping backups of one load version, through coordinators with skewed clocks, may be ordered wrongly. They have the same rows, and differ at most by a schema change between them.
+Backups that overlap are ordered by [a reservation](overlapping-backups-are-misordered.md).
 
 **Tests.** `BackupOrderTest`, `regressions/data-loss/restore_selects_older_backup.py`.

@@ -10,4 +10,9 @@
 
 **What remains.** Without a later batch, a racing restore that passed its check before the first entry, but began after it, still looks like a repetition. The old log has nothing else to tell them apart, and both backups still exist.
 
+That case cannot lose an acknowledged row. A batch after either restore decides the replay, so without one the cluster has only the rows of a backup, which nothing changes or deletes.
+It cannot give an answer that mixes the two either, because a replica is read only if its content id is the manifest's. The upgraded cluster shows the other backup's tables, with their rows or unavailable,
+and schema or role changes made since may be missing. The operator restores the right backup into a new cluster. This is an argument from the code; the race was not reproduced without a batch.
+No rule can do better: a refusal by the decoder's random seed and a refusal for an existing table leave the same entries.
+
 **Tests.** `regressions/data-loss/upgrade_replays_rejected_restore.py`, `StuckClusterUpgradeTest`.

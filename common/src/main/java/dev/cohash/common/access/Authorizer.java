@@ -58,6 +58,11 @@ public final class Authorizer {
   /** Fails with 42501 unless {@code role} satisfies {@code requirement}. */
   public void checkRequirement(Role role, Requirement requirement) {
     if (!isSatisfied(role, requirement)) {
+      if (requirement instanceof Requirement.OfRole other) {
+        roles
+            .findRole(other.roleId())
+            .ifPresent(found -> checkRequirement(found, other.requirement()));
+      }
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           describeFailure(requirement),
@@ -85,6 +90,12 @@ public final class Authorizer {
               isOwner(role, new Securable.OfRelation(name))
                   || isOwner(role, new Securable.OfSchema(name.schemaName()));
           case Requirement.AnyWrite _ -> canWriteAnything(role);
+          case Requirement.OfRole other ->
+              roles
+                  .findRole(other.roleId())
+                  .filter(found -> isSatisfied(found, other.requirement()))
+                  .isPresent();
+          case Requirement.NoDefault(String name) -> !role.settings().containsKey(name);
         };
   }
 
@@ -178,6 +189,9 @@ public final class Authorizer {
           "permission denied: must be owner of relation %s or of its schema".formatted(name);
       case Requirement.AnyWrite _ ->
           "permission denied: a batch requires loader access, or a privilege to write or create a table";
+      case Requirement.OfRole other -> describeFailure(other.requirement());
+      case Requirement.NoDefault(String name) ->
+          "permission denied: removing the default of %s requires admin access".formatted(name);
     };
   }
 

@@ -27,6 +27,12 @@ public sealed interface Requirement {
   /** The role can write or create some table, and so may use a batch id and a load version. */
   record AnyWrite() implements Requirement {}
 
+  /** The role {@code roleId} satisfies {@code requirement}. A superuser is exempt from this. */
+  record OfRole(long roleId, Requirement requirement) implements Requirement {}
+
+  /** The role has no default for {@code settingName}, which only a superuser may remove. */
+  record NoDefault(String settingName) implements Requirement {}
+
   static Requirement createUsage(String schemaName) {
     return createGranted(new Securable.OfSchema(schemaName), Privilege.USAGE);
   }

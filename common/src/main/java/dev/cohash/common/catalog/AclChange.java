@@ -23,14 +23,16 @@ public sealed interface AclChange {
   /** Revokes from {@code roleIds} all that the role {@code actorId} can, with dependent grants. */
   record RemoveGrants(long actorId, List<Long> roleIds) implements AclChange {}
 
+  default List<Securable> listObjects() {
+    return switch (this) {
+      case ChangePrivileges change -> Lists.transform(change.permissions(), Permission::object);
+      case SetOwner change -> change.objects();
+      case RemoveGrants _ -> List.of();
+    };
+  }
+
   default List<RelationName> listRelationNames() {
-    List<Securable> objects =
-        switch (this) {
-          case ChangePrivileges change -> Lists.transform(change.permissions(), Permission::object);
-          case SetOwner change -> change.objects();
-          case RemoveGrants _ -> List.of();
-        };
-    return Streams.stream(Iterables.filter(objects, Securable.OfRelation.class))
+    return Streams.stream(Iterables.filter(listObjects(), Securable.OfRelation.class))
         .map(Securable.OfRelation::name)
         .distinct()
         .toList();

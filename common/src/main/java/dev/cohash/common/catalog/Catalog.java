@@ -130,6 +130,16 @@ public record Catalog(
         .toList();
   }
 
+  /** Returns the schemas, tables and views that any of {@code roleIds} owns. */
+  public List<Securable> listOwnedObjects(List<Long> roleIds) {
+    return acls.stream()
+        .filter(
+            acl ->
+                roleIds.contains(acl.ownerId()) && !(acl.object() instanceof Securable.OfDefaults))
+        .map(Acl::object)
+        .toList();
+  }
+
   public boolean containsRelation(RelationName name) {
     return findTable(name).isPresent() || findView(name).isPresent();
   }

@@ -2,6 +2,7 @@ package dev.cohash.common.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A bound DDL statement. The metadata state machine checks it again against the latest catalog. */
@@ -33,6 +34,15 @@ public sealed interface CatalogChange {
    */
   record CheckRelations(List<Table> tables, List<View> views) implements CatalogChange {}
 
+  /** Changes nothing, and fails with 40001 if the schema {@code name} has another id. */
+  record CheckSchema(String name, @Nullable Long id) implements CatalogChange {}
+
+  /** Changes nothing, and fails with 40001 if the function of that name has another definition. */
+  record CheckFunction(SqlFunction function) implements CatalogChange {}
+
+  /** Changes nothing, and fails with 40001 unless {@code roleIds} own exactly {@code objects}. */
+  record CheckOwners(List<Long> roleIds, List<Securable> objects) implements CatalogChange {}
+
   record DropTables(List<RelationName> names, boolean ifExists, boolean cascade)
       implements CatalogChange {}
 
@@ -44,10 +54,20 @@ public sealed interface CatalogChange {
 
   record RenameView(RelationName name, RelationName newName) implements CatalogChange {}
 
-  record CreateSchema(String name, boolean ifNotExists, long ownerId) implements CatalogChange {}
+  /** {@code id} is that of {@link Schema}, as in {@link CopySchema}; null in format 4. */
+  record CreateSchema(String name, boolean ifNotExists, long ownerId, @Nullable Long id)
+      implements CatalogChange {
+    public CreateSchema(String name, boolean ifNotExists, long ownerId) {
+      this(name, ifNotExists, ownerId, ThreadLocalRandom.current().nextLong());
+    }
+  }
 
   /** Creates an empty schema with the owner, privileges and quota of the schema {@code name}. */
-  record CopySchema(String name, String newName) implements CatalogChange {}
+  record CopySchema(String name, String newName, @Nullable Long id) implements CatalogChange {
+    public CopySchema(String name, String newName) {
+      this(name, newName, ThreadLocalRandom.current().nextLong());
+    }
+  }
 
   record SetQuota(String schemaName, @Nullable Long maxRowCount) implements CatalogChange {}
 

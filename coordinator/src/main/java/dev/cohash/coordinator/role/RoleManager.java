@@ -111,9 +111,12 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
           case RoleStatement.ChangeMembers _ -> true;
           case RoleStatement.Create _, RoleStatement.Drop _ -> false;
         };
-    return isUnrestricted
-        ? List.of()
-        : List.of(new Requirement.Superuser(getCommandName(statement)));
+    if (!isUnrestricted) {
+      return List.of(new Requirement.Superuser(getCommandName(statement)));
+    }
+    return statement instanceof RoleStatement.SetDefault reset && reset.settingName() == null
+        ? List.of(new Requirement.NoDefault(Setting.MAX_DEADLINE.getLowerCaseName()))
+        : List.of();
   }
 
   /** Checks {@code statement}, and replaces its password by a verifier. */
@@ -155,11 +158,9 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
     };
   }
 
-  private boolean changesLimit(RoleStatement.SetDefault statement) {
-    String limitName = Setting.MAX_DEADLINE.getLowerCaseName();
-    return statement.settingName() == null
-        ? role.settings().containsKey(limitName)
-        : Setting.parseName(statement.settingName()) == Setting.MAX_DEADLINE;
+  private static boolean changesLimit(RoleStatement.SetDefault statement) {
+    return statement.settingName() != null
+        && Setting.parseName(statement.settingName()) == Setting.MAX_DEADLINE;
   }
 
   private RoleChange normalizeDefault(RoleStatement.SetDefault statement) {

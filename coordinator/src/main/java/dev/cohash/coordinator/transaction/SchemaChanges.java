@@ -124,7 +124,7 @@ final class SchemaChanges {
     if (change instanceof CatalogChange.DropTables drop) {
       drop.names().forEach(name -> readTables.checkNotDropped(name, before));
     }
-    if (preview.catalog().equals(before)) {
+    if (preview.catalog().equals(before) && !(change instanceof CatalogChange.CheckOwners)) {
       return preview;
     }
     findAlteredTableId(change).ifPresent(id -> checkTarget(before.getTable(id)));
@@ -141,7 +141,10 @@ final class SchemaChanges {
       dropTables(List.of(replace.name()), state, preview.catalog(), batch, true);
     }
     recordAlteration(change, state.getLoadVersion());
-    overlay = overlay.appendChanges(resolveChange(change, before));
+    overlay =
+        overlay
+            .appendChanges(SchemaChecks.listChecks(change, before, overlay.getChanges()))
+            .appendChanges(resolveChange(change, before));
     readTables = readTables.followChange(before, preview.catalog());
     if (batch != null) {
       batch.setCatalogOverlay(overlay);

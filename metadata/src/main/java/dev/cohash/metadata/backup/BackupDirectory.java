@@ -1,5 +1,6 @@
 package dev.cohash.metadata.backup;
 
+import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.codec.StorageFormat;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -29,11 +31,13 @@ import java.util.UUID;
  * <pre>
  * NAME.index      a BackupIndex, written last
  * NAME.metadata   a snapshot of the metadata
+ * TIME.running    empty; exists while the backup of that time is written, or after its crash
  * data/           the pieces of partitions, which the nodes write
  * </pre>
  */
 record BackupDirectory(Path path) {
   private static final String INDEX_SUFFIX = ".index";
+  private static final String RUNNING_SUFFIX = ".running";
   private static final RecordFile<Metadata> METADATA_FORMAT =
       new RecordFile<>(0x4348424d, StorageFormat.VERSION, Metadata.class);
 
@@ -60,6 +64,38 @@ record BackupDirectory(Path path) {
     Files.createDirectories(
         path.resolve(BackupIndex.DATA_DIRECTORY_NAME),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /**
+   * Returns the time for the name of a backup that begins at {@code now}. It follows those of the
+   * latest and of all running backups, whatever the clocks of their coordinators were.
+   */
+  Instant reserveTime(Instant now) throws IOException {
+    List<Instant> earlierTimes = new ArrayList<>();
+    // A backup that ends during these listings writes its index before it deletes its reservation.
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*Z" + RUNNING_SUFFIX)) {
+      for (Path file : files) {
+        earlierTimes.add(
+            BackupName.TIME_FORMAT.parse(MoreFiles.getNameWithoutExtension(file), Instant::from));
+      }
+    }
+    findLatestName().ifPresent(name -> earlierTimes.add(name.time()));
+    Instant time =
+        earlierTimes.stream().map(other -> other.plusMillis(1)).reduce(now, Comparators::max);
+    try {
+      Files.createFile(getReservationFile(time));
+      return time;
+    } catch (FileAlreadyExistsException _) {
+      return reserveTime(time.plusMillis(1));
+    }
+  }
+
+  void releaseTime(Instant time) throws IOException {
+    Files.deleteIfExists(getReservationFile(time));
+  }
+
+  private Path getReservationFile(Instant time) {
+    return path.resolve(BackupName.TIME_FORMAT.format(time) + RUNNING_SUFFIX);
   }
 
   Optional<Path> findLatestIndexFile() throws IOException {

@@ -13,10 +13,11 @@ import java.util.regex.Pattern;
 /**
  * The name of a backup's files. Backups are ordered by load version, and only then by time.
  *
- * @param time when its metadata was read; later than that of every backup that existed by then
+ * @param time when it began; later than that of the latest and of every running backup at that
+ *     moment
  */
 record BackupName(long loadVersion, Instant time) implements Comparable<BackupName> {
-  private static final DateTimeFormatter TIME_FORMAT =
+  static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
   private static final Pattern NAME_PATTERN = Pattern.compile("(.+)-version-(\\d{1,18})");
   private static final Comparator<BackupName> ORDER =

@@ -3,7 +3,6 @@ package dev.cohash.metadata.backup;
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -70,24 +69,36 @@ public final class BackupRunner {
   public String writeBackup() {
     try {
       directory.createDirectories();
-      readLatestBackup();
-      for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
-        // Listed before the state is read, so a backup of this history has no later version.
-        Optional<BackupName> latest = directory.findLatestName();
-        ReplicaInventory inventory = awaitAvailability();
-        MetadataStore.EncodedSnapshot snapshot = context.store().encodeSnapshot();
-        BackupName name = chooseName(snapshot.state().getLoadVersion(), latest);
-        Map<Integer, Long> contentIds = listContentIds(snapshot.state());
-        if (writePartitions(snapshot.state(), contentIds, inventory)
-            && hasAllTables(snapshot.state())) {
-          return publishBackup(
-              name, snapshot, Maps.filterKeys(storedPartitions, contentIds::containsKey));
-        }
+      Instant startTime = directory.reserveTime(Instant.now());
+      try {
+        return writeReservedBackup(startTime);
+      } finally {
+        directory.releaseTime(startTime);
       }
-      throw lastFailure;
     } catch (IOException exception) {
       throw BackupDirectory.translateException(directory.path(), exception);
     }
+  }
+
+  private String writeReservedBackup(Instant startTime) throws IOException {
+    readLatestBackup();
+    for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
+      // Listed before the state is read, so a backup of this history has no later version.
+      Optional<BackupName> latest = directory.findLatestName();
+      ReplicaInventory inventory = awaitAvailability();
+      MetadataStore.EncodedSnapshot snapshot = context.store().encodeSnapshot();
+      long loadVersion = snapshot.state().getLoadVersion();
+      checkNoLaterVersion(loadVersion, latest);
+      Map<Integer, Long> contentIds = listContentIds(snapshot.state());
+      if (writePartitions(snapshot.state(), contentIds, inventory)
+          && hasAllColumns(snapshot.state())) {
+        return publishBackup(
+            new BackupName(loadVersion, startTime),
+            snapshot,
+            Maps.filterKeys(storedPartitions, contentIds::containsKey));
+      }
+    }
+    throw lastFailure;
   }
 
   private void readLatestBackup() throws IOException {
@@ -97,9 +108,7 @@ public final class BackupRunner {
     }
   }
 
-  /** Returns a name after {@code latest}, whatever the clock of that backup's coordinator was. */
-  private BackupName chooseName(long loadVersion, Optional<BackupName> latest) {
-    BackupName name = new BackupName(loadVersion, Instant.now());
+  private void checkNoLaterVersion(long loadVersion, Optional<BackupName> latest) {
     if (latest.isPresent() && latest.get().loadVersion() > loadVersion) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -107,7 +116,6 @@ public final class BackupRunner {
               .formatted(directory.path(), latest.get().loadVersion(), loadVersion),
           "No backup was made, because a restore from that directory would take the higher version. Use a new directory.");
     }
-    return latest.map(other -> Comparators.max(name, other.getSuccessor())).orElse(name);
   }
 
   private ReplicaInventory awaitAvailability() {
@@ -208,14 +216,20 @@ public final class BackupRunner {
             .toList());
   }
 
-  /** Nodes remove the rows of a dropped table from every version, without changing content ids. */
-  private boolean hasAllTables(MetadataState state) {
+  /** Nodes remove dropped tables and columns from every version, without changing content ids. */
+  private boolean hasAllColumns(MetadataState state) {
     MetadataState latest =
         Futures.awaitResult(
             context.consensus().readLatestState(MaintenanceContext.REQUEST_TIMEOUT));
-    Set<Integer> tableIds =
-        latest.catalog().tables().stream().map(Table::id).collect(Collectors.toSet());
-    return state.catalog().tables().stream().map(Table::id).allMatch(tableIds::contains);
+    Map<Integer, Table> latestTables = Maps.uniqueIndex(latest.catalog().tables(), Table::id);
+    return state.catalog().tables().stream()
+        .allMatch(
+            table -> {
+              Table latestTable = latestTables.get(table.id());
+              return latestTable != null
+                  && Set.copyOf(latestTable.listColumnIndexes())
+                      .containsAll(table.listColumnIndexes());
+            });
   }
 
   private String publishBackup(

@@ -1,6 +1,8 @@
 package dev.cohash.metadata.backup;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.repair.ReplicaInventory;
@@ -8,17 +10,22 @@ import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommitCodec;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.StateLimits;
+import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.Request;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.BackupIndex;
 import dev.cohash.rpc.backup.CheckBackup;
+import dev.cohash.rpc.backup.CheckErasedColumns;
 import dev.cohash.rpc.backup.PartitionBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
 /**
  * Commits the metadata of a backup, and waits while the nodes fill their replicas from it. They
@@ -39,7 +46,7 @@ public record RestoreRunner(MaintenanceContext context) {
       ReplicaInventory inventory = context.inventorySupplier().get();
       if (!isRestored(inventory.state(), index, indexFile)) {
         BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
-        inventory.state().checkRestorable(metadata.partitionCount());
+        inventory.state().checkRestorable(metadata.partitionCount(), StorageFormat.VERSION);
         List<PartitionBackup> incomplete =
             new BackupDirectory(indexFile.resolveSibling(""))
                 .findIncompletePartitions(index.partitions().values());
@@ -55,6 +62,13 @@ public record RestoreRunner(MaintenanceContext context) {
         commitMetadata(metadata.snapshot(), indexFile);
       }
       awaitReplicas(indexFile);
+      ReplicaInventory restored = context.inventorySupplier().get();
+      checkNodes(
+          restored,
+          new CheckErasedColumns(
+              restored.state().catalog().tables().stream()
+                  .collect(Collectors.toMap(Table::id, RestoreRunner::describeColumns))),
+          "Everything else was restored. Drop that column, or restore another backup into a new cluster.");
       Futures.awaitResult(context.witnessConfirmer().confirmLatestVersion());
       return "restored load version %d from %s".formatted(index.loadVersion(), indexFile);
     } catch (IOException exception) {
@@ -65,9 +79,17 @@ public record RestoreRunner(MaintenanceContext context) {
   /** Returns whether this restore has committed, and nothing has changed since. */
   private boolean isRestored(MetadataState state, BackupIndex index, Path indexFile)
       throws IOException {
-    return state.lastTableId() > 0
+    return (state.lastTableId() > 0 || state.restoredBackupHash() != null)
         && state.getLoadVersion() == index.loadVersion()
         && context.store().hasRestoredContent(BackupDirectory.readMetadata(indexFile).snapshot());
+  }
+
+  private static Map<Integer, String> describeColumns(Table table) {
+    return Maps.toMap(
+        table.listColumnIndexes(),
+        index ->
+            "column \"%s\" of table \"%s\""
+                .formatted(table.columns().get(index).name(), table.name()));
   }
 
   private void commitMetadata(byte[] snapshot, Path indexFile) {
@@ -107,7 +129,8 @@ public record RestoreRunner(MaintenanceContext context) {
     }
   }
 
-  private void checkNodes(ReplicaInventory inventory, CheckBackup request, String hint) {
+  private void checkNodes(
+      ReplicaInventory inventory, Request<Acknowledgement> request, String hint) {
     Maps.toMap(inventory.reports().keySet(), nodeId -> context.sendRequest(nodeId, request))
         .forEach(
             (nodeId, response) -> {

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
 final class RatisStateMachine extends BaseStateMachine {
   private static final Logger LOGGER = LoggerFactory.getLogger(RatisStateMachine.class);
 
+  /** Releases up to this format version applied earlier releases' entries under their own rules. */
+  private static final int LAST_REDECIDING_FORMAT_VERSION = 4;
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final RaftDirectory directory;
   private final MetadataStore store;
@@ -157,16 +160,13 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto proto = transaction.getLogEntry();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     LogEntry entry = LogEntry.decodeEntry(bytes);
-    CommandResult result =
-        wasRefused(entry, proto.getIndex())
-            ? CommandResult.APPLIED
-            : store.applyCommand(
-                entry.command(),
-                HistoryGuard.identifyCommand(proto),
-                entry.getLimits(),
-                entry.formatVersion());
+    boolean isUpgrade = entry.formatVersion() > lastFormatVersion;
+    if (isUpgrade && entry.formatVersion() <= LAST_REDECIDING_FORMAT_VERSION) {
+      repeatReplay(proto.getIndex(), entry.formatVersion());
+    }
+    CommandResult result = applyEntry(store, proto, entry, entry.formatVersion());
     bytesSinceSnapshot.addAndGet(bytes.length);
-    if (entry.formatVersion() > lastFormatVersion) {
+    if (isUpgrade) {
       // Makes a snapshot due, whose version the earlier release refuses before it joins the group.
       bytesSinceSnapshot.addAndGet(RatisSettings.SNAPSHOT_INTERVAL_BYTES);
     }
@@ -176,19 +176,56 @@ final class RatisStateMachine extends BaseStateMachine {
         Message.valueOf(ByteString.copyFrom(Cbor.encodeValue(result))));
   }
 
+  private CommandResult applyEntry(
+      MetadataStore target, LogEntryProto proto, LogEntry entry, int formatVersion) {
+    return wasRefused(target, entry, proto.getIndex())
+        ? CommandResult.APPLIED
+        : target.applyCommand(
+            entry.command(), HistoryGuard.identifyCommand(proto), entry.getLimits(), formatVersion);
+  }
+
+  /**
+   * Applies the entries between the latest snapshot and {@code endIndex} again, as the release of
+   * {@code formatVersion} did at its first start. That release's entries depend on those outcomes.
+   */
+  private void repeatReplay(long endIndex, int formatVersion) {
+    MetadataStore replayed = new MetadataStore();
+    try {
+      SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+      if (snapshot != null) {
+        replayed.loadSnapshot(snapshot.getFile().getPath());
+      }
+      RaftLog log = getLog();
+      for (long index = snapshot == null ? 0 : snapshot.getIndex() + 1; index < endIndex; index++) {
+        LogEntryProto proto = log.get(index);
+        if (proto.hasStateMachineLogEntry()) {
+          LogEntry entry =
+              LogEntry.decodeEntry(proto.getStateMachineLogEntry().getLogData().toByteArray());
+          CommandResult _ = applyEntry(replayed, proto, entry, formatVersion);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    store.replaceContents(replayed);
+  }
+
   /** Such an entry is only ever replayed, so no client awaits its result. */
-  private boolean wasRefused(LogEntry entry, long logIndex) {
+  private boolean wasRefused(MetadataStore target, LogEntry entry, long logIndex) {
     if (!(entry.command() instanceof Command.RestoreBackup restore)
         || entry.formatVersion() > RefusedRestores.LAST_AFFECTED_FORMAT_VERSION) {
       return false;
     }
     try {
-      RaftLog log = getServer().join().getDivision(getGroupId()).getRaftLog();
       return RefusedRestores.wasRefused(
-          log, logIndex, restore, () -> store.readBackupVersion(restore));
+          getLog(), logIndex, restore, () -> target.readBackupVersion(restore));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  private RaftLog getLog() throws IOException {
+    return getServer().join().getDivision(getGroupId()).getRaftLog();
   }
 
   @Override

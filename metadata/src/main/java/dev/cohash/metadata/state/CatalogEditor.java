@@ -23,6 +23,7 @@ import dev.cohash.common.error.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -100,20 +101,34 @@ public final class CatalogEditor {
       case CatalogChange.CreateReservedTable(Table table, boolean ifNotExists, var creator) ->
           createTable(table, ifNotExists, creator);
       case CatalogChange.CheckRelations expected -> checkRelations(expected);
+      case CatalogChange.CheckSchema(String name, var id) ->
+          checkUnchanged(
+              "schema \"%s\"".formatted(name),
+              catalog.findSchema(name).stream()
+                  .allMatch(schema -> Objects.equals(schema.id(), id)));
+      case CatalogChange.CheckFunction(SqlFunction function) ->
+          checkUnchanged(
+              "function \"%s\"".formatted(function.getName()),
+              catalog.findFunction(function.getName()).orElse(function).equals(function));
+      case CatalogChange.CheckOwners(List<Long> roleIds, List<Securable> objects) ->
+          checkUnchanged(
+              "an object of a role in DROP OWNED or REASSIGN OWNED",
+              Set.copyOf(catalog.listOwnedObjects(roleIds)).equals(Set.copyOf(objects)));
       case CatalogChange.AddColumn(int tableId, Column column, boolean ifNotExists) ->
           addColumn(getTable(tableId), column, ifNotExists);
       case CatalogChange.CreateSchema create -> {
-        if (addSchema(new Schema(create.name(), null), create.ifNotExists())) {
+        if (addSchema(
+            new Schema(create.name(), null, List.of(), create.id()), create.ifNotExists())) {
           acls.createSchema(create.name(), create.ownerId());
         }
       }
-      case CatalogChange.CopySchema(String name, String newName) -> {
-        addSchema(new Schema(newName, catalog.getSchema(name).maxRowCount()), false);
+      case CatalogChange.CopySchema(String name, String newName, var id) -> {
+        addSchema(new Schema(newName, catalog.getSchema(name).maxRowCount(), List.of(), id), false);
         acls.copySchema(name, newName);
         comments.copyObject(new Securable.OfSchema(name), new Securable.OfSchema(newName));
       }
       case CatalogChange.SetQuota(String name, var maxRowCount) ->
-          replaceSchema(new Schema(name, maxRowCount, catalog.getSchema(name).functions()));
+          replaceSchema(catalog.getSchema(name).withQuota(maxRowCount));
       case CatalogChange.CreateFunction create ->
           replaceSchema(new FunctionEditor(catalog).createFunction(create));
       case CatalogChange.DropFunction(RelationName name) ->
@@ -219,11 +234,14 @@ public final class CatalogEditor {
   }
 
   private static void checkUnchanged(RelationName relationName, boolean isUnchanged) {
+    checkUnchanged("relation \"%s\"".formatted(relationName), isUnchanged);
+  }
+
+  private static void checkUnchanged(String description, boolean isUnchanged) {
     if (!isUnchanged) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: a concurrent transaction altered or replaced relation \"%s\""
-              .formatted(relationName),
+          "could not serialize access: a concurrent transaction altered or replaced " + description,
           "Nothing was stored. Repeat the transaction.");
     }
   }
@@ -320,6 +338,9 @@ public final class CatalogEditor {
   }
 
   private void renameTable(Table table, RelationName name) {
+    if (formatVersion < 4 && findKind(name).isEmpty()) {
+      checkNoViews(table.name(), "rename");
+    }
     renameRelation(table.name(), name);
     tables.set(tables.indexOf(table), table.withName(name));
   }

@@ -131,7 +131,7 @@ public final class CommitCodec {
         payload.transaction());
   }
 
-  private static long computeHash(byte[] bytes) {
+  static long computeHash(byte[] bytes) {
     return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
   }
 }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param visibleVersion the load version that queries read while later ones are withheld, or null
  * @param rollback the evidence that this log lacks acknowledged commands, or null
  * @param restoreSource the index file of the backup that is being restored, or null
+ * @param restoredBackupHash the payload hash of the backup that this cluster has restored; null if
+ *     there is none, or if a release before format 5 restored it
  * @param history null in a snapshot of format version 1 or 2
  */
 public record MetadataState(
@@ -51,6 +53,7 @@ public record MetadataState(
     @Nullable Long visibleVersion,
     Command.@Nullable RecordRollback rollback,
     @Nullable String restoreSource,
+    @Nullable Long restoredBackupHash,
     StateHistory history) {
 
   /** The state before the first log entry. */
@@ -69,6 +72,7 @@ public record MetadataState(
           Staging.EMPTY,
           TransactionState.EMPTY,
           Map.of(),
+          null,
           null,
           null,
           null,
@@ -149,7 +153,7 @@ public record MetadataState(
   /**
    * Fails with 55000 unless this cluster can take a backup of {@code partitionCount} partitions.
    */
-  public void checkRestorable(int partitionCount) {
+  public void checkRestorable(int partitionCount, int formatVersion) {
     if (lastTableId > 0
         || !catalog.views().isEmpty()
         || catalog.schemas().stream().anyMatch(schema -> !schema.name().equals(Schema.PUBLIC))
@@ -158,6 +162,13 @@ public record MetadataState(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a backup can be restored only into a cluster that has never had a table, and has no view or added schema",
           "Start a new cluster.");
+    }
+    if (formatVersion >= 5
+        && (restoredBackupHash != null || !CatalogRestores.isRetained(catalog))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this cluster has already been restored, or has functions, privileges, owners, quotas or comments that the backup would replace",
+          "Start a new cluster. Only roles, their memberships and saved queries may be created before a restore.");
     }
     if (partitionCount != catalog.partitionCount()) {
       throw new SqlException(
@@ -225,6 +236,7 @@ public record MetadataState(
         visibleVersion,
         rollback,
         restoreSource,
+        restoredBackupHash,
         otherHistory);
   }
 }

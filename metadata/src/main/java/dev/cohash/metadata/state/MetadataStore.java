@@ -43,8 +43,8 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataStore {
   static final int MAX_BATCH_ID_LENGTH = 256;
 
-  private final RecentManifests recentManifests = new RecentManifests();
-  private final ReplacedNames replacedNames = new ReplacedNames();
+  private volatile RecentManifests recentManifests = new RecentManifests();
+  private ReplacedNames replacedNames = new ReplacedNames();
   private final List<StatisticsTracker> statisticsTrackers = new CopyOnWriteArrayList<>();
   private volatile MetadataState state = MetadataState.INITIAL_STATE;
   private volatile @Nullable CoordinatorSet coordinators;
@@ -209,14 +209,18 @@ public final class MetadataStore {
             MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames, null)));
   }
 
-  /** Returns whether the tables, views and rows are those of another cluster's encoded snapshot. */
+  /**
+   * Returns whether the catalog and rows are those of another cluster's encoded snapshot. Roles may
+   * differ only if that snapshot was restored, since they may otherwise be those of another backup.
+   */
   public boolean hasRestoredContent(byte[] encodedSnapshot) {
     MetadataState current = state;
     MetadataState backup = Cbor.decodeValue(encodedSnapshot, MetadataSnapshot.class).restoreState();
     return current.getClusterId() != backup.getClusterId()
         && current.getLoadVersion() == backup.getLoadVersion()
-        && current.catalog().tables().equals(backup.catalog().tables())
-        && current.catalog().views().equals(backup.catalog().views())
+        && CatalogRestores.isRestored(current.catalog(), backup.catalog())
+        && (Objects.equals(current.restoredBackupHash(), CommitCodec.computeHash(encodedSnapshot))
+            || current.catalog().roles().equals(backup.catalog().roles()))
         && listContentIds(current).equals(listContentIds(backup));
   }
 
@@ -242,6 +246,14 @@ public final class MetadataStore {
     if (snapshot.replacedNames() != null) {
       snapshot.replacedNames().forEach(name -> replacedNames.addName(name, state.getLoadVersion()));
     }
+  }
+
+  /** Takes over all but the coordinators from {@code source}, which must not be used afterward. */
+  public synchronized void replaceContents(MetadataStore source) {
+    recentManifests = source.recentManifests;
+    replacedNames = source.replacedNames;
+    history = source.history;
+    state = source.state;
   }
 
   private void publishState(MetadataState nextState) {
@@ -390,7 +402,7 @@ public final class MetadataStore {
   private CommitResult restoreBackup(UploadChunk lastChunk, String indexFile, StateEditor editor) {
     state.checkNoRollback();
     MetadataSnapshot backup = decodeBackup(lastChunk);
-    editor.restoreBackup(backup.restoreState(), indexFile);
+    editor.restoreBackup(backup.restoreState(), indexFile, lastChunk.payloadHash());
     editor.closeBatch(lastChunk.stagingId());
     CommitResult result = new CommitResult.Committed(backup.state().getLoadVersion());
     history =

@@ -66,6 +66,7 @@ final class StateEditor {
   private @Nullable Long visibleVersion;
   private Command.@Nullable RecordRollback rollback;
   private @Nullable String restoreSource;
+  private @Nullable Long restoredBackupHash;
 
   /** Applies the rules of the release of {@code formatVersion}. */
   StateEditor(MetadataState state, int formatVersion) {
@@ -86,6 +87,7 @@ final class StateEditor {
     visibleVersion = state.visibleVersion();
     rollback = state.rollback();
     restoreSource = state.restoreSource();
+    restoredBackupHash = state.restoredBackupHash();
   }
 
   /** Returns the edited state at the next revision, or the original if nothing changed. */
@@ -113,6 +115,7 @@ final class StateEditor {
         visibleVersion,
         rollback,
         restoreSource,
+        restoredBackupHash,
         original.history());
   }
 
@@ -462,8 +465,8 @@ final class StateEditor {
         new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(measuredSizes));
   }
 
-  void restoreBackup(MetadataState backup, String indexFile) {
-    original.checkRestorable(backup.catalog().partitionCount());
+  void restoreBackup(MetadataState backup, String indexFile, long payloadHash) {
+    original.checkRestorable(backup.catalog().partitionCount(), formatVersion);
 
     catalog = RoleEditor.mergeRoles(catalog, backup.catalog());
     catalogVersion++;
@@ -472,6 +475,7 @@ final class StateEditor {
     familyRefresh = backup.familyRefresh();
     losses = backup.losses();
     restoreSource = indexFile;
+    restoredBackupHash = formatVersion >= 5 ? payloadHash : null;
   }
 
   void endRestore() {

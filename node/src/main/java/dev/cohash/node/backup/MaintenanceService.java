@@ -8,8 +8,10 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.replication.ReplicationService;
+import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.backup.CheckErasedColumns;
 import dev.cohash.rpc.backup.JobStatus;
 import dev.cohash.rpc.backup.PurgeReplicas;
 import dev.cohash.rpc.backup.ReadStatistics;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -62,6 +65,9 @@ public final class MaintenanceService implements AutoCloseable {
     transport.registerRequestHandler(
         PurgeReplicas.class, request -> pollJob(request.jobId(), () -> purgeReplicas(request)));
     transport.registerRequestHandler(
+        CheckErasedColumns.class,
+        request -> CompletableFuture.supplyAsync(() -> checkErasedColumns(request), executor));
+    transport.registerRequestHandler(
         ReadStatistics.class,
         request ->
             replication
@@ -86,6 +92,30 @@ public final class MaintenanceService implements AutoCloseable {
   private JobStatus writeBackup(WriteBackup request) {
     Futures.awaitResult(replication.awaitVersion(request.loadVersion()));
     return new JobStatus(true, new BackupWriter(store, nodeId, request).writePartitions(), 0);
+  }
+
+  private Acknowledgement checkErasedColumns(CheckErasedColumns request) {
+    store
+        .getReplicaStates()
+        .forEach(
+            (partitionIndex, state) ->
+                store
+                    .findErasedColumns(partitionIndex, state.contentId())
+                    .forEach((tableId, indexes) -> checkNotErased(request, tableId, indexes)));
+    return new Acknowledgement();
+  }
+
+  private static void checkNotErased(
+      CheckErasedColumns request, int tableId, Set<Integer> erasedIndexes) {
+    for (int index : erasedIndexes) {
+      String description = request.columnDescriptions().getOrDefault(tableId, Map.of()).get(index);
+      if (description != null) {
+        throw new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "the backup lacks values of %s, which was dropped and purged while it was written"
+                .formatted(description));
+      }
+    }
   }
 
   private ReadStatistics.Response readStatistics(ReadStatistics request) {

@@ -79,7 +79,7 @@ final class AccessControl {
     return disclosure;
   }
 
-  /** Checks a requirement of a write, which its commit checks again. */
+  /** Checks a requirement. If the statement writes, its commit checks it again. */
   void checkWrite(Requirement requirement) {
     getAuthorizer().checkRequirement(getCurrentRole(), requirement);
     session.requirementListener().accept(requirement);
@@ -179,13 +179,17 @@ final class AccessControl {
 
   private void checkRead(Read read) {
     RelationName view = read.view();
-    if (!isViewDefinition) {
-      getAuthorizer()
-          .checkRequirement(
-              view == null
-                  ? getCurrentRole()
-                  : getAuthorizer().getOwner(new Securable.OfRelation(view)),
-              read.requirement());
+    if (!isViewDefinition && view == null) {
+      checkWrite(read.requirement());
+    }
+    if (!isViewDefinition && view != null) {
+      Role owner = getAuthorizer().getOwner(new Securable.OfRelation(view));
+      getAuthorizer().checkRequirement(owner, read.requirement());
+      if (!owner.equals(Role.BOOTSTRAP)) {
+        session
+            .requirementListener()
+            .accept(new Requirement.OfRole(owner.id(), read.requirement()));
+      }
     }
     if (view == null) {
       isConfidential = isConfidential || !canRead(Role.PUBLIC, read.relation(), read.requirement());

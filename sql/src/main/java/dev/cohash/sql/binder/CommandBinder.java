@@ -146,7 +146,7 @@ public final class CommandBinder {
                       .bindOwnerChange(
                           List.of(schemas.resolveOwnedSchema(set.name())), set.owner()));
           case Command.ReassignOwned reassign ->
-              List.of(new OwnershipBinder(context).bindReassignment(reassign));
+              new OwnershipBinder(context).bindReassignment(reassign);
           case Command.DropOwned drop -> new OwnershipBinder(context).bindDrop(drop);
           case Command.ChangePrivileges change -> privileges.bindChange(change);
         };

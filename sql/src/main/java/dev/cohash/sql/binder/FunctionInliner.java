@@ -121,12 +121,7 @@ record FunctionInliner(StatementContext context, Scope scope) {
           "a SQL function in " + scope.clause().getDescription(), "Write out its expression.");
     }
     if (scope.view() == null && context.getInlinedFunctions().isEmpty()) {
-      context
-          .getAccess()
-          .getAuthorizer()
-          .checkRequirement(
-              context.getAccess().getCurrentRole(),
-              Requirement.createUsage(function.getName().schemaName()));
+      context.getAccess().checkWrite(Requirement.createUsage(function.getName().schemaName()));
       context.recordFunction(function.signature());
     }
     List<DataType> types = function.signature().parameterTypes();

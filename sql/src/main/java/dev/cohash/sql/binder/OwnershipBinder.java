@@ -3,7 +3,6 @@ package dev.cohash.sql.binder;
 import static dev.cohash.sql.syntax.Errors.createError;
 
 import dev.cohash.common.access.Requirement;
-import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Privilege;
@@ -29,40 +28,46 @@ record OwnershipBinder(StatementContext context) {
       access.checkWrite(new Requirement.OwnerOf(object));
       if (!(object instanceof Securable.OfRelation(RelationName name))) {
         access.checkWrite(Requirement.createGranted(new Securable.OfDatabase(), Privilege.CREATE));
-      } else if (!access.getCurrentRole().isSuperuser()) {
-        access
-            .getAuthorizer()
-            .checkRequirement(
-                owner,
+      } else {
+        access.checkWrite(
+            new Requirement.OfRole(
+                owner.id(),
                 Requirement.createGranted(
-                    new Securable.OfSchema(name.schemaName()), Privilege.CREATE));
+                    new Securable.OfSchema(name.schemaName()), Privilege.CREATE)));
       }
     }
     return new CatalogChange.ChangeAcls(new AclChange.SetOwner(objects, owner.id()));
   }
 
-  CatalogChange bindReassignment(Command.ReassignOwned reassign) {
-    return bindOwnerChange(
-        listOwnedObjects(resolveOwnerIds(reassign.owners())), reassign.newOwner());
+  List<CatalogChange> bindReassignment(Command.ReassignOwned reassign) {
+    List<Long> ownerIds = resolveOwnerIds(reassign.owners());
+    List<Securable> objects = context.getCatalog().listOwnedObjects(ownerIds);
+    return List.of(
+        new CatalogChange.CheckOwners(ownerIds, objects),
+        bindOwnerChange(objects, reassign.newOwner()));
   }
 
   List<CatalogChange> bindDrop(Command.DropOwned drop) {
     List<Long> ownerIds = resolveOwnerIds(drop.owners());
     Set<RelationName> relationNames = new LinkedHashSet<>();
-    List<CatalogChange> changes = new ArrayList<>();
-    for (Securable object : listOwnedObjects(ownerIds)) {
+    List<String> schemaNames = new ArrayList<>();
+    List<Securable> objects = context.getCatalog().listOwnedObjects(ownerIds);
+    for (Securable object : objects) {
       context.getAccess().checkWrite(new Requirement.OwnerOf(object));
       if (object instanceof Securable.OfRelation(RelationName name)) {
         relationNames.add(name);
       } else if (object instanceof Securable.OfSchema(String name)) {
         relationNames.addAll(
             drop.cascade() ? context.getCatalog().listRelationNames(name) : List.of());
-        changes.addAll(new FunctionBinder(context).dropFunctionsOf(List.of(name), drop.cascade()));
-        changes.add(new CatalogChange.DropSchema(name, false));
+        schemaNames.add(name);
       }
     }
+    List<CatalogChange> changes = new ArrayList<>();
+    changes.add(new CatalogChange.CheckOwners(ownerIds, objects));
     changes.addAll(
-        0, new SchemaBinder(context).dropRelations(List.copyOf(relationNames), drop.cascade()));
+        new SchemaBinder(context).dropRelations(List.copyOf(relationNames), drop.cascade()));
+    changes.addAll(new FunctionBinder(context).dropFunctionsOf(schemaNames, drop.cascade()));
+    schemaNames.forEach(name -> changes.add(new CatalogChange.DropSchema(name, false)));
     changes.add(
         new CatalogChange.ChangeAcls(
             new AclChange.RemoveGrants(context.getAccess().getCurrentRole().id(), ownerIds)));
@@ -80,14 +85,5 @@ record OwnershipBinder(StatementContext context) {
           Role.BOOTSTRAP.name());
     }
     return ownerIds;
-  }
-
-  private List<Securable> listOwnedObjects(List<Long> ownerIds) {
-    return context.getCatalog().acls().stream()
-        .filter(
-            acl ->
-                ownerIds.contains(acl.ownerId()) && !(acl.object() instanceof Securable.OfDefaults))
-        .map(Acl::object)
-        .toList();
   }
 }

@@ -22,11 +22,11 @@ import java.util.Optional;
 record RelationResolver(SystemCatalog systemCatalog, Catalog catalog, AccessControl access) {
   Optional<RelationName> findRelation(QualifiedName name) {
     if (name.schemaName() != null) {
-      access
-          .getAuthorizer()
-          .checkRequirement(access.getCurrentRole(), Requirement.createUsage(name.schemaName()));
+      access.checkWrite(Requirement.createUsage(name.schemaName()));
     }
-    return systemCatalog.findRelation(name);
+    Optional<RelationName> relation = systemCatalog.findRelation(name);
+    relation.ifPresent(found -> access.checkWrite(Requirement.createUsage(found.schemaName())));
+    return relation;
   }
 
   RelationName resolveRelation(QualifiedName name) {
@@ -65,6 +65,9 @@ record RelationResolver(SystemCatalog systemCatalog, Catalog catalog, AccessCont
                         "Qualify the name, or SET search_path to a schema that exists."));
 
     access.checkWrite(Requirement.createGranted(resolveSchema(schemaName), Privilege.CREATE));
+    if (name.schemaName() == null) {
+      access.checkWrite(Requirement.createUsage(schemaName));
+    }
     return new RelationName(schemaName, name.name());
   }
 

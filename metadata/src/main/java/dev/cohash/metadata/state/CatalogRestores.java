@@ -1,0 +1,43 @@
+package dev.cohash.metadata.state;
+
+import dev.cohash.common.catalog.Acl;
+import dev.cohash.common.catalog.Catalog;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Compares whole catalogs with the result of a restore, so that each component which a restore
+ * takes from the backup is compared, including any that is added later.
+ */
+final class CatalogRestores {
+  private CatalogRestores() {}
+
+  /** Returns whether {@code current} has nothing that a restore would replace. */
+  static boolean isRetained(Catalog current) {
+    return isRestored(current, new Catalog(current.partitionCount(), List.of(), List.of()));
+  }
+
+  /** Returns whether restoring {@code backup} would leave {@code current} as it is. */
+  static boolean isRestored(Catalog current, Catalog backup) {
+    return sortAcls(RoleEditor.mergeRoles(current, backup)).equals(sortAcls(current));
+  }
+
+  /** A privilege that is revoked and granted again changes only the order. */
+  private static Catalog sortAcls(Catalog catalog) {
+    return new Catalog(
+        catalog.partitionCount(),
+        catalog.tables(),
+        catalog.views(),
+        catalog.roles(),
+        catalog.schemas(),
+        catalog.acls().stream()
+            .map(acl -> new Acl(acl.object(), acl.ownerId(), sortByText(acl.grants())))
+            .toList(),
+        catalog.comments(),
+        catalog.savedQueries());
+  }
+
+  private static List<Acl.Grant> sortByText(List<Acl.Grant> grants) {
+    return grants.stream().sorted(Comparator.comparing(Acl.Grant::toString)).toList();
+  }
+}
