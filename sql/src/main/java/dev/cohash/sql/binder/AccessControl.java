@@ -167,6 +167,13 @@ final class AccessControl {
     return barriers.addBarrier(plan);
   }
 
+  /** Precedes a recursion in the text of {@code view}, which runs before the view is protected. */
+  void protectRecursion(@Nullable View view) {
+    if (view != null && privilegedViews.contains(view.name())) {
+      disclosure = Disclosure.RESULT_ONLY;
+    }
+  }
+
   SecurityBarriers getBarriers() {
     return barriers;
   }

@@ -162,6 +162,7 @@ final class RecursiveTable implements CommonTable {
                             : node);
     List<Variable> keys =
         List.copyOf(Sets.union(Plans.getFreeVariables(seedPlan), Plans.getFreeVariables(step)));
+    context.getAccess().protectRecursion(outer.view());
     return Optional.of(new RecursiveTable(context, seedPlan, columns, steps, keys, union.all()));
   }
 

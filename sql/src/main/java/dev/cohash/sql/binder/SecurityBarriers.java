@@ -3,11 +3,17 @@ package dev.cohash.sql.binder;
 import com.google.common.collect.Sets;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.CommonTypes;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a statement's conditions from being evaluated on the rows that a view hides, where an error
@@ -35,7 +41,9 @@ final class SecurityBarriers {
    * keeps predicate pushdown and column pruning.
    */
   PlanNode removeIfLeakproof(PlanNode plan) {
-    return barriers.isEmpty() || !isLeakproof(plan, false) ? plan : removeOutermost(plan);
+    return barriers.isEmpty() || !isLeakproof(plan, false, new HashSet<>())
+        ? plan
+        : removeOutermost(plan);
   }
 
   private PlanNode removeOutermost(PlanNode node) {
@@ -44,15 +52,54 @@ final class SecurityBarriers {
         : Plans.mapInputs(node, input -> removeOutermost(input));
   }
 
-  /** The planner inlines into a condition the projections below it. */
-  private boolean isLeakproof(PlanNode node, boolean isBelowCondition) {
+  /**
+   * The planner inlines into a condition the projections below it, also those inside a view.
+   *
+   * @param compared receives the variables that the conditions above {@code node} read
+   */
+  private boolean isLeakproof(PlanNode node, boolean isBelowCondition, Set<Variable> compared) {
+    if (barriers.contains(node)) {
+      return hasLeakproofValues(node, compared);
+    }
+    if (node instanceof PlanNode.Filter || node instanceof PlanNode.Join) {
+      compared.addAll(Plans.getReferencedVariables(node));
+    }
+    listValues(node, compared).forEach(value -> Expressions.collectVariables(value, compared));
     boolean isMovable =
         isBelowCondition || node instanceof PlanNode.Filter || node instanceof PlanNode.Join;
-    return barriers.contains(node)
-        || (Plans.getSubqueries(node).isEmpty()
-            && (!isMovable
-                || Plans.getExpressions(node).stream().allMatch(SecurityBarriers::isLeakproof))
-            && node.getInputs().stream().allMatch(input -> isLeakproof(input, isMovable)));
+    return Plans.getSubqueries(node).isEmpty()
+        && (!isMovable
+            || Plans.getExpressions(node).stream().allMatch(SecurityBarriers::isLeakproof))
+        && node.getInputs().stream().allMatch(input -> isLeakproof(input, isMovable, compared));
+  }
+
+  /** Returns whether {@code node} computes the {@code compared} variables without a failure. */
+  private static boolean hasLeakproofValues(PlanNode node, Set<Variable> compared) {
+    for (Expression value : listValues(node, compared)) {
+      if (!isLeakproof(value) || Expressions.containsMatch(value, Subquery.class::isInstance)) {
+        return false;
+      }
+      Expressions.collectVariables(value, compared);
+    }
+    return node.getInputs().stream().allMatch(input -> hasLeakproofValues(input, compared));
+  }
+
+  /**
+   * Returns the expressions by which {@code node} defines those of {@code variables} that it does.
+   */
+  private static List<Expression> listValues(PlanNode node, Set<Variable> variables) {
+    List<Expression> values = new ArrayList<>();
+    if (node instanceof PlanNode.Project project) {
+      project.assignments().stream()
+          .filter(item -> variables.contains(item.output()))
+          .forEach(item -> values.add(item.expression()));
+    } else if (node instanceof PlanNode.UnionAll || node instanceof PlanNode.Expand) {
+      List<Variable> outputs = node.getOutputs();
+      IntStream.range(0, outputs.size())
+          .filter(index -> variables.contains(outputs.get(index)))
+          .forEach(index -> values.addAll(Plans.getBranchValues(node, index)));
+    }
+    return values;
   }
 
   private static boolean isLeakproof(Expression expression) {
