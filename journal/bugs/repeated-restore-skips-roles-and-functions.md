@@ -4,6 +4,6 @@
 - **Symptom.** Two backups had one load version. After the earlier one, the restore of the later one succeeded and changed nothing, so a dropped role still logged in.
 - **Cause.** A repetition was recognized by tables, views and content ids only.
 - **Fix.** Merging the backup again must leave the whole catalog unchanged. My first version had only that rule, which cannot tell a role of the earlier backup from one that the new cluster
-  created itself. So the state also records the hash of the restored backup. Without a matching hash, the roles must be equal too.
+  created itself. So the state also records a hash of the restored backup's roles. Without a matching hash, the current roles must be equal.
 - **Tests.** `repeated_restore_skips_roles_and_functions.py`, `RestoredCatalogTest`, `CatalogRestoresTest`.
 - **Cost.** One field in format 5. A cluster can restore only one backup, even if that has no table.

@@ -68,16 +68,28 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
     return new RoleManager(assumed, sessionRole, roles);
   }
 
-  /** Returns the role's default settings, without a SET ROLE that it can no longer run. */
+  /**
+   * Returns the role's default settings, without a SET ROLE that it can no longer run, and without
+   * values that only an earlier release accepted.
+   */
   public Map<String, String> selectDefaults() {
     return Maps.filterEntries(
-        role.settings(),
+        Maps.filterEntries(role.settings(), RoleManager::isValidDefault),
         entry ->
             !entry.getKey().equals(Setting.ROLE.getLowerCaseName())
                 || roles
                     .findRole(entry.getValue())
                     .filter(group -> roles.canActAs(role, group))
                     .isPresent());
+  }
+
+  private static boolean isValidDefault(Map.Entry<String, String> entry) {
+    try {
+      String _ = Setting.parseName(entry.getKey()).normalizeValue(entry.getValue());
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   public boolean isAnalyst() {

@@ -43,7 +43,7 @@ public final class BackupRunner {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   /** Longer than a node takes to restart. */
-  private static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration AVAILABILITY_TIMEOUT = Duration.ofSeconds(60);
 
   private final MaintenanceContext context;
   private final BackupDirectory directory;
@@ -104,7 +104,14 @@ public final class BackupRunner {
   private void readLatestBackup() throws IOException {
     Optional<Path> indexFile = directory.findLatestIndexFile();
     if (indexFile.isPresent()) {
-      earlierPartitions.putAll(BackupIndex.FORMAT.readRecord(indexFile.get()).partitions());
+      try {
+        earlierPartitions.putAll(BackupIndex.FORMAT.readRecord(indexFile.get()).partitions());
+      } catch (SqlException exception) {
+        // With a damaged index, this backup reuses nothing.
+        if (exception.getSqlState() != SqlState.DATA_CORRUPTED) {
+          throw exception;
+        }
+      }
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.cohash.metadata.backup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.repair.ReplicaInventory;
 import dev.cohash.metadata.state.Command;
@@ -47,19 +49,11 @@ public record RestoreRunner(MaintenanceContext context) {
       if (!isRestored(inventory.state(), index, indexFile)) {
         BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
         inventory.state().checkRestorable(metadata.partitionCount(), StorageFormat.VERSION);
-        List<PartitionBackup> incomplete =
-            new BackupDirectory(indexFile.resolveSibling(""))
-                .findIncompletePartitions(index.partitions().values());
-        if (!incomplete.isEmpty()) {
-          throw new IOException(
-              "the data files of %d partitions are absent or truncated"
-                  .formatted(incomplete.size()));
-        }
-        checkNodes(
-            inventory,
-            new CheckBackup(indexFile.toString(), false),
-            "Nothing was restored. Every node must see the backup at that path.");
+        checkFiles(inventory, index, indexFile);
         commitMetadata(metadata.snapshot(), indexFile);
+      } else if (isReadingOtherFile(inventory.state(), indexFile)) {
+        checkFiles(inventory, index, indexFile);
+        context.submitCommand(new Command.RedirectRestore(indexFile.toString()));
       }
       awaitReplicas(indexFile);
       ReplicaInventory restored = context.inventorySupplier().get();
@@ -76,10 +70,29 @@ public record RestoreRunner(MaintenanceContext context) {
     }
   }
 
+  private static boolean isReadingOtherFile(MetadataState state, Path indexFile) {
+    return state.restoreSource() != null && !state.restoreSource().equals(indexFile.toString());
+  }
+
+  private void checkFiles(ReplicaInventory inventory, BackupIndex index, Path indexFile)
+      throws IOException {
+    List<PartitionBackup> incomplete =
+        new BackupDirectory(indexFile.resolveSibling(""))
+            .findIncompletePartitions(index.partitions().values());
+    if (!incomplete.isEmpty()) {
+      throw new IOException(
+          "the data files of %d partitions are absent or truncated".formatted(incomplete.size()));
+    }
+    checkNodes(
+        inventory,
+        new CheckBackup(indexFile.toString(), false),
+        "Nothing was restored. Every node must see the backup at that path.");
+  }
+
   /** Returns whether this restore has committed, and nothing has changed since. */
   private boolean isRestored(MetadataState state, BackupIndex index, Path indexFile)
       throws IOException {
-    return (state.lastTableId() > 0 || state.restoredBackupHash() != null)
+    return (state.lastTableId() > 0 || state.restoredRolesHash() != null)
         && state.getLoadVersion() == index.loadVersion()
         && context.store().hasRestoredContent(BackupDirectory.readMetadata(indexFile).snapshot());
   }
@@ -111,6 +124,7 @@ public record RestoreRunner(MaintenanceContext context) {
 
   /** Does not wait for a node that is down, if the others have its partitions. */
   private void awaitReplicas(Path indexFile) {
+    Stopwatch outageStopwatch = Stopwatch.createStarted();
     // The operator may have removed the cause of the failures that an earlier statement reported.
     for (boolean isFirstPoll = true; ; isFirstPoll = false) {
       ReplicaInventory inventory = context.inventorySupplier().get();
@@ -125,8 +139,24 @@ public record RestoreRunner(MaintenanceContext context) {
           inventory,
           new CheckBackup(indexFile.toString(), isFirstPoll),
           "The nodes keep trying. Remove the cause, and repeat the restore to wait for them.");
+      if (hasNodeForEachPartition(inventory)) {
+        outageStopwatch.reset().start();
+      } else if (outageStopwatch.elapsed().compareTo(BackupRunner.AVAILABILITY_TIMEOUT) > 0) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "some partitions have had no running node for %d s"
+                .formatted(BackupRunner.AVAILABILITY_TIMEOUT.toSeconds()),
+            "Start or decommission the nodes that are down, and repeat the restore to wait for their partitions.");
+      }
       context.pauseFor(Duration.ofMillis(200 + inventory.reports().size()));
     }
+  }
+
+  private static boolean hasNodeForEachPartition(ReplicaInventory inventory) {
+    return inventory.state().placement().partitions().stream()
+        .allMatch(
+            partition ->
+                partition.getAssignedNodeIds().stream().anyMatch(inventory.reports()::containsKey));
   }
 
   private void checkNodes(

@@ -107,6 +107,13 @@ public record LossAssessor(Transport transport, ReplicaInventory inventory) {
     if (inventory.state().restoreSource() == null) {
       return CompletableFuture.completedFuture(null);
     }
+    if (assignedIds.stream().noneMatch(inventory.reports()::containsKey)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "partition %d may not be lost: no running node has tried to restore it from the backup"
+              .formatted(partitionIndex),
+          "Start or decommission its nodes, and repeat RESTORE to wait for it.");
+    }
     return CompletableFuture.allOf(
         assignedIds.stream()
             .filter(inventory.reports()::containsKey)

@@ -2,6 +2,7 @@ package dev.cohash.metadata.state;
 
 import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.codec.Cbor;
 import java.util.Comparator;
 import java.util.List;
 
@@ -20,6 +21,10 @@ final class CatalogRestores {
   /** Returns whether restoring {@code backup} would leave {@code current} as it is. */
   static boolean isRestored(Catalog current, Catalog backup) {
     return sortAcls(RoleEditor.mergeRoles(current, backup)).equals(sortAcls(current));
+  }
+
+  static long hashRoles(Catalog catalog) {
+    return CommitCodec.computeHash(Cbor.encodeValue(catalog.roles()));
   }
 
   /** A privilege that is revoked and granted again changes only the order. */

@@ -197,6 +197,9 @@ public sealed interface Command {
    */
   record RestoreBackup(UploadChunk lastChunk, String indexFile) implements Command {}
 
+  /** Makes an unfinished restore read another backup with the same content. */
+  record RedirectRestore(String indexFile) implements Command {}
+
   /** Records that no node needs the backup any more. */
   record EndRestore() implements Command {}
 

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param visibleVersion the load version that queries read while later ones are withheld, or null
  * @param rollback the evidence that this log lacks acknowledged commands, or null
  * @param restoreSource the index file of the backup that is being restored, or null
- * @param restoredBackupHash the payload hash of the backup that this cluster has restored; null if
- *     there is none, or if a release before format 5 restored it
+ * @param restoredRolesHash identifies the roles of the backup that this cluster has restored; null
+ *     if there is none, or if a release before format 5 restored it
  * @param history null in a snapshot of format version 1 or 2
  */
 public record MetadataState(
@@ -53,7 +53,7 @@ public record MetadataState(
     @Nullable Long visibleVersion,
     Command.@Nullable RecordRollback rollback,
     @Nullable String restoreSource,
-    @Nullable Long restoredBackupHash,
+    @Nullable Long restoredRolesHash,
     StateHistory history) {
 
   /** The state before the first log entry. */
@@ -163,8 +163,7 @@ public record MetadataState(
           "a backup can be restored only into a cluster that has never had a table, and has no view or added schema",
           "Start a new cluster.");
     }
-    if (formatVersion >= 5
-        && (restoredBackupHash != null || !CatalogRestores.isRetained(catalog))) {
+    if (formatVersion >= 5 && (restoredRolesHash != null || !CatalogRestores.isRetained(catalog))) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "this cluster has already been restored, or has functions, privileges, owners, quotas or comments that the backup would replace",
@@ -236,7 +235,7 @@ public record MetadataState(
         visibleVersion,
         rollback,
         restoreSource,
-        restoredBackupHash,
+        restoredRolesHash,
         otherHistory);
   }
 }

@@ -211,7 +211,7 @@ public final class MetadataStore {
 
   /**
    * Returns whether the catalog and rows are those of another cluster's encoded snapshot. Roles may
-   * differ only if that snapshot was restored, since they may otherwise be those of another backup.
+   * differ only if the restored backup had its roles, since others may come from that backup.
    */
   public boolean hasRestoredContent(byte[] encodedSnapshot) {
     MetadataState current = state;
@@ -219,7 +219,7 @@ public final class MetadataStore {
     return current.getClusterId() != backup.getClusterId()
         && current.getLoadVersion() == backup.getLoadVersion()
         && CatalogRestores.isRestored(current.catalog(), backup.catalog())
-        && (Objects.equals(current.restoredBackupHash(), CommitCodec.computeHash(encodedSnapshot))
+        && (Objects.equals(current.restoredRolesHash(), CatalogRestores.hashRoles(backup.catalog()))
             || current.catalog().roles().equals(backup.catalog().roles()))
         && listContentIds(current).equals(listContentIds(backup));
   }
@@ -327,6 +327,7 @@ public final class MetadataStore {
         return new CommandResult.BatchOpened(editor.openBatch(randomBits));
       }
       case Command.RecordCoordinatorChange() -> editor.increaseCatalogVersion();
+      case Command.RedirectRestore(String indexFile) -> editor.redirectRestore(indexFile);
       case Command.EndRestore() -> editor.endRestore();
       case Command.RestoreBackup(UploadChunk lastChunk, String indexFile) -> {
         return new CommandResult.CommitDecided(
@@ -402,7 +403,7 @@ public final class MetadataStore {
   private CommitResult restoreBackup(UploadChunk lastChunk, String indexFile, StateEditor editor) {
     state.checkNoRollback();
     MetadataSnapshot backup = decodeBackup(lastChunk);
-    editor.restoreBackup(backup.restoreState(), indexFile, lastChunk.payloadHash());
+    editor.restoreBackup(backup.restoreState(), indexFile);
     editor.closeBatch(lastChunk.stagingId());
     CommitResult result = new CommitResult.Committed(backup.state().getLoadVersion());
     history =

@@ -66,7 +66,7 @@ final class StateEditor {
   private @Nullable Long visibleVersion;
   private Command.@Nullable RecordRollback rollback;
   private @Nullable String restoreSource;
-  private @Nullable Long restoredBackupHash;
+  private @Nullable Long restoredRolesHash;
 
   /** Applies the rules of the release of {@code formatVersion}. */
   StateEditor(MetadataState state, int formatVersion) {
@@ -87,7 +87,7 @@ final class StateEditor {
     visibleVersion = state.visibleVersion();
     rollback = state.rollback();
     restoreSource = state.restoreSource();
-    restoredBackupHash = state.restoredBackupHash();
+    restoredRolesHash = state.restoredRolesHash();
   }
 
   /** Returns the edited state at the next revision, or the original if nothing changed. */
@@ -115,7 +115,7 @@ final class StateEditor {
         visibleVersion,
         rollback,
         restoreSource,
-        restoredBackupHash,
+        restoredRolesHash,
         original.history());
   }
 
@@ -465,7 +465,7 @@ final class StateEditor {
         new FamilyRefresh(familyRefresh.version() + 1, ImmutableMap.copyOf(measuredSizes));
   }
 
-  void restoreBackup(MetadataState backup, String indexFile, long payloadHash) {
+  void restoreBackup(MetadataState backup, String indexFile) {
     original.checkRestorable(backup.catalog().partitionCount(), formatVersion);
 
     catalog = RoleEditor.mergeRoles(catalog, backup.catalog());
@@ -475,7 +475,13 @@ final class StateEditor {
     familyRefresh = backup.familyRefresh();
     losses = backup.losses();
     restoreSource = indexFile;
-    restoredBackupHash = formatVersion >= 5 ? payloadHash : null;
+    restoredRolesHash = formatVersion >= 5 ? CatalogRestores.hashRoles(backup.catalog()) : null;
+  }
+
+  void redirectRestore(String indexFile) {
+    if (restoreSource != null) {
+      restoreSource = indexFile;
+    }
   }
 
   void endRestore() {

@@ -23,8 +23,10 @@ final class BackupSource {
   private final Cache<String, BackupIndex> indexes =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(1).softValues().build();
 
+  private record Failure(String indexFile, String message) {}
+
   /** By partition index, for as long as the replica is not current. */
-  private volatile Map<Integer, String> failures = new ConcurrentHashMap<>();
+  private volatile Map<Integer, Failure> failures = new ConcurrentHashMap<>();
 
   Acknowledgement checkBackup(CheckBackup request) {
     var _ = readIndex(request.indexFile());
@@ -32,13 +34,14 @@ final class BackupSource {
       failures = new ConcurrentHashMap<>();
     }
     failures.entrySet().stream()
+        .filter(failure -> failure.getValue().indexFile().equals(request.indexFile()))
         .findFirst()
         .ifPresent(
             failure -> {
               throw new SqlException(
                   SqlState.IO_ERROR,
                   "cannot restore partition %d: %s"
-                      .formatted(failure.getKey(), failure.getValue()));
+                      .formatted(failure.getKey(), failure.getValue().message()));
             });
     return new Acknowledgement();
   }
@@ -58,7 +61,7 @@ final class BackupSource {
       PartitionBackup partition,
       ReplicaStorage storage,
       IntPredicate isTableDropped) {
-    Map<Integer, String> attemptFailures = failures;
+    Map<Integer, Failure> attemptFailures = failures;
     Path directory = Path.of(indexFile).resolveSibling(BackupIndex.DATA_DIRECTORY_NAME);
     try (ReplicaStorage.Writer<byte[]> writer =
         storage.beginRestore(partition.partitionIndex(), isTableDropped)) {
@@ -66,7 +69,9 @@ final class BackupSource {
       writer.finishWrite();
       attemptFailures.remove(partition.partitionIndex());
     } catch (RuntimeException exception) {
-      attemptFailures.put(partition.partitionIndex(), String.valueOf(exception.getMessage()));
+      attemptFailures.put(
+          partition.partitionIndex(),
+          new Failure(indexFile, String.valueOf(exception.getMessage())));
       throw exception;
     }
   }
