@@ -7,6 +7,7 @@ import dev.cohash.console.ConsoleServer;
 import dev.cohash.console.ConsoleWarmUp;
 import dev.cohash.coordinator.monitoring.CoordinatorPoller;
 import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.query.RetentionCheck;
 import dev.cohash.coordinator.role.RoleLookup;
 import dev.cohash.coordinator.role.SavedQueries;
 import dev.cohash.coordinator.session.Session;
@@ -126,6 +127,7 @@ public final class Coordinator implements AutoCloseable {
     return new SessionServices(
         metadata,
         new QueryDispatcher(transport, health),
+        new RetentionCheck(transport),
         loader,
         monitoring,
         SpillStore.openStore(config.dataDirectory().resolve("spill")),

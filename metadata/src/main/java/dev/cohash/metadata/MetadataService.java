@@ -178,7 +178,7 @@ public final class MetadataService implements AutoCloseable {
 
   /** Returns once queries see {@code loadVersion}, which has committed. Else fails with 08007. */
   public void publishVersion(long loadVersion) {
-    Futures.awaitResult(publisher.publishVersion(loadVersion));
+    Futures.awaitCommit(publisher.publishVersion(loadVersion));
   }
 
   /** See {@link RatisConsensus#isRunning}. */
@@ -383,7 +383,7 @@ public final class MetadataService implements AutoCloseable {
   public CommitResult commitBatch(BatchCommit commit) {
     CommitSubmitter submitter =
         new CommitSubmitter(publisher, openBatches, CommitSubmitter.MIN_WITHHELD_ROW_COUNT);
-    return Futures.awaitResult(submitter.commitBatch(commit, WRITE_TIMEOUT));
+    return Futures.awaitCommit(submitter.commitBatch(commit, WRITE_TIMEOUT));
   }
 
   /** Records {@code claim}, which lasts until {@link #abortBatch} of its staging id. */
@@ -571,7 +571,7 @@ public final class MetadataService implements AutoCloseable {
 
   /** Returns once a change that is no batch may be acknowledged; else fails with 08007. */
   private void confirmChange() {
-    Futures.awaitResult(publisher.getWitnessConfirmer().confirmLatestVersion());
+    Futures.awaitCommit(publisher.getWitnessConfirmer().confirmLatestVersion());
   }
 
   private ClusterState createClusterState(MetadataState state, Catalog catalog, Manifest manifest) {
@@ -647,6 +647,6 @@ public final class MetadataService implements AutoCloseable {
 
   private CommandResult submitCommand(Command command) {
     checkWritable();
-    return Futures.awaitResult(consensus.submitCommand(command, WRITE_TIMEOUT));
+    return Futures.awaitCommit(consensus.submitCommand(command, WRITE_TIMEOUT));
   }
 }

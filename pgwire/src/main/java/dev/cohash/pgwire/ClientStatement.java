@@ -39,6 +39,9 @@ public interface ClientStatement {
     return this;
   }
 
+  /** Makes later executions read the literals by the current TimeZone and DateStyle. */
+  default void fixLiteralSettings() {}
+
   /** Returns the cursor of a FETCH, whose columns only the connection knows. */
   default Optional<String> findFetchedCursorName() {
     return Optional.empty();

@@ -57,6 +57,7 @@ record PreparedStatement(@Nullable ClientStatement statement, List<Integer> decl
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     statements.forEach(ClientStatement::checkTransactionStatus);
+    statements.forEach(ClientStatement::fixLiteralSettings);
     return new PreparedStatement(
         statements.isEmpty() ? null : statements.getFirst().linkStatements(lookup), oids);
   }

@@ -52,6 +52,12 @@ final class QueryProtocol {
   private boolean discardingUntilSync;
   private int savepointCount;
 
+  /**
+   * The tag of a command of an implicit transaction, until the next message. If that is Sync, an
+   * error of the commit replaces it, since psycopg mishandles one after the last CommandComplete.
+   */
+  private @Nullable String withheldTag;
+
   /** The arrival of the first message since the previous statement finished, while there is one. */
   private @Nullable Long receiptNanos;
 
@@ -98,6 +104,9 @@ final class QueryProtocol {
     for (char type = reader.readType(); type != 'X'; type = reader.readType()) {
       int length = reader.readBodyLength();
       watcher.checkTermination();
+      if (type != 'S') {
+        sendWithheldTag();
+      }
       // CopyData here is the remainder of a COPY that failed.
       if (type == 'd' || (discardingUntilSync && type != 'S')) {
         reader.skipBytes(length);
@@ -109,6 +118,7 @@ final class QueryProtocol {
         throw e.getCause();
       } catch (RuntimeException | StackOverflowError e) {
         watcher.checkTermination();
+        withheldTag = null;
         session.abortTransaction();
         portals
             .listObjects()
@@ -167,6 +177,7 @@ final class QueryProtocol {
       }
       case 'S' -> {
         commitImplicitTransaction();
+        sendWithheldTag();
         runPendingQueries();
       }
       case 'c', 'f' -> {} // The remainder of a COPY that failed.
@@ -321,6 +332,10 @@ final class QueryProtocol {
     }
     checkTransactionStatus(portal.precedesFailure ? null : portal.statement);
     StatementResult outcome = runPortal(name);
+    if (outcome instanceof StatementResult.Command command && isIdle()) {
+      withheldTag = command.tag();
+      return;
+    }
     if (!(outcome instanceof StatementResult.Rows result)) {
       writer.writeCommandComplete(transferResult(outcome, portal.resultFormats, false));
       return;
@@ -347,6 +362,13 @@ final class QueryProtocol {
               Batch.fromRows(result.rows().getTypes(), List.of()));
       portal.position = 1;
       portals.resizeObject(name, portal.result.rows().estimateSendBytes());
+    }
+  }
+
+  private void sendWithheldTag() throws IOException {
+    if (withheldTag != null) {
+      writer.writeCommandComplete(withheldTag);
+      withheldTag = null;
     }
   }
 

@@ -31,6 +31,26 @@ public final class Futures {
     }
   }
 
+  /**
+   * Like {@link #awaitResult}, for a change that has been submitted to the log. An interruption or
+   * an internal error, as at a shutdown, does not withdraw it, and so becomes 08007.
+   */
+  public static <T> T awaitCommit(CompletableFuture<T> future) {
+    try {
+      return awaitResult(future);
+    } catch (SqlException e) {
+      if (e.getSqlState() != SqlState.INTERNAL_ERROR
+          && e.getSqlState() != SqlState.QUERY_CANCELED) {
+        throw e;
+      }
+      throw new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the change may have committed, but waiting for its outcome failed: " + e.getMessage(),
+          "A batch with a cohash.batch_id is safe to resend.",
+          e);
+    }
+  }
+
   /** Starts an operation per key. Completes when all have ended, with those that succeeded. */
   public static <K, V> CompletableFuture<Map<K, V>> collectSuccesses(
       Collection<K> keys, Function<K, CompletableFuture<V>> operation) {

@@ -22,11 +22,11 @@ function createOpenButton({ query }) {
 
 function createExplanation(row) {
   const counts = [row.partitions_included, row.partitions_total].map(formatCount);
-  const prefix = row.sqlstate ?? `${counts.join(" of ")} partitions`;
+  const prefix = row.sqlstate ?? (row.state === "approximate" && `${counts.join(" of ")} partitions`);
   return createElement(
     "div",
     { className: "explanation" },
-    row.detail && createElement("div", {}, `${prefix}: ${row.detail}`),
+    row.detail && createElement("div", {}, prefix ? `${prefix}: ${row.detail}` : row.detail),
     createElement("div", { className: "muted", title: row.timeline ?? "" }, row.time_detail),
   );
 }

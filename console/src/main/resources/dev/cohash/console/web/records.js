@@ -8,6 +8,7 @@ const STATE_TONES = {
   approximate: "warning",
   unknown: "warning",
   failed: "bad",
+  rolled_back: "bad",
 };
 
 export const countColumn = (name, field) => ({

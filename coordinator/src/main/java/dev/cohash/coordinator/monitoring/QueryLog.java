@@ -4,10 +4,9 @@ import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 
 import com.google.common.collect.EvictingQueue;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.Answer;
+import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.context.SystemTable;
 import java.time.Instant;
@@ -64,6 +63,7 @@ public final class QueryLog {
    */
   public Answer recordQuery(
       Role role,
+      UncommittedQueries session,
       String sql,
       long receiptNanos,
       double samplePercent,
@@ -71,6 +71,7 @@ public final class QueryLog {
     RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
     return runQuery(
         running,
+        session,
         () -> execution.apply(running.timeline()::set),
         (query, answer) -> {
           totals.recordAnswer(answer);
@@ -90,6 +91,7 @@ public final class QueryLog {
    */
   public long recordWrite(
       Role role,
+      UncommittedQueries session,
       String sql,
       long receiptNanos,
       ClusterState state,
@@ -97,6 +99,7 @@ public final class QueryLog {
     RunningQuery running = startQuery(role, truncateText(sql), receiptNanos);
     return runQuery(
         running,
+        session,
         () -> write.applyAsLong(running.writtenRowCount()::set),
         (query, rowCount) ->
             Optional.of(
@@ -106,6 +109,7 @@ public final class QueryLog {
 
   private <T> T runQuery(
       RunningQuery query,
+      UncommittedQueries session,
       Supplier<T> execution,
       BiFunction<RunningQuery, T, Optional<HistoryEntry>> recorder) {
     HistoryEntry entry = null;
@@ -114,20 +118,36 @@ public final class QueryLog {
       entry = recorder.apply(query, result).orElse(null);
       return result;
     } catch (RuntimeException e) {
-      QueryRecord record =
-          QueryRecord.fromFailure(
-              query,
-              e instanceof SqlException error
-                  ? error
-                  : new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
-      entry = new HistoryEntry(record, query.planningMs(), null);
+      entry =
+          new HistoryEntry(QueryRecord.fromRunning(query).markFailed(e), query.planningMs(), null);
       throw e;
     } finally {
       finishQuery(query, entry == null ? null : entry.query());
       if (entry != null) {
-        history.addEntry(query.roleId(), entry);
+        session.addEntry(query.roleId(), entry);
       }
     }
+  }
+
+  /** Returns the listener of a session's writes, which also informs {@code clientListener}. */
+  public UncommittedQueries trackWrites(WriteListener clientListener) {
+    return new UncommittedQueries(this, clientListener);
+  }
+
+  /** Stores {@code entry}, whose outcome is final, and replaces its {@code executed} record. */
+  void storeEntry(long roleId, QueryRecord executed, HistoryEntry entry) {
+    if (!executed.equals(entry.query())) {
+      synchronized (this) {
+        List<QueryRecord> updated =
+            records.stream()
+                .map(record -> record.queryId() == executed.queryId() ? entry.query() : record)
+                .toList();
+        records.clear();
+        records.addAll(updated);
+      }
+    }
+    logFile.appendRecord(entry.query());
+    history.addEntry(roleId, entry);
   }
 
   SystemTable createView(Viewer viewer) {
@@ -198,7 +218,6 @@ public final class QueryLog {
     if (record != null) {
       records.add(record);
       metrics.recordQuery(record);
-      logFile.appendRecord(record);
     }
   }
 

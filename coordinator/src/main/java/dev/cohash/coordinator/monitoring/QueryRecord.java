@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.monitoring;
 
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.estimation.Answer;
 import dev.cohash.estimation.AnswerLabel;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of {@code cohash.queries}, and a line of the query log.
  *
- * @param state {@code running}, {@code exact}, {@code approximate} or {@code failed}
+ * @param state {@code running}, {@code exact}, {@code approximate} or {@code failed}; for a write
+ *     also {@code rolled_back} or {@code unknown}
  * @param detail why the answer is approximate, or the error message
  * @param timeline the events of the query's waves, once it has ended
  */
@@ -30,12 +32,52 @@ record QueryRecord(
     @Nullable String timeline) {
 
   static QueryRecord fromRunning(QueryLog.RunningQuery query) {
-    return createUnanswered(query, "running", null, null);
+    return new QueryRecord(
+        query.queryId(),
+        query.startedAt(),
+        query.user(),
+        "running",
+        ViewRows.getElapsedMillis(query.receiptNanos()),
+        null,
+        null,
+        null,
+        query.writtenRowCount().get(),
+        null,
+        null,
+        query.sql(),
+        query.timeline().get());
   }
 
-  static QueryRecord fromFailure(QueryLog.RunningQuery query, SqlException error) {
-    return createUnanswered(
-        query, "failed", error.getSqlState().getCode(), QueryLog.truncateText(error.getMessage()));
+  QueryRecord markFailed(RuntimeException failure) {
+    SqlException error =
+        failure instanceof SqlException known
+            ? known
+            : new SqlException(SqlState.INTERNAL_ERROR, failure.toString());
+    return withOutcome(
+        error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN ? "unknown" : "failed",
+        error.getSqlState().getCode(),
+        QueryLog.truncateText(error.getMessage()));
+  }
+
+  QueryRecord markRolledBack() {
+    return withOutcome("rolled_back", null, "the write was rolled back, and nothing was stored");
+  }
+
+  private QueryRecord withOutcome(String newState, @Nullable String newSqlstate, String newDetail) {
+    return new QueryRecord(
+        queryId,
+        startedAt,
+        userName,
+        newState,
+        elapsedMs,
+        partitionsIncluded,
+        partitionsTotal,
+        loadVersion,
+        rowCount,
+        newSqlstate,
+        newDetail,
+        query,
+        timeline);
   }
 
   static QueryRecord fromAnswer(QueryLog.RunningQuery query, Answer answer, AnswerLabel label) {
@@ -69,27 +111,6 @@ record QueryRecord(
         rowCount,
         null,
         null,
-        query.sql(),
-        query.timeline().get());
-  }
-
-  private static QueryRecord createUnanswered(
-      QueryLog.RunningQuery query,
-      String state,
-      @Nullable String sqlstate,
-      @Nullable String detail) {
-    return new QueryRecord(
-        query.queryId(),
-        query.startedAt(),
-        query.user(),
-        state,
-        ViewRows.getElapsedMillis(query.receiptNanos()),
-        null,
-        null,
-        null,
-        query.writtenRowCount().get(),
-        sqlstate,
-        detail,
         query.sql(),
         query.timeline().get());
   }

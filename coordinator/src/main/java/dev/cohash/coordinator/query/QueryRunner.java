@@ -16,6 +16,7 @@ import dev.cohash.common.query.ResultSpooler;
 import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.coordinator.monitoring.Monitoring;
 import dev.cohash.coordinator.monitoring.QueryLog;
+import dev.cohash.coordinator.monitoring.UncommittedQueries;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
@@ -80,9 +81,11 @@ public final class QueryRunner {
 
   private final MetadataService metadata;
   private final QueryDispatcher dispatcher;
+  private final RetentionCheck retentionCheck;
   private final Monitoring monitoring;
   private final SessionSettings settings;
   private final Role loginRole;
+  private final UncommittedQueries uncommittedQueries;
   private final String user;
   private final ClientMemory.Account memory;
   private final SpillStore spillStore;
@@ -109,9 +112,11 @@ public final class QueryRunner {
   public QueryRunner(
       MetadataService metadata,
       QueryDispatcher dispatcher,
+      RetentionCheck retentionCheck,
       Monitoring monitoring,
       SessionSettings settings,
       Role loginRole,
+      UncommittedQueries uncommittedQueries,
       ClientMemory.Account memory,
       SpillStore spillStore,
       WriteOverlayFunction writeOverlay,
@@ -122,10 +127,11 @@ public final class QueryRunner {
     this.writeOverlay = writeOverlay;
     this.metadata = metadata;
     this.dispatcher = dispatcher;
-
+    this.retentionCheck = retentionCheck;
     this.monitoring = monitoring;
     this.settings = settings;
     this.loginRole = loginRole;
+    this.uncommittedQueries = uncommittedQueries;
     this.user = loginRole.name();
     this.memory = memory;
     this.spillStore = spillStore;
@@ -198,6 +204,7 @@ public final class QueryRunner {
         .getQueryLog()
         .recordWrite(
             loginRole,
+            uncommittedQueries,
             statementSql,
             statementReceiptNanos,
             query.read().state(),
@@ -494,6 +501,7 @@ public final class QueryRunner {
             .getQueryLog()
             .recordQuery(
                 loginRole,
+                uncommittedQueries,
                 statementSql,
                 statementReceiptNanos,
                 samplePercent,
@@ -579,6 +587,13 @@ public final class QueryRunner {
           "Increase cohash.deadline.",
           e);
     } catch (SqlException e) {
+      if (e.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+          && settings.getPinnedLoadVersion().isPresent()) {
+        retentionCheck.checkRetained(
+            metadata.getStateAtVersion(state.getLoadVersion()),
+            metadata.getLastKnownState().manifest(),
+            deadlineNanos);
+      }
       if (e.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
           && mode == AnswerMode.EXACT
           && samplePercent < 100) {

@@ -11,6 +11,7 @@ import dev.cohash.metadata.MetadataService;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the role of a login, which over HTTP counts toward the deadline of a query. */
 public final class RoleLookup {
@@ -64,5 +65,13 @@ public final class RoleLookup {
       // Opening the session reports the invalid setting.
       return SettingValues.parseDuration(Setting.DEADLINE.getDefaultValue());
     }
+  }
+
+  /** Returns the retryable error for a {@code problem} that a later catalog may not have. */
+  public static SqlException createUnconfirmedError(@Nullable String problem) {
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "no quorum of coordinators has confirmed this coordinator's catalog, in which: " + problem,
+        "Retry, or connect to another coordinator.");
   }
 }

@@ -23,7 +23,7 @@ import java.util.UUID;
 public record SavedQueries(MetadataService metadata) implements SavedQueryStore {
   private static final Duration MAX_QUORUM_WAIT = Duration.ofSeconds(3);
 
-  private record Access(Catalog catalog, Role role) {}
+  private record Access(Catalog catalog, Role role, boolean isConfirmed) {}
 
   @Override
   public List<Entry> listQueries(String user) {
@@ -37,11 +37,15 @@ public record SavedQueries(MetadataService metadata) implements SavedQueryStore 
 
   @Override
   public Optional<Entry> findQuery(String user, String id) {
-    Catalog catalog = checkAccess(user).catalog();
-    return catalog.savedQueries().stream()
-        .filter(query -> query.id().equals(id))
-        .findFirst()
-        .map(query -> createEntry(query, catalog.createRoleGraph().getRole(query.ownerId())));
+    Access access = checkAccess(user);
+    Catalog catalog = access.catalog();
+    Optional<SavedQuery> found =
+        catalog.savedQueries().stream().filter(query -> query.id().equals(id)).findFirst();
+    if (found.isEmpty() && !access.isConfirmed()) {
+      throw RoleLookup.createUnconfirmedError("no saved query has the id \"%s\"".formatted(id));
+    }
+    return found.map(
+        query -> createEntry(query, catalog.createRoleGraph().getRole(query.ownerId())));
   }
 
   @Override
@@ -77,7 +81,7 @@ public record SavedQueries(MetadataService metadata) implements SavedQueryStore 
     }
     authorizer.checkRequirement(
         role, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
-    return new Access(catalog, role);
+    return new Access(catalog, role, read.linearizable());
   }
 
   private static Entry createEntry(SavedQuery query, Role owner) {

@@ -31,6 +31,7 @@ record PrepareCommand(Command.Prepare command, ClientStatement body) implements 
 
   @Override
   public StatementResult execute(List<@Nullable Object> parameters, long receiptNanos) {
+    body.fixLiteralSettings();
     var _ = body.getParameterTypes(receiptNanos);
     var _ = body.describeResult(null, receiptNanos);
     return new StatementResult.Prepare(command.name(), body, command.statement().sql().length());

@@ -18,6 +18,7 @@ import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
 import dev.cohash.common.query.ResultColumn;
 import dev.cohash.common.type.DataType;
+import dev.cohash.coordinator.monitoring.UncommittedQueries;
 import dev.cohash.coordinator.monitoring.Viewer;
 import dev.cohash.coordinator.query.QueryRunner;
 import dev.cohash.coordinator.role.RoleLookup;
@@ -37,7 +38,6 @@ import dev.cohash.pgwire.ClientSession;
 import dev.cohash.pgwire.ClientStatement;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
-import dev.cohash.pgwire.WriteListener;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.SqlParser;
@@ -66,6 +66,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's session. A statement is bound anew at each execution, against the latest state. */
 public final class Session implements ClientSession {
+  private static final String BINDING_ERROR_CLASS = "42";
+
   private final SessionServices services;
   private final String user;
   private final Role loginRole;
@@ -75,7 +77,7 @@ public final class Session implements ClientSession {
   private final Transaction transaction;
   private final StatementExecutor executor;
   private final SessionActivity activity;
-  private final WriteListener writeListener;
+  private final UncommittedQueries writeListener;
   private final long cancelKey;
 
   /** The state read for the statement that is being described and executed, and when. */
@@ -88,7 +90,7 @@ public final class Session implements ClientSession {
 
   public Session(SessionServices services, Map<String, String> startupParameters, Client client) {
     this.services = services;
-    writeListener = client.writeListener();
+    writeListener = services.monitoring().getQueryLog().trackWrites(client.writeListener());
     user = startupParameters.getOrDefault("user", "");
     String database = startupParameters.getOrDefault("database", BindContext.DATABASE_NAME);
     if (!database.equals(BindContext.DATABASE_NAME)) {
@@ -133,9 +135,11 @@ public final class Session implements ClientSession {
         new QueryRunner(
             services.metadata(),
             services.dispatcher(),
+            services.retentionCheck(),
             services.monitoring(),
             settings,
             loginRole,
+            writeListener,
             client.memory(),
             services.spillStore(),
             new OwnWrites(),
@@ -192,7 +196,12 @@ public final class Session implements ClientSession {
 
   @Override
   public void commitImplicitTransaction() {
-    transaction.commitImplicitly();
+    try {
+      transaction.commitImplicitly();
+    } catch (RuntimeException e) {
+      writeListener.recordFailure(e, true);
+      throw e;
+    }
   }
 
   @Override
@@ -312,7 +321,10 @@ public final class Session implements ClientSession {
   }
 
   private BindContext createBindContext(
-      ParsedStatement parsed, long receiptNanos, Consumer<Requirement> requirementListener) {
+      ParsedStatement parsed,
+      long receiptNanos,
+      Consumer<Requirement> requirementListener,
+      @Nullable InputSettings literalSettings) {
     List<SystemTable> systemTables = List.of();
     StateRead read = readState(parsed, receiptNanos);
     Catalog catalog = read.state().catalog();
@@ -342,7 +354,8 @@ public final class Session implements ClientSession {
         requirementListener,
         ResendGuard.isTransactionalWrite(parsed)
             ? transaction.getAttempt()::recordRoleDependence
-            : () -> {});
+            : () -> {},
+        literalSettings);
   }
 
   private List<SystemTable> listSystemTables(RoleManager current, Catalog catalog) {
@@ -391,6 +404,9 @@ public final class Session implements ClientSession {
     /** The column types that the client was told, by which it decodes the rows. */
     private @Nullable List<ResultColumn> describedColumns;
 
+    /** Null unless the statement was prepared. */
+    private @Nullable InputSettings literalSettings;
+
     SessionStatement(
         ParsedStatement parsed, List<@Nullable DataType> declaredTypes, boolean inStatementList) {
       this.parsed = parsed;
@@ -406,6 +422,19 @@ public final class Session implements ClientSession {
               && !fetch.discardsRows()
           ? Optional.of(fetch.cursorName())
           : Optional.empty();
+    }
+
+    /** As in PostgreSQL, a schema statement is read only when it is executed. */
+    @Override
+    public void fixLiteralSettings() {
+      if (parsed.category() == ParsedStatement.Category.QUERY
+          || parsed.command() instanceof Command.Insert
+          || parsed.command() instanceof Command.Update
+          || parsed.command() instanceof Command.Delete
+          || parsed.command() instanceof Command.Merge
+          || parsed.command() instanceof Command.CreateTableAs) {
+        literalSettings = getInputSettings();
+      }
     }
 
     @Override
@@ -544,6 +573,18 @@ public final class Session implements ClientSession {
 
     @Override
     public StatementResult execute(List<@Nullable Object> parameters, long receiptNanos) {
+      writeListener.beginStatement();
+      try {
+        return dispatchExecution(parameters, receiptNanos);
+      } catch (RuntimeException e) {
+        writeListener.recordFailure(
+            e, parsed.command() instanceof Command.Utility(Statement.Commit _));
+        throw e;
+      }
+    }
+
+    private StatementResult dispatchExecution(
+        List<@Nullable Object> parameters, long receiptNanos) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
       activity.recordStatement(
           parsed.mayContainPassword() ? "(a statement about roles)" : parsed.sql());
@@ -692,7 +733,7 @@ public final class Session implements ClientSession {
                       ResendGuard.formatStatement(
                           parsed, describeParameters(parameters, receiptNanos)),
                   read,
-                  () -> resolveCurrentRole(readRoleState(read, receiptNanos).catalog()),
+                  () -> resolveRole(read, receiptNanos),
                   requirements,
                   receiptNanos,
                   inStatementList,
@@ -711,10 +752,17 @@ public final class Session implements ClientSession {
     }
 
     /** SET ROLE is not bound against the latest state, but must know an acknowledged GRANT. */
-    private ClusterState readRoleState(StateRead read, long receiptNanos) {
-      return parsed.usesTables()
-          ? read.state()
-          : transaction.applySchemaChanges(queryRunner.readState(receiptNanos).state());
+    private RoleManager resolveRole(StateRead read, long receiptNanos) {
+      if (parsed.usesTables()) {
+        return resolveCurrentRole(read.state().catalog());
+      }
+      StateRead latest = queryRunner.readState(receiptNanos);
+      Catalog catalog = transaction.applySchemaChanges(latest.state()).catalog();
+      try {
+        return resolveCurrentRole(catalog);
+      } catch (SqlException e) {
+        throw latest.linearizable() ? e : RoleLookup.createUnconfirmedError(e.getMessage());
+      }
     }
 
     /** Returns {@code parameters} as the digests cover them. */
@@ -752,9 +800,10 @@ public final class Session implements ClientSession {
     private <T> T runBinder(long receiptNanos, Function<BindContext, T> binder) {
       queryRunner.beginStatement(parsed.sql(), receiptNanos);
       requirements = new ArrayList<>();
-      BindContext context = createBindContext(parsed, receiptNanos, requirements::add);
       StateRead read = readState(parsed, receiptNanos);
       try {
+        BindContext context =
+            createBindContext(parsed, receiptNanos, requirements::add, literalSettings);
         return queryRunner.runBindingStep(
             parsed::hasDeadline, receiptNanos, () -> binder.apply(context));
       } catch (SqlException e) {
@@ -762,18 +811,17 @@ public final class Session implements ClientSession {
       }
     }
 
-    /** A catalog that no quorum has confirmed may lack an acknowledged table or column. */
+    /**
+     * A catalog that no quorum has confirmed may lack any acknowledged object, type or privilege.
+     */
     private SqlException qualifyCatalogError(SqlException error, StateRead read) {
-      boolean isAbsence =
-          error.getSqlState() == SqlState.UNDEFINED_TABLE
-              || error.getSqlState() == SqlState.UNDEFINED_COLUMN
-              || error.getSqlState() == SqlState.INVALID_SCHEMA_NAME;
-      return isAbsence && parsed.usesTables() && !read.linearizable()
-          ? new SqlException(
-              SqlState.CANNOT_CONNECT_NOW,
-              "no quorum of coordinators has confirmed this coordinator's catalog, in which: "
-                  + error.getMessage(),
-              "Retry, or connect to another coordinator.")
+      SqlState sqlState = error.getSqlState();
+      boolean dependsOnCatalog =
+          sqlState == SqlState.INVALID_SCHEMA_NAME
+              || (sqlState.getCode().startsWith(BINDING_ERROR_CLASS)
+                  && sqlState != SqlState.SYNTAX_ERROR);
+      return dependsOnCatalog && parsed.usesTables() && !read.linearizable()
+          ? RoleLookup.createUnconfirmedError(error.getMessage())
           : error;
     }
 

@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.coordinator.monitoring.Monitoring;
+import dev.cohash.coordinator.query.RetentionCheck;
 import dev.cohash.dispatch.coordinator.QueryDispatcher;
 import dev.cohash.load.LoadService;
 import dev.cohash.metadata.MetadataService;
@@ -10,6 +11,7 @@ import dev.cohash.storage.spill.SpillStore;
 public record SessionServices(
     MetadataService metadata,
     QueryDispatcher dispatcher,
+    RetentionCheck retentionCheck,
     LoadService loader,
     Monitoring monitoring,
     SpillStore spillStore,

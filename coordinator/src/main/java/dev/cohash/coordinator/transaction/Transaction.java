@@ -198,6 +198,10 @@ public final class Transaction {
   /** Records a write, whose {@code requirements} {@code role} must still satisfy at the commit. */
   public void requireAccess(Role role, List<Requirement> requirements) {
     writeListener.recordWrite();
+    addRequirements(role, requirements);
+  }
+
+  private void addRequirements(Role role, List<Requirement> requirements) {
     writerRole = role;
     schemaChanges.addRequirement(loginRole.id(), new Requirement.MemberOf(role.id()));
     requirements.forEach(requirement -> schemaChanges.addRequirement(role.id(), requirement));
@@ -519,7 +523,7 @@ public final class Transaction {
     if (writerRole != null) {
       if (settings.getBatchId() != null) {
         // The commit takes the id and a load version.
-        requireAccess(writerRole, List.of(new Requirement.AnyWrite()));
+        addRequirements(writerRole, List.of(new Requirement.AnyWrite()));
       }
       commitWrites();
     }

@@ -2,6 +2,7 @@ package dev.cohash.node.load;
 
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.load.FindContents;
 import dev.cohash.rpc.load.FindKeys;
 import dev.cohash.rpc.load.FindRows;
 import dev.cohash.rpc.load.MeasureRemovals;
@@ -55,6 +56,12 @@ public final class KeyLookupService {
           awaitVersion.apply(request.loadVersion()).join();
           return store.readSnapshots(() -> findRows(store, request));
         });
+    transport.registerBlockingHandler(
+        FindContents.class,
+        request -> {
+          awaitVersion.apply(request.loadVersion()).join();
+          return store.readSnapshots(() -> findContents(store, request));
+        });
     long processId = new SecureRandom().nextLong();
     transport.registerBlockingHandler(
         ScanRows.class,
@@ -62,6 +69,16 @@ public final class KeyLookupService {
           awaitVersion.apply(request.loadVersion()).join();
           return store.readSnapshots(() -> scanRows(store, request, processId));
         });
+  }
+
+  private static FindContents.Response findContents(ReplicaStore store, FindContents request) {
+    return new FindContents.Response(
+        request.partitions().stream()
+            .filter(
+                content ->
+                    store.findSnapshot(content.partitionIndex(), content.contentId()).isEmpty())
+            .map(PartitionContent::partitionIndex)
+            .toList());
   }
 
   private static FindRows.Response findRows(ReplicaStore store, FindRows request) {

@@ -26,8 +26,10 @@ import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.context.TemporaryView;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
+import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
+import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Constants;
 import dev.cohash.sql.type.Parameters;
 import dev.cohash.sql.type.Types;
@@ -69,10 +71,19 @@ public final class CommandBinder {
     ExpressionBinder binder =
         new ExpressionBinder(context, Scope.createRoot(null).enterClause(Clause.EXECUTE));
     List<@Nullable Object> values = new ArrayList<>();
-    for (Expression value : binder.bindExpressions(execute.arguments())) {
+    Coercer coercer = context.getCoercer();
+    for (ParsedExpression argument : execute.arguments()) {
+      DataType type = types.get(values.size());
+      // The arguments are read by the current settings, unlike the prepared text.
+      Expression value =
+          coercer.applyInputSettings(
+              null,
+              () -> coercer.convertArgument(binder.bindExpression(argument), type, "EXECUTE"));
       values.add(
           Constants.requireConstant(
-              context.getCoercer().convertArgument(value, types.get(values.size()), "EXECUTE"),
+              type.kind() == TypeKind.CHAR
+                  ? new PaddingRestorer(context).padConstant(value)
+                  : value,
               "an EXECUTE parameter"));
     }
     return values;

@@ -105,14 +105,15 @@ final class PaddingRestorer {
       return values;
     }
     return values.stream()
-        .map(
-            value ->
-                Expressions.createCast(
-                    padExpression(FromBinder.SINGLE_ROW, value)
-                        .map(PaddedValue::text)
-                        .orElse(value),
-                    getPaddedType(value.type())))
+        .map(value -> Expressions.createCast(padConstant(value), getPaddedType(value.type())))
         .toList();
+  }
+
+  /**
+   * Returns {@code value}, which reads no column, as text with its padding if that can be derived.
+   */
+  Expression padConstant(Expression value) {
+    return padExpression(FromBinder.SINGLE_ROW, value).map(PaddedValue::text).orElse(value);
   }
 
   private Optional<PaddedValue> padExpression(PlanNode input, Expression expression) {

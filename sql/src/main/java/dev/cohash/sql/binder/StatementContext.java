@@ -96,7 +96,11 @@ final class StatementContext {
         new FunctionContext(
             session,
             systemCatalog,
-            new Coercer(session.getInputSettings(), parameters, new CatalogNames(systemCatalog)));
+            new Coercer(
+                session.getInputSettings(),
+                session.literalSettings(),
+                parameters,
+                new CatalogNames(systemCatalog)));
   }
 
   FunctionContext getFunctionContext() {

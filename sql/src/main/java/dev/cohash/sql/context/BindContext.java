@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The session state that a statement is bound against.
@@ -23,6 +24,8 @@ import java.util.function.Consumer;
  *     binder derives from {@code catalog}
  * @param requirementListener gets what a write requires of the current role, once that is checked
  * @param roleDependenceListener runs if the statement may have other values for another role
+ * @param literalSettings those under which the statement was prepared; null to read its literals by
+ *     the current ones
  */
 public record BindContext(
     Catalog catalog,
@@ -34,7 +37,8 @@ public record BindContext(
     Map<String, String> settings,
     List<SystemTable> systemTables,
     Consumer<Requirement> requirementListener,
-    Runnable roleDependenceListener) {
+    Runnable roleDependenceListener,
+    @Nullable InputSettings literalSettings) {
   /** The name of the only database. */
   public static final String DATABASE_NAME = "cohash";
 
@@ -59,7 +63,8 @@ public record BindContext(
         settings,
         systemTables,
         _ -> {},
-        () -> {});
+        () -> {},
+        null);
   }
 
   public void recordRoleDependence() {

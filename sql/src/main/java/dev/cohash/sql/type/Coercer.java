@@ -52,14 +52,18 @@ public final class Coercer {
   private final Parameters parameters;
   private final ObjectNames objectNames;
 
-  /** Those of the session, or of the view whose text is being bound. */
+  /** Those of the session, or of the prepared statement or view whose text is being bound. */
   private InputSettings inputSettings;
 
-  public Coercer(InputSettings sessionSettings, Parameters parameters, ObjectNames objectNames) {
+  public Coercer(
+      InputSettings sessionSettings,
+      @Nullable InputSettings literalSettings,
+      Parameters parameters,
+      ObjectNames objectNames) {
     this.timeZone = sessionSettings.timeZone();
     this.dateOrder = sessionSettings.dateOrder();
     this.sessionSettings = sessionSettings;
-    this.inputSettings = sessionSettings;
+    this.inputSettings = Objects.requireNonNullElse(literalSettings, sessionSettings);
     this.parameters = parameters;
     this.objectNames = objectNames;
   }

@@ -88,6 +88,34 @@ final class PreparedStatementTest {
   }
 
   @Test
+  void readsLiteralsByTheSettingsOfThePreparation() throws SQLException {
+    String sql = "SELECT concat(date '01/02/2024', ' ', timestamptz '2024-02-01')";
+    execute(connection, "SET TIME ZONE 'UTC'; SET DateStyle = 'ISO, DMY'");
+    execute(connection, "PREPARE dates(date) AS %s || ' ' || $1".formatted(sql));
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+      statement.executeQuery().close();
+      execute(connection, "SET TIME ZONE 'Asia/Tokyo'; SET DateStyle = 'ISO, MDY'");
+
+      try (ResultSet result = statement.executeQuery()) {
+        assertThat(result.next()).isTrue();
+        assertThat(result.getString(1)).isEqualTo("2024-02-01 2024-02-01 09:00:00+09");
+      }
+    }
+    assertThat(queryColumn(connection, "EXECUTE dates('01/02/2024')"))
+        .containsExactly("2024-02-01 2024-02-01 09:00:00+09 2024-01-02");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'ab   '", "'ab'::char(5)", "'ab   '::text", "'ab' || '   '"})
+  void keepsTheTrailingSpacesOfACharArgument(String argument) throws SQLException {
+    execute(connection, "PREPARE padded(char(9)) AS SELECT concat($1, '|', $1 = 'ab')");
+
+    assertThat(queryColumn(connection, "EXECUTE padded(%s)".formatted(argument)))
+        .containsExactly("ab   |t");
+  }
+
+  @Test
   void rejectsTemporaryViewOfMissingColumn() throws SQLException {
     execute(connection, "ALTER TABLE prices ADD currency text");
     execute(connection, "CREATE TEMP VIEW mine AS SELECT * FROM prices");

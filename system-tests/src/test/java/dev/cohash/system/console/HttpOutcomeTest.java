@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -51,6 +52,8 @@ class HttpOutcomeTest {
     "'BEGIN; SAVEPOINT s; %1$s; ROLLBACK TO s; %1$s; COMMIT', - - rolled_back - committed -",
     "'SET LOCAL cohash.check_only = on; %1$s', - rolled_back",
     "'CREATE TEMP TABLE t (n integer); INSERT INTO t VALUES (1)', - -",
+    "'BEGIN; SET LOCAL cohash.batch_id = first; %1$s; COMMIT', - - committed -",
+    "'SET LOCAL cohash.batch_id = latest; %1$s; SELECT 1', - committed -",
     "'PURGE DELETED ROWS', committed"
   })
   void reportsTheOutcomeOfEachStatement(String script, String statuses) {
@@ -76,6 +79,32 @@ class HttpOutcomeTest {
     assertThat(countEvents(key)).isEqualTo("1");
     runSql(sql, "other-" + key);
     assertThat(countEvents(key)).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, '%s', exact null",
+    "2, '%s; SELECT 1 / 0', rolled_back null",
+    "3, 'INSERT INTO keyed_3 VALUES (1); %s', failed 23505",
+    "4, 'BEGIN; INSERT INTO keyed_4 VALUES (1); %s; COMMIT', failed 23505",
+    "5, 'BEGIN; SAVEPOINT s; %s; ROLLBACK TO s; INSERT INTO keyed_5 VALUES (1); COMMIT', rolled_back null"
+  })
+  void listsTheOutcomeOfAWriteInTheHistory(int index, String script, String expectedOutcome) {
+    String insert = "INSERT INTO keyed_%d SELECT n FROM numbers".formatted(index);
+    runSql("CREATE TABLE keyed_%d (n bigint PRIMARY KEY)".formatted(index), "keyed");
+
+    runSql(script.formatted(insert), "history");
+
+    for (String view : List.of("query_history", "queries")) {
+      JsonNode response =
+          runSql(
+              "SELECT state || ' ' || coalesce(sqlstate, 'null') FROM cohash.%s WHERE query = '%s'"
+                  .formatted(view, insert),
+              "view");
+      assertThat(response.at("/results/0/rows").values())
+          .map(row -> row.get(0).asString())
+          .containsExactly(expectedOutcome);
+    }
   }
 
   @Test
