@@ -57,11 +57,10 @@ public record RetentionCheck(Transport transport) {
                         Duration.ofNanos(timeoutNanos))))
         .values()
         .forEach(response -> absentIndexes.addAll(response.absentPartitionIndexes()));
-    if (absentIndexes.entrySet().stream()
+    if (absentIndexes.elementSet().stream()
         .anyMatch(
-            entry ->
-                entry.getCount()
-                    == pinned.placement().getReplicaNodeIds(entry.getElement()).size())) {
+            index ->
+                absentIndexes.count(index) == pinned.placement().getReplicaNodeIds(index).size())) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "the nodes no longer have all partitions of load version %d"
