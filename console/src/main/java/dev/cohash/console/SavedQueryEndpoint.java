@@ -2,6 +2,8 @@ package dev.cohash.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,8 @@ record SavedQueryEndpoint(SavedQueryStore store) {
   private static final int MAX_NAME_CHARS = 100;
   private static final int MAX_SQL_CHARS = 50_000;
 
-  private record SaveBody(@Nullable String name, @Nullable String sql) {}
+  private record SaveBody(
+      @Nullable String name, @Nullable String sql, @Nullable String expectedSql) {}
 
   private record NameBody(@Nullable String name) {}
 
@@ -42,7 +45,17 @@ record SavedQueryEndpoint(SavedQueryStore store) {
     if (sql.toLowerCase(Locale.ROOT).contains("password")) {
       throw new HttpException(400, "a text that contains \"password\" is never saved");
     }
-    store.saveQuery(user, name, sql);
+    String expectedSql = body.expectedSql();
+    if (expectedSql != null && !expectedSql.isEmpty()) {
+      String _ = checkField("expected_sql", expectedSql, MAX_SQL_CHARS);
+    }
+    try {
+      store.saveQuery(user, name, sql, expectedSql);
+    } catch (SqlException e) {
+      throw e.getSqlState() == SqlState.SERIALIZATION_FAILURE
+          ? new HttpException(409, String.valueOf(e.getMessage()))
+          : e;
+    }
     return listQueries(user);
   }
 

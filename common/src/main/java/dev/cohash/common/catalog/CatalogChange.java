@@ -74,8 +74,12 @@ public sealed interface CatalogChange {
   /** An empty text removes the comment. */
   record SetComment(Comment comment) implements CatalogChange {}
 
-  /** A query that has the same owner and name gets the text of {@code query}, and keeps its id. */
-  record SaveQuery(SavedQuery query) implements CatalogChange {}
+  /**
+   * A query that has the same owner and name gets the text of {@code query}, and keeps its id.
+   *
+   * @param expectedSql the only other text that may be replaced; null for any
+   */
+  record SaveQuery(SavedQuery query, @Nullable String expectedSql) implements CatalogChange {}
 
   /** Has no effect if there is no such query. */
   record DeleteQuery(long ownerId, String name) implements CatalogChange {}

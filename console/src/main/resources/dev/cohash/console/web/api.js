@@ -101,7 +101,9 @@ export const findQuery = (id) => sendRequest("api/v1/queries/find", { id });
 const changeQueries = (path, body) =>
   sendRequest(path, body, { signal: AbortSignal.timeout(LONG_TIMEOUT_MILLIS) });
 
-export const saveQuery = (name, sql) => changeQueries("api/v1/queries/save", { name, sql });
+/** Gets status 409 if the query exists with a text other than `expectedSql`. */
+export const saveQuery = (name, sql, expectedSql) =>
+  changeQueries("api/v1/queries/save", { name, sql, expected_sql: expectedSql });
 export const deleteQuery = (name) => changeQueries("api/v1/queries/delete", { name });
 
 export const createWorkbook = (table) =>

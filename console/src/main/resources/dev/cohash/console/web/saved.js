@@ -10,8 +10,11 @@ const LINK_PREFIX = "#query/";
 /** The user's own queries. */
 let queries = [];
 
-/** The name of the user's own query that was last opened or saved. */
-let currentName = "";
+/** The user's own query that the editor has, with the text that was last opened or saved. */
+let currentQuery = null;
+
+/** Increases whenever the editor's text is replaced or saved. */
+let editorRevision = 0;
 
 const showMessage = (card) => getElement("saved-message").replaceChildren(card);
 
@@ -31,11 +34,11 @@ const createLinkField = ({ id }) =>
   });
 
 function showOwnQuery(query, summary) {
-  currentName = query.name;
+  currentQuery = query;
   const onclick = async () => {
     if (confirm(`Delete "${query.name}"? Its link will stop working.`)) {
-      if (applyResponse(await deleteQuery(query.name))) {
-        currentName = "";
+      if (applyChange(query.name, await deleteQuery(query.name), "deleted")) {
+        currentQuery = currentQuery?.name === query.name ? null : currentQuery;
         showBanner("", query.name, "Deleted.");
       }
     }
@@ -51,6 +54,10 @@ async function openQuery(id) {
   const query = await findQuery(id);
   if (getUser() !== user) {
     return;
+  }
+  // A reload then does not open the link again. After a failure, a reload or a login does.
+  if (location.hash === LINK_PREFIX + id && (!query.error || query.status === 404)) {
+    history.replaceState(null, "", "#query");
   }
   if (query.error) {
     showMessage(createErrorCard(query.error));
@@ -77,36 +84,69 @@ function showQueries() {
   getElement("saved-queries").replaceChildren(createElement("div", {}, heading, ...buttons));
 }
 
-/** Shows the list or the error of a response. Returns whether it succeeded. */
-function applyResponse({ queries: newQueries, error }) {
-  if (error) {
+/** Shows the list or the error of a change of the query `name`. Returns whether it succeeded. */
+function applyChange(name, { queries: newQueries, error, status }, participle) {
+  if (!error) {
+    queries = newQueries;
+    showQueries();
+  } else if (status === 401) {
+    showBanner("warning", name, `Not ${participle}, because your login had expired. Try again.`);
+  } else if (!error.sqlstate || error.sqlstate === "08007") {
+    const summary = `The cluster has not confirmed the change. "${name}" may have been ${participle}, and it is safe to try again.`;
+    showBanner("warning", "Outcome unknown", summary);
+    refreshList();
+  } else {
     showMessage(createErrorCard(error));
-    return false;
   }
-  queries = newQueries;
-  showQueries();
-  return true;
+  return !error;
+}
+
+/** Returns the response, or null if the user declines to replace a text that they have not seen. */
+async function saveOrConfirm(name, sql, expectedSql) {
+  const response = await saveQuery(name, sql, expectedSql);
+  if (response.status !== 409) {
+    return response;
+  }
+  const list = await listQueries();
+  if (list.error) {
+    return list;
+  }
+  const question = expectedSql
+    ? `"${name}" has changed since you opened it. Replace its text?`
+    : `Replace the text of "${name}"?`;
+  const storedSql = list.queries.find((query) => query.name === name)?.sql;
+  return storedSql && !confirm(question) ? null : saveOrConfirm(name, sql, storedSql ?? "");
 }
 
 async function saveEditorText() {
   const sql = getText();
-  const name = prompt("Save the editor's text as", currentName)?.trim();
-  if (!name || !applyResponse(await listQueries())) {
+  const name = prompt("Save the editor's text as", currentQuery?.name ?? "")?.trim();
+  if (!name) {
     return;
   }
-  const findByName = () => queries.find((query) => query.name === name);
-  if (name !== currentName && findByName() && !confirm(`Replace the text of "${name}"?`)) {
-    return;
-  }
+  const user = getUser();
+  const revision = ++editorRevision;
   showBanner("", name, "Saving…");
-  if (applyResponse(await saveQuery(name, sql)) && findByName()) {
-    showOwnQuery(findByName(), "Saved.");
+  const response = await saveOrConfirm(name, sql, name === currentQuery?.name ? currentQuery.sql : "");
+  if (sessionStorage.getItem("user") !== user) {
+    return;
+  }
+  if (!response) {
+    showBanner("", name, "Not saved.");
+  } else if (applyChange(name, response, "saved")) {
+    const saved = queries.find((query) => query.name === name);
+    if (saved && revision === editorRevision) {
+      showOwnQuery({ ...saved, sql }, "Saved.");
+    } else {
+      showBanner("", name, "Saved.");
+    }
   }
 }
 
 /** Forgets which query the editor has, after its text was replaced. */
 function closeQuery() {
-  currentName = "";
+  currentQuery = null;
+  editorRevision++;
   getElement("saved-message").replaceChildren();
 }
 
@@ -116,13 +156,15 @@ export function clearSavedQueries() {
   showQueries();
 }
 
-/** Also opens the query of a link in the address, which a reload then does not open again. */
-export async function refreshSavedQueries() {
+/** Also opens the query of a link in the address. */
+export function refreshSavedQueries() {
   if (location.hash.startsWith(LINK_PREFIX)) {
-    const id = location.hash.slice(LINK_PREFIX.length);
-    history.replaceState(null, "", "#query");
-    openQuery(id);
+    openQuery(location.hash.slice(LINK_PREFIX.length));
   }
+  refreshList();
+}
+
+async function refreshList() {
   const { queries: newQueries, error } = await listQueries();
   if (error) {
     const message = createElement("p", { className: "error-text" }, error.message);

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The console's named queries, in the catalog. Without a quorum, reads use the last known one. */
 public record SavedQueries(MetadataService metadata) implements SavedQueryStore {
@@ -49,11 +50,11 @@ public record SavedQueries(MetadataService metadata) implements SavedQueryStore 
   }
 
   @Override
-  public void saveQuery(String user, String name, String sql) {
+  public void saveQuery(String user, String name, String sql, @Nullable String expectedSql) {
     long ownerId = checkAccess(user).role().id();
     metadata.changeCatalog(
         new CatalogChange.SaveQuery(
-            new SavedQuery(UUID.randomUUID().toString(), ownerId, name, sql)));
+            new SavedQuery(UUID.randomUUID().toString(), ownerId, name, sql), expectedSql));
   }
 
   @Override

@@ -90,8 +90,8 @@ public final class CatalogEditor {
         }
         roles = RoleEditor.applyChange(roles, roleChange, notices::add);
       }
-      case CatalogChange.SaveQuery(SavedQuery query) ->
-          savedQueries = SavedQueryEditor.saveQuery(catalog, query);
+      case CatalogChange.SaveQuery(SavedQuery query, var expectedSql) ->
+          savedQueries = SavedQueryEditor.saveQuery(catalog, query, expectedSql);
       case CatalogChange.DeleteQuery(long ownerId, String name) ->
           savedQueries = SavedQueryEditor.deleteQuery(savedQueries, ownerId, name);
       case CatalogChange.SetComment set -> comments.setComment(set.comment());

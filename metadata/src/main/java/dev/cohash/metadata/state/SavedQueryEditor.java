@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the saved queries of a catalog after a change. */
 final class SavedQueryEditor {
@@ -21,18 +22,26 @@ final class SavedQueryEditor {
 
   private SavedQueryEditor() {}
 
-  static List<SavedQuery> saveQuery(Catalog catalog, SavedQuery query) {
+  static List<SavedQuery> saveQuery(
+      Catalog catalog, SavedQuery query, @Nullable String expectedSql) {
     String ownerName = catalog.createRoleGraph().getRole(query.ownerId()).name();
     List<SavedQuery> previous = catalog.savedQueries();
-    String id =
+    SavedQuery replaced =
         previous.stream()
             .filter(other -> other.hasKey(query.ownerId(), query.name()))
             .findFirst()
-            .orElse(query)
-            .id();
+            .orElse(query);
+    if (expectedSql != null
+        && !replaced.sql().equals(expectedSql)
+        && !replaced.sql().equals(query.sql())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the saved query \"%s\" has a text other than expected_sql, and was not replaced"
+              .formatted(query.name()));
+    }
     List<SavedQuery> queries =
         new ArrayList<>(deleteQuery(previous, query.ownerId(), query.name()));
-    queries.add(new SavedQuery(id, query.ownerId(), query.name(), query.sql()));
+    queries.add(new SavedQuery(replaced.id(), query.ownerId(), query.name(), query.sql()));
     if (countChars(queries) > countChars(previous)) {
       checkLimit(
           "role \"%s\"".formatted(ownerName),

@@ -49,7 +49,7 @@ class CatalogRestoresTest {
           new CatalogChange.ChangeRoles(new RoleChange.CreateRole(Role.createGroup(1, "maria"))),
           new CatalogChange.SetQuota(Schema.PUBLIC, 5L),
           new CatalogChange.SetComment(new Comment(PUBLIC_SCHEMA, null, "text")),
-          new CatalogChange.SaveQuery(new SavedQuery("id", 0, "name", "SELECT 1")));
+          new CatalogChange.SaveQuery(new SavedQuery("id", 0, "name", "SELECT 1"), null));
 
   static List<RecordComponent> listComponents() {
     return Arrays.stream(Catalog.class.getRecordComponents())

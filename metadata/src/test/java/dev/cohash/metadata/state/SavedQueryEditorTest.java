@@ -74,7 +74,7 @@ class SavedQueryEditorTest {
   }
 
   private static CatalogChange saveQuery(String id, long ownerId, String name, String sql) {
-    return new CatalogChange.SaveQuery(new SavedQuery(id, ownerId, name, sql));
+    return new CatalogChange.SaveQuery(new SavedQuery(id, ownerId, name, sql), null);
   }
 
   private static Catalog applyChanges(Catalog catalog, CatalogChange... changes) {

@@ -20,12 +20,14 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Alert;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.Rectangle;
@@ -119,6 +121,120 @@ class WebConsoleTest {
     assertThat(browser.getPageSource()).doesNotContain("confidential");
     page.runSql("SELECT 'next'");
     page.awaitText(".result", "next");
+  }
+
+  @Test
+  void keepsTheNameOfAQueryThatIsOpenedDuringASave() {
+    saveQuery("opened", "SELECT 'opened'");
+    page.awaitText("#saved-message", "Saved.");
+    browser.executeScript(
+        """
+        const sendRequest = fetch;
+        const released = new Promise((resolve) => (window.releaseSave = resolve));
+        window.fetch = async (path, options) => {
+          await (path.endsWith("save") && released);
+          return sendRequest(path, options);
+        };""");
+
+    saveQuery("delayed", "SELECT 'delayed'");
+    page.findElement("#saved-queries button[title='opened']").click();
+    page.awaitText("#saved-message", "Opened");
+    browser.executeScript("releaseSave()");
+    page.awaitText("#saved-queries", "delayed");
+    page.setEditorText("SELECT 'edited'");
+    page.findElement("#save").click();
+    awaitDialog().accept();
+    page.awaitText("#saved-message strong", "opened");
+    page.awaitText("#saved-message", "Saved.");
+
+    assertThat(openSavedQuery("delayed")).isEqualTo("SELECT 'delayed'");
+    assertThat(openSavedQuery("opened")).isEqualTo("SELECT 'edited'");
+  }
+
+  @Test
+  void asksBeforeReplacingAQueryThatAnotherTabHasChanged() {
+    saveQuery("shared", "SELECT 1");
+    page.awaitText("#saved-message", "Saved.");
+    browser.executeAsyncScript(
+        "import('./api.js').then((api) => api.saveQuery('shared', 'SELECT 2', 'SELECT 1')).then(arguments[0])");
+
+    saveQuery("shared", "SELECT 3");
+    assertThat(awaitDialog().getText()).contains("has changed since you opened it");
+    awaitDialog().dismiss();
+    page.awaitText("#saved-message", "Not saved.");
+    assertThat(openSavedQuery("shared")).isEqualTo("SELECT 2");
+
+    browser.navigate().refresh();
+    saveQuery("shared", "SELECT 4");
+    assertThat(awaitDialog().getText()).contains("Replace the text");
+    awaitDialog().accept();
+    page.awaitText("#saved-message", "Saved.");
+    assertThat(openSavedQuery("shared")).isEqualTo("SELECT 4");
+    assertThat(browser.manage().logs().get(LogType.BROWSER))
+        .allMatch(entry -> entry.getMessage().contains("responded with a status of 409"));
+  }
+
+  @Test
+  void opensALinkAfterAnExpiredLogin() {
+    saveQuery("linked", "SELECT 'linked'");
+    page.awaitText("#saved-message", "Saved.");
+    String link = String.valueOf(page.findElement("#saved-link").getDomProperty("value"));
+    page.setEditorText("SELECT 'draft'");
+    browser.executeScript("sessionStorage.setItem('token', 'expired')");
+
+    browser.get(link);
+    page.awaitText("#login-error", "expired");
+    page.findElement("#user").clear();
+    page.findElement("#user").sendKeys("admin");
+    page.findElement("#password").sendKeys(TestCluster.PASSWORD, Keys.ENTER);
+
+    page.awaitText("#saved-message", "Opened");
+    assertThat(page.getEditorText()).isEqualTo("SELECT 'linked'");
+    assertThat(browser.manage().logs().get(LogType.BROWSER))
+        .allMatch(entry -> entry.getMessage().contains("responded with a status of 401"));
+  }
+
+  /** The response is that of a save which too few nodes have confirmed. */
+  @Test
+  void listsAQueryWhoseSaveWasNotConfirmed() {
+    browser.executeScript(
+        """
+        const sendRequest = fetch;
+        window.fetch = async (path, options) => {
+          const response = await sendRequest(path, options);
+          return path.endsWith("save")
+            ? Response.json({error: {sqlstate: "08007", message: "load version"}}, {status: 503})
+            : response;
+        };""");
+
+    saveQuery("unconfirmed", "SELECT 1");
+
+    page.awaitText("#saved-message", "may have been saved");
+    page.awaitText("#saved-queries", "unconfirmed");
+  }
+
+  private static void saveQuery(String name, String sql) {
+    page.setEditorText(sql);
+    page.findElement("#save").click();
+    Alert prompt = awaitDialog();
+    prompt.sendKeys(name);
+    prompt.accept();
+  }
+
+  private static Alert awaitDialog() {
+    return await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> browser.switchTo().alert(), Objects::nonNull);
+  }
+
+  /** Returns the text of the query {@code name}. */
+  private static String openSavedQuery(String name) {
+    browser.navigate().refresh();
+    page.awaitText("#saved-queries", name);
+    page.findElement("#saved-queries button[title='%s']".formatted(name)).click();
+    page.awaitText("#saved-message", "Opened");
+    return page.getEditorText();
   }
 
   private static boolean isInWindow(String selector) {
