@@ -36,14 +36,12 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
   private static final List<String> TABLE_LOG_NAMES =
       List.of("_delta_log", ".hoodie", "_spark_metadata");
 
-  /** Sorts batch-9 before batch-10. */
-  private static final Comparator<Path> NUMERIC_ORDER =
-      Comparator.comparing(
-          path ->
-              Pattern.compile("\\d+")
-                  .matcher(path.toString())
-                  .replaceAll(
-                      digits -> "%03d%s".formatted(digits.group().length(), digits.group())));
+  /** Sorts part-9 before part-10. Batch ids depend on this order of a directory's files. */
+  private static final Comparator<Path> NUMERIC_ORDER = createNumericOrder("(\\d+)");
+
+  /** Also sorts batch-01 before batch-2. */
+  private static final Comparator<Path> DIRECTORY_ORDER =
+      createNumericOrder("0*(\\d+)").thenComparing(NUMERIC_ORDER);
 
   record TableFile(String tableName, Path path, long byteCount) {}
 
@@ -109,11 +107,21 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
       String name = new File(realPath.toUri().getPath()).getName();
       batches.add(new BatchFiles(prefix + name, realPath, files));
     }
-    for (Path entry : entries) {
-      if (Files.isDirectory(entry)) {
-        addDirectory(batches, tableName, entry, prefix);
-      }
+    for (Path entry :
+        entries.stream().filter(Files::isDirectory).sorted(DIRECTORY_ORDER).toList()) {
+      addDirectory(batches, tableName, entry, prefix);
     }
+  }
+
+  /** Compares numbers by the length, and then the text, of the group in {@code numberRegex}. */
+  private static Comparator<Path> createNumericOrder(String numberRegex) {
+    Pattern number = Pattern.compile(numberRegex);
+    return Comparator.comparing(
+        path ->
+            number
+                .matcher(path.toString())
+                .replaceAll(
+                    digits -> "%03d%s".formatted(digits.group(1).length(), digits.group(1))));
   }
 
   private static boolean isAuxiliary(Path path) {

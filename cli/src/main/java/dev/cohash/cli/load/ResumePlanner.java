@@ -202,7 +202,24 @@ final class ResumePlanner {
     return new Plan(
         plan.batchId(),
         plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
-        id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory, _ -> true)));
+        id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory, _ -> true))
+            + formatLocationExclusion(directory));
+  }
+
+  /**
+   * Returns the word of {@code cohash.batch_exclusion} for loads of the directory with other files,
+   * which must not match the batches of this command.
+   */
+  private String formatLocationExclusion(Directory directory) {
+    DirectoryBatchId id = directory.id().get();
+    List<Directory> others =
+        directoriesByLocation.get(id.location()).stream()
+            .filter(other -> !other.equals(directory))
+            .toList();
+    if (others.stream().anyMatch(other -> other.id().get().tables().startsWith(id.tables()))) {
+      return "";
+    }
+    return " +_" + id.location() + "_" + (others.isEmpty() ? "" : id.tables());
   }
 
   /** Returns a planner for the same batches and tables that knows {@code committedVersions}. */

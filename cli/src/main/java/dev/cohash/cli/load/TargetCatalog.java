@@ -131,7 +131,8 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
                             .equals(FileHeader.normalizeName(name)))
             .distinct()
             .toList();
-    if (similarTables.size() != 1) {
+    // The dot after a schema's name is not punctuation.
+    if (similarTables.size() != 1 || name.contains(".")) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
           "table \"%s\" does not exist; the tables are %s"

@@ -42,6 +42,9 @@ final class ValueReader {
   private static final Pattern TIME_OF_DAY =
       Pattern.compile("(?i)T?[\\d:]++(?:[.,]\\d*+)? *+(?:[AP]M)?");
 
+  /** Neither HHMM nor HHMMSS. */
+  private static final Pattern ODD_DIGITS = Pattern.compile("\\d{3}(?:\\d\\d)?(?:[.,]\\d*+)?");
+
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");
   private static final Pattern YEAR_LAST_DATE =
@@ -84,6 +87,18 @@ final class ValueReader {
       text = numberReader.readNumber(type, text);
     }
     Object value = parseValue(type, text);
+    if (type.kind() == TypeKind.VARCHAR && !rounds && !text.equals(value)) {
+      throw new SqlException(
+          SqlState.STRING_DATA_RIGHT_TRUNCATION,
+          "type %s would lose spaces at the end of the value".formatted(type),
+          "Pass --round to allow that.");
+    }
+    if (type.kind() == TypeKind.TIME && ODD_DIGITS.matcher(text).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the time is ambiguous: it may lack a leading zero, or be a number of seconds",
+          "Write times as HH:MM:SS.");
+    }
     if (type.kind() == TypeKind.TIME && !rounds) {
       checkTimeOfDay(text);
     }
@@ -203,7 +218,9 @@ final class ValueReader {
             ? LocalDateTime.ofInstant((Instant) parseValue(DataType.TIMESTAMPTZ, text), timeZone)
             : written;
     boolean isSameDay = zoned.toLocalDate().equals(written.toLocalDate());
-    if (!rounds && !isMidnight(written) && !isMidnight(zoned)) {
+    // 24:00 is the midnight of the next day.
+    boolean endsDay = !written.toLocalDate().equals(writtenDate);
+    if (!rounds && (endsDay || (!isMidnight(written) && !isMidnight(zoned)))) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
           "a date column would lose the time of day",

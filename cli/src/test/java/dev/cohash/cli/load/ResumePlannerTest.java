@@ -40,12 +40,32 @@ class ResumePlannerTest {
     String exclusion = requireNonNull(secondPlanner.planBatch(second).exclusion());
     List<String> words = Splitter.on(' ').splitToList(exclusion);
 
-    assertThat(words).hasSize(3).startsWith("0");
+    assertThat(words).hasSize(4).startsWith("0");
     assertThat(firstId).contains(words.get(1)).doesNotContain(words.get(1) + words.get(2));
     assertThat(secondPlanner.planBatch(second).batchId()).contains(words.get(1) + words.get(2));
     assertThatThrownBy(
             () -> secondPlanner.withCommittedVersions(Map.of(firstId, 1L)).planBatch(second))
         .hasMessageContaining("loaded from another path");
+  }
+
+  @Test
+  void loadsDirectoriesInTheOrderOfTheirNumbers() throws IOException {
+    List<String> names = List.of("batch-0", "batch-001", "batch-2", "batch-03", "batch-10");
+    for (String name : names) {
+      writeNote(name + "/notes.csv", name);
+    }
+
+    assertThat(BatchFiles.resolveArguments(List.of(rootDirectory.toString()), null))
+        .map(BatchFiles::name)
+        .isEqualTo(names);
+  }
+
+  @Test
+  void takesNoSchemaNameForAPartOfATableName() {
+    TargetCatalog catalog = createCatalog(Map.of());
+
+    assertThat(catalog.getTable("No-tes").id()).isOne();
+    assertThatThrownBy(() -> catalog.getTable("no.tes")).hasMessageContaining("does not exist");
   }
 
   @Test

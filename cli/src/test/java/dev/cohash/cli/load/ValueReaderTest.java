@@ -79,6 +79,24 @@ class ValueReaderTest {
         .hasMessageContaining("decimal comma");
   }
 
+  @ParameterizedTest
+  @CsvSource({"930", "45000", "45000.5"})
+  void refusesATimeThatMayBeANumberOfSeconds(String text) {
+    assertThatThrownBy(() -> readTime(text, true)).hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  void refusesToDropTrailingSpacesOrTheEndOfADay() {
+    ValueReader reader = new ValueReader(new FileOptions(), RowSource.NumberStyle.DECIMAL_POINT);
+    Column code = new Column("code", DataType.createVarchar(2), true);
+    Column day = new Column("day", DataType.DATE, true);
+
+    assertThat(reader.readValue(code, "a ")).isEqualTo("a ");
+    assertThatThrownBy(() -> reader.readValue(code, "ab ")).hasMessageContaining("would lose");
+    assertThatThrownBy(() -> reader.readValue(day, "2024-01-31 24:00"))
+        .hasMessageContaining("would lose");
+  }
+
   private static @Nullable String readNumber(
       DataType type, String text, RowSource.NumberStyle style, @Nullable Character separator) {
     FileOptions options = new FileOptions();

@@ -113,7 +113,12 @@ public final class SettingValues {
       throw new IllegalArgumentException(
           "expected a load version, a part of a batch id, and any exempt suffixes, separated by spaces");
     }
-    return new BatchExclusion(afterVersion, words.get(1), words.subList(2, words.size()));
+    boolean hasOtherIdPart = words.size() > 2 && words.getLast().startsWith("+");
+    return new BatchExclusion(
+        afterVersion,
+        words.get(1),
+        words.subList(2, words.size() - (hasOtherIdPart ? 1 : 0)),
+        hasOtherIdPart ? words.getLast().substring(1) : null);
   }
 
   /** YMD, the default, refuses a date such as 01/02/2024 instead of guessing its order. */

@@ -386,7 +386,7 @@ class MetadataStoreTest {
 
   @Test
   void excludedBatchAfterTheCheckedVersionIsAConflict() {
-    BatchExclusion exclusion = new BatchExclusion(1, "day_", List.of("a", "b"));
+    BatchExclusion exclusion = new BatchExclusion(1, "day_", List.of("a", "b"), null);
     commitBatch(createCommit(new BatchIdentity("day_old", "rows"), 0, createInsert(1)));
     commitBatch(createCommit(new BatchIdentity("day_a", "rows"), 1, createInsert(2)));
 
