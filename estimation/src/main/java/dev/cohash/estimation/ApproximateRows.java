@@ -389,6 +389,10 @@ final class ApproximateRows {
   /** A value that may be NULL is not proven, so its bounds have a width. */
   private static Range getUnseenBounds(UnseenRows unseen, Variable output) {
     Range range = unseen.getRange(output);
+    if (range.isEmpty()) {
+      // A filter excludes every value that the manifest allows.
+      return Range.UNBOUNDED;
+    }
     return range.low() == range.high() && unseen.getRange(createIsNull(output)).high() > 0
         ? range.spanValue(range.high() + ValueEncoding.getResolution(output.type(), range.high()))
         : range;

@@ -132,7 +132,7 @@ final class LocalAttempt implements ResultSource {
     PartitionSet finished = getPartitions(Subtask::isExecuted);
     return new Progress(
         running,
-        localTask.getOverrunningPartitions().intersectWith(required).minus(finished),
+        localTask.getOverrunningPartitions().intersectWith(required),
         getPartitions(Subtask::isPartlyRead),
         finished,
         stalled.intersectWith(required),

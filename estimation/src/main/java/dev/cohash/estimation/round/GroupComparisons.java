@@ -1,13 +1,16 @@
 package dev.cohash.estimation.round;
 
+import com.google.common.math.LongMath;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.aggregate.Reduction;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
@@ -20,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +44,16 @@ final class GroupComparisons {
   private final Map<Expression, AggregateFunction> functions = new HashMap<>();
 
   private final Set<AggregateFunction> selectedExtremes = EnumSet.noneOf(AggregateFunction.class);
+
+  /** For each variable that is the least or greatest of several values, their count. */
+  private final Map<Expression, Long> operandCounts = new HashMap<>();
+
+  private long maxOperandCount = 1;
+
+  /** The most rows that unions and grouping sets have put beside each group. */
+  private long branchCount = 1;
+
+  private boolean hasWindow;
   private boolean hasComparison;
   private long maxSharingCount = Long.MAX_VALUE;
   private boolean combinesComparisons;
@@ -58,11 +72,16 @@ final class GroupComparisons {
       PlanNode query, PlanNode.Aggregate groups, LongSupplier groupCount, BoundingContext context) {
     GroupComparisons comparisons = new GroupComparisons(groups);
     comparisons.visitAncestors(query);
-    if (!comparisons.combinesComparisons) {
-      return context.limitSharingCount(comparisons.maxSharingCount);
-    }
-    return context.compareGroups(
-        groupCount.getAsLong(), comparisons.selectedExtremes, comparisons.comparesOnlyExtremes);
+    BoundingContext adjusted =
+        comparisons.combinesComparisons
+            ? context.compareGroups(
+                LongMath.saturatedMultiply(groupCount.getAsLong(), comparisons.branchCount),
+                comparisons.selectedExtremes,
+                comparisons.comparesOnlyExtremes)
+            : context.limitSharingCount(comparisons.maxSharingCount);
+    return comparisons.maxOperandCount > 1
+        ? adjusted.compareValues(comparisons.maxOperandCount)
+        : adjusted;
   }
 
   /** Returns whether one value of {@code query} depends on comparisons of {@code groups}. */
@@ -83,6 +102,8 @@ final class GroupComparisons {
     if (readsGroups) {
       addSelectedExtremes(node);
       limitSharingCount(node);
+      countComparedValues(node);
+      hasWindow |= node instanceof PlanNode.Window;
       hasComparison |=
           Plans.getExpressions(node).stream()
               .anyMatch(root -> Expressions.containsMatch(root, this::isComparison));
@@ -101,7 +122,7 @@ final class GroupComparisons {
   }
 
   private void limitSharingCount(PlanNode node) {
-    if (listCombinedValues(node).anyMatch(this::readsWeightedValue)) {
+    if (listCombinedValues(node).anyMatch(this::readsWeightedValue) || maySelectGroup(node)) {
       maxSharingCount = 1;
     } else if (!hasComparison
         && node instanceof PlanNode.Limit(_, _, Long rowCount)
@@ -109,6 +130,62 @@ final class GroupComparisons {
       // A limit by estimates lowers the error rate instead.
       maxSharingCount = Math.clamp(rowCount, 1, maxSharingCount);
     }
+  }
+
+  /**
+   * Returns whether {@code node} may keep or single out any one group, in a way that does not lower
+   * the error rate as a selection by estimates does.
+   */
+  private boolean maySelectGroup(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Filter filter ->
+          (hasWindow && !hasComparison)
+              || !Expressions.splitConjuncts(filter.predicate()).stream()
+                  .allMatch(this::isEstimate);
+      case PlanNode.Limit limit -> limit.count() == null && limit.offset() > 0;
+      case PlanNode.Join join -> !keepsEachGroup(join);
+      case PlanNode.Aggregate aggregate -> !aggregate.keys().isEmpty();
+      case PlanNode.Window window ->
+          window.calls().stream()
+              .anyMatch(
+                  call ->
+                      switch (call.function()) {
+                        case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
+                        default -> false;
+                      });
+      default -> false;
+    };
+  }
+
+  private boolean keepsEachGroup(PlanNode.Join join) {
+    return (join.keys().isEmpty() && join.condition().equals(Literal.TRUE))
+        || (join.type() == JoinType.LEFT && !Plans.containsMatch(join.right(), groups::equals));
+  }
+
+  private void countComparedValues(PlanNode node) {
+    if (!combinesComparisons && node instanceof PlanNode.UnionAll union) {
+      branchCount = LongMath.saturatedMultiply(branchCount, union.inputs().size());
+    } else if (!combinesComparisons && node instanceof PlanNode.Expand expand) {
+      branchCount = LongMath.saturatedMultiply(branchCount, expand.projections().size());
+    }
+    for (Expression expression : Plans.getExpressions(node)) {
+      maxOperandCount = Math.max(maxOperandCount, countOperands(expression));
+    }
+  }
+
+  /**
+   * Returns the most values among which a LEAST or GREATEST of an estimate in {@code expression}
+   * selects. Any that is not constant may be an estimate of another aggregate.
+   */
+  private long countOperands(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return operandCounts.getOrDefault(expression, expression instanceof Literal ? 0L : 1L);
+    }
+    LongStream counts = call.arguments().stream().mapToLong(this::countOperands);
+    boolean selectsEstimate =
+        (call.function() == ScalarFunction.LEAST || call.function() == ScalarFunction.GREATEST)
+            && isEstimate(call);
+    return counts.reduce(0, selectsEstimate ? LongMath::saturatedAdd : Math::max);
   }
 
   private void addSelectedExtremes(PlanNode node) {
@@ -265,6 +342,7 @@ final class GroupComparisons {
     }
     if (isEstimate(value)) {
       estimates.add(output);
+      operandCounts.merge(output, countOperands(value), Math::max);
       functions.computeIfAbsent(output, _ -> functions.get(value));
     }
   }

@@ -19,6 +19,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.source.UnseenMatches;
 import dev.cohash.estimation.bounds.value.Range;
@@ -165,20 +166,29 @@ final class UnseenMatchAnalysis {
   }
 
   /**
-   * The manifest describes only a whole root key, such as a product's prices on all days. A missing
-   * root key exceeds each of n seen ones with probability 1 / (n + 1), so if n is large, the seen
-   * extremes of a join key serve instead, in proportion to the largest missing root key.
+   * The manifest describes only a whole root key, such as a product's prices on all days. The seen
+   * extremes of a join key are the true ones unless the one key that has them is missing. If that
+   * is rare, they serve instead, in proportion to the largest missing root key.
    */
-  private boolean hasManyRootKeys(Optional<List<JoinKey>> hashKeys) {
+  private boolean hasSeenExtremes(Optional<List<JoinKey>> hashKeys) {
+    double missingShare = (double) missing.cardinality() / scope.catalog().partitionCount();
+    double ratio = unseenRows.frequency().ratio();
     return hashKeys.isPresent()
+        && unseenRows.frequency().outlierCount() == 0
+        && ScoreInterval.countJointlyMissing(
+                Math.max(ratio, complete.isEmpty() ? 0 : missingShare), BoundingContext.ERROR_RATE)
+            == 0
         && right.measureGroups(getRightKeys(hashKeys.get())).groupCount()
             >= 2 / BoundingContext.ERROR_RATE;
   }
 
-  /** Returns the unseen rows, whose sums and counts are like the seen ones if those are many. */
+  /**
+   * Returns the unseen rows, whose sums and counts are like the seen ones if hardly any are
+   * missing.
+   */
   private UnseenRows narrowAggregates(Optional<List<JoinKey>> hashKeys) {
     if (!Plans.containsMatch(gathered, PlanNode.Aggregate.class::isInstance)
-        || !hasManyRootKeys(hashKeys)) {
+        || !hasSeenExtremes(hashKeys)) {
       return unseenRows;
     }
     RowSource source = new RowSource(gathered, scope.catalog(), scope.manifest(), Map.of());
@@ -209,7 +219,7 @@ final class UnseenMatchAnalysis {
     List<Variable> keys = getRightKeys(join.keys());
     RowSource source = new RowSource(gathered, scope.catalog(), scope.manifest(), Map.of());
     double limit = source.getMaxRowsPerKey(keys, source.getProfile().summarizePartitions(missing));
-    if (limit == 1 || !hasManyRootKeys(hashKeys)) {
+    if (limit == 1 || !hasSeenExtremes(hashKeys)) {
       return limit;
     }
     double sizeRatio =

@@ -137,7 +137,7 @@ final class FunctionEstimator {
     // Missing root keys that are large but add nothing to a divisor make up this share of it.
     double inflatedShare =
         Math.min(
-            weights.getMissingShare(),
+            weights.getMissingSizeShare(),
             allowances.getLast().getLargestAmount().getMagnitude()
                 / (weights.sum() * (1 + weights.ratio())));
     Range[] stratumLimits =
@@ -186,7 +186,8 @@ final class FunctionEstimator {
   /** Inverts the occupancy of the units, since a unit may hold several contributors. */
   private double estimateMissingContributors(double support) {
     double occupancy = Math.min(1, support / weights.unitCount());
-    double ratio = Math.max(weights.ratio(), sample.getRowWeights().ratio());
+    double missingShare = sample.getRowWeights().getMissingShare();
+    double ratio = Math.max(weights.ratio(), missingShare / (1 - missingShare));
     return (1 - weights.unitCount() * Math.log1p(-occupancy)) * ratio;
   }
 

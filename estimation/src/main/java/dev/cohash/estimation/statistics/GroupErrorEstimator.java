@@ -127,7 +127,7 @@ public final class GroupErrorEstimator {
                         certainOutputs.stream().map(groups.variables()::indexOf).toList())),
             columns,
             supports,
-            weights.getMissingShare(),
+            weights.getMissingSizeShare(),
             sample.countUnrepresentedRows(interval),
             new ClusteringEstimator(sample).estimateClustering(sizeTotals, supports.length),
             areCompared,
@@ -190,7 +190,7 @@ public final class GroupErrorEstimator {
         values -> evaluateColumns(function, inputs.stream().map(values).toList()),
         sample
             .getWeights(requireNonNull(totals.get(inputs.getFirst())).getCovariate())
-            .getMissingShare());
+            .getMissingSizeShare());
   }
 
   private static double[] evaluateColumns(SmoothFunction function, List<double[]> inputs) {

@@ -19,6 +19,7 @@ import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.types.RowType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -74,22 +75,18 @@ public final class PartitionSample {
       boolean isRelevant = namedKeyCounts == null || namedKeyCounts[partition] > 0;
       missing.set(partition, isRelevant && bucketCounts[partition] < Buckets.COUNT);
     }
-    // Buckets are read in a random order, so the rest of a partly read partition is random too.
     BitSet included = result.includedPartitions();
     cutOff =
-        subtractSets(
-            result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()), included);
+        (BitSet)
+            result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()).clone();
     cutOff.and(missing);
     // A partition that is large enough to be divided into units is nearly like any other.
     representsCutOffPartitions =
-        cutOff.cardinality() <= MAX_CUT_OFF_SHARE * units.size()
+        cutOff.stream().mapToLong(this::countCutOffBuckets).sum()
+                <= MAX_CUT_OFF_SHARE * units.size() * Buckets.COUNT
             || (!units.isEmpty()
                 && units.stream().allMatch(unit -> unit.bucketCount() < Buckets.COUNT));
-    cutOffWeight =
-        limitCutOffWeight(
-            cutOff.cardinality(),
-            included.cardinality(),
-            subtractSets(missing, included).cardinality() - cutOff.cardinality());
+    cutOffWeight = limitCutOffWeight(included);
     ManifestProfile profile = source.getProfile();
     missingSummary = profile.summarizePartitions(missing);
     includedSummary = profile.summarizePartitions(included);
@@ -100,15 +97,46 @@ public final class PartitionSample {
     rowWeights = getWeights(source.getRowCovariate());
   }
 
-  /** The partitions that never started are as often costly as those that did. */
-  private static double limitCutOffWeight(int cutOffCount, int includedCount, int unstartedCount) {
+  /**
+   * The steps that never started are as often costly as those that did. A step is a whole
+   * partition, or one bucket of a partly read one.
+   */
+  private double limitCutOffWeight(BitSet included) {
+    int cutOffCount = cutOff.cardinality();
     if (cutOffCount == 0) {
       return 1;
     }
-    double ratio = (double) unstartedCount / (includedCount + cutOffCount);
+    BitSet unread = subtractSets(missing, included);
+    int abandonedBucketCount = subtractSets(cutOff, unread).cardinality();
+    int unreadCutOffCount = cutOffCount - abandonedBucketCount;
     double costlyCount =
-        new ScoreInterval(BoundingContext.ERROR_RATE).computeCountLimit(cutOffCount, ratio, 1);
-    return 1 + Math.min(costlyCount, unstartedCount) / cutOffCount;
+        limitCostlyCount(unreadCutOffCount, included.cardinality(), unread.cardinality())
+            + limitCostlyCount(
+                abandonedBucketCount,
+                Arrays.stream(bucketCounts).sum(),
+                countMissingBuckets(missing));
+    return 1 + costlyCount / cutOffCount;
+  }
+
+  /** Returns an upper limit of the costly steps among the missing ones that never started. */
+  private static double limitCostlyCount(int cutOffCount, int includedCount, long missingCount) {
+    if (cutOffCount == 0) {
+      return 0;
+    }
+    double unstartedCount = (double) (missingCount - cutOffCount);
+    double ratio = unstartedCount / (includedCount + cutOffCount);
+    return Math.min(
+        unstartedCount,
+        new ScoreInterval(BoundingContext.ERROR_RATE).computeCountLimit(cutOffCount, ratio, 1));
+  }
+
+  /** Of a partly read partition, only the abandoned bucket is missing because of its rows. */
+  private int countCutOffBuckets(int partition) {
+    return bucketCounts[partition] == 0 ? Buckets.COUNT : 1;
+  }
+
+  private long countMissingBuckets(BitSet partitions) {
+    return partitions.stream().mapToLong(index -> Buckets.COUNT - bucketCounts[index]).sum();
   }
 
   public RowSource getSource() {
@@ -161,7 +189,7 @@ public final class PartitionSample {
     return shares;
   }
 
-  /** Returns the number of partitions that were running at the deadline and returned nothing. */
+  /** Returns the number of partitions that lack a step which was running at the deadline. */
   int getCutOffCount() {
     return cutOff.cardinality();
   }
@@ -333,14 +361,24 @@ public final class PartitionSample {
       }
     }
     if (sum <= 0 || namedKeyCounts != null) {
-      return new UnitWeights(unitCount, sum, squares, 0, 0);
+      return new UnitWeights(unitCount, sum, squares, 0, 0, 0);
     }
     return new UnitWeights(
         unitCount,
         sum,
         squares,
         sumMissing(values, represented) / sum,
-        sumMissing(values, cutOff) / sum);
+        sumCutOff(values) / sum,
+        (double) countMissingBuckets(represented) / Buckets.COUNT / bucketCounts.length);
+  }
+
+  /** Hard bounds replace the estimate of all that a cut-off partition lacks. */
+  private double sumCutOff(double[] values) {
+    return representsCutOffPartitions
+        ? cutOff.stream()
+            .mapToDouble(index -> values[index] * countCutOffBuckets(index) / Buckets.COUNT)
+            .sum()
+        : sumMissing(values, cutOff);
   }
 
   private double sumMissing(double[] values, BitSet partitions) {

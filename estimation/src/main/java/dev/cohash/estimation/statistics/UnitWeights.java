@@ -7,11 +7,26 @@ package dev.cohash.estimation.statistics;
  *     partitions
  * @param ratio the sum over everything that is missing, divided by {@code sum}
  * @param cutOffRatio the part of {@code ratio} that is due to partitions that were cut off
+ * @param missingBucketShare the share of all buckets that were not counted
  */
-record UnitWeights(int unitCount, double sum, double squares, double ratio, double cutOffRatio) {
+record UnitWeights(
+    int unitCount,
+    double sum,
+    double squares,
+    double ratio,
+    double cutOffRatio,
+    double missingBucketShare) {
 
-  /** Returns the probability that a given root key is missing. */
+  /**
+   * Returns an upper limit of the probability that a given root key is missing. The hash makes that
+   * the share of the buckets, which is far above that of x if a few large keys were all counted.
+   */
   double getMissingShare() {
+    return Math.max(missingBucketShare, getMissingSizeShare());
+  }
+
+  /** Returns the missing share of x. */
+  double getMissingSizeShare() {
     return ratio / (1 + ratio);
   }
 

@@ -198,6 +198,14 @@ public final class UnseenRowEstimator {
     }
     double ratio = isSample ? sample.getPooledRatio() : sample.getRowWeights().ratio();
     double unusualCount = outlierCount + sample.getCutOffCount();
+    // A small ratio normally shows that a given family, and so its groups, are rarely missing.
+    boolean understatesRisk =
+        sample.getCutOffCount() > 0
+            || (interval.isRare(ratio)
+                && !interval.isRare(sample.getRowWeights().getMissingShare()));
+    if (understatesRisk) {
+      unusualCount = Math.max(unusualCount, sample.countUnrepresentedRows(interval));
+    }
     double maxCount =
         interval.computeCountLimit(singletonCount, ratio, clusterSize)
             + Math.max(unusualCount, isSample ? 0 : sample.countUnrepresentedRows(interval));

@@ -106,7 +106,7 @@ final class ValueSetEstimator {
                 : createProduct(
                     decomposition.getPartial(rowMeasure.outlierTotal()),
                     createDouble(
-                        sample.getRowWeights().getMissingShare()
+                        sample.getRowWeights().getMissingSizeShare()
                             * Math.max(fraction, 1 - fraction)));
         QuantileBounder.Ranks ranks =
             bounder.createRanks(

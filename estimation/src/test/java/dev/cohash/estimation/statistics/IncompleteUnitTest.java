@@ -14,6 +14,7 @@ import dev.cohash.common.query.MissingReason;
 import dev.cohash.estimation.statistics.SimulatedQuery.Intervals;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,23 @@ final class IncompleteUnitTest extends GroupEstimatorFixture {
             .drawSamples(
                 keepSmallest(table, PARTITION_COUNT - 1, sale -> sale.product() == 0 ? 1 : 0),
                 MissingReason.CUT_OFF));
+  }
+
+  @Test
+  void allowsForTheLargestCustomerOfAnAbandonedBucket() {
+    addOrdinaryCustomers(2000, 10);
+    int position = SimulatedSales.getPosition(customerCount, PARTITION_COUNT);
+    addLargeCustomer(15, _ -> createSale(0, 2, 20));
+    List<Unit> units =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(
+                index ->
+                    index == position / Buckets.COUNT
+                        ? new Unit(index, position % Buckets.COUNT + 1, Buckets.COUNT - 1)
+                        : Unit.createWhole(index))
+            .toList();
+    assertCovers(
+        sumFirstProduct(storeSales(), AMOUNT).drawSamples(_ -> units, MissingReason.CUT_OFF));
   }
 
   /** Of 8 partitions, one returns nothing and each other up to 60 buckets in unequal units. */

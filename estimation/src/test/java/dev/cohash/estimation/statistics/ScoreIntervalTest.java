@@ -36,7 +36,7 @@ final class ScoreIntervalTest {
   @Test
   void coversNormalResidualsOfThreeUnits() {
     SplittableRandom random = new SplittableRandom(1);
-    UnitWeights weights = new UnitWeights(3, 3, 3, 1, 0);
+    UnitWeights weights = new UnitWeights(3, 3, 3, 1, 0, 0.5);
     int coveredCount = 0;
     for (int draw = 0; draw < 100_000; draw++) {
       double total = 0;

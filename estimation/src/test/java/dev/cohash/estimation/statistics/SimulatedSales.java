@@ -40,6 +40,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +133,10 @@ final class SimulatedSales {
     return units.subList(0, (int) Math.round(units.size() * percent / 100));
   }
 
-  /** Returns the merged rows of {@code plan} on {@code units}; the rest is missing for a reason. */
+  /**
+   * Returns the merged rows of {@code plan} on {@code units}. The rest is missing for {@code
+   * reason}, but a partition that stopped several buckets before its end is not cut off, only late.
+   */
   FragmentResult runFragment(PlanNode plan, List<Unit> units, MissingReason reason) {
     PlanNode local =
         Plans.transformBottomUp(
@@ -143,14 +147,19 @@ final class SimulatedSales {
                     : node);
     List<SamplingUnit> counted =
         units.stream().map(unit -> new SamplingUnit(unit.partition(), unit.bucketCount())).toList();
-    BitSet missing = new FragmentResult(List.of(), counted, Map.of(), 0, 0).getCompletePartitions();
-    missing.flip(0, partitions.size());
+    int[] bucketCounts =
+        new FragmentResult(List.of(), counted, Map.of(), 0, 0).getBucketCounts(partitions.size());
+    Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);
+    for (int index = 0; index < bucketCounts.length; index++) {
+      int missingCount = Buckets.COUNT - bucketCounts[index];
+      boolean isLate =
+          reason == MissingReason.CUT_OFF && bucketCounts[index] > 0 && missingCount > 1;
+      missing
+          .computeIfAbsent(isLate ? MissingReason.LATE : reason, _ -> new BitSet())
+          .set(index, missingCount > 0);
+    }
     return new FragmentResult(
-        List.of(Engine.executePlan(local, List.of(), EXECUTION)),
-        counted,
-        Map.of(reason, missing),
-        0,
-        0);
+        List.of(Engine.executePlan(local, List.of(), EXECUTION)), counted, missing, 0, 0);
   }
 
   /** Replaces the loop by one Aggregate, whose keys include the unit and its attributes. */

@@ -3,6 +3,7 @@ package dev.cohash.estimation.bounds.relation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.graph.Traverser;
+import com.google.common.math.LongMath;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.plan.AggregateCall;
@@ -97,6 +98,18 @@ public final class BoundingContext {
     shared.simultaneousCount = Math.max(1, groupCount);
     shared.selectedExtremes = extremes;
     shared.comparesOnlyExtremes = comparesOnlyExtremes;
+    return shared;
+  }
+
+  /**
+   * Returns a context in which each group has {@code valueCount} estimates, of which the query
+   * selects the least or the greatest.
+   */
+  public BoundingContext compareValues(long valueCount) {
+    BoundingContext shared = limitSharingCount(maxSharingCount);
+    shared.simultaneousCount = LongMath.saturatedMultiply(simultaneousCount, valueCount);
+    shared.selectedExtremes = selectedExtremes;
+    shared.comparesOnlyExtremes = comparesOnlyExtremes || simultaneousCount == 1;
     return shared;
   }
 

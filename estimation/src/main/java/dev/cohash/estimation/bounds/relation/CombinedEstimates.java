@@ -28,15 +28,30 @@ final class CombinedEstimates {
 
   private CombinedEstimates() {}
 
-  /** Returns the most events, at least 1, that one expression of {@code query} depends on. */
+  /**
+   * Returns the most events, at least 1, that one expression of {@code query} depends on, and one
+   * for each further limit.
+   */
   static int countEvents(PlanNode query) {
     CombinedEstimates estimates = new CombinedEstimates();
-    estimates.visitNode(query);
-    return estimates.maxEventCount;
+    estimates.visitNode(query, false);
+    return estimates.maxEventCount + Math.max(0, countLimits(query) - 1);
   }
 
-  private void visitNode(PlanNode node) {
-    node.getInputs().forEach(this::visitNode);
+  /** Returns the limits of gathered rows. Each of them can make a row of {@code query} wrong. */
+  private static int countLimits(PlanNode query) {
+    boolean isLimit =
+        query instanceof PlanNode.Limit
+            && Plans.containsMatch(query, PlanNode.Gather.class::isInstance);
+    return (isLimit ? 1 : 0)
+        + query.getInputs().stream().mapToInt(CombinedEstimates::countLimits).sum();
+  }
+
+  /** {@code isCombined} states that an aggregate or a window reads the rows of {@code node}. */
+  private void visitNode(PlanNode node, boolean isCombined) {
+    boolean combinesInputs =
+        isCombined || node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window;
+    node.getInputs().forEach(input -> visitNode(input, combinesInputs));
     for (Expression expression : Plans.getExpressions(node)) {
       maxEventCount = Math.max(maxEventCount, collectEvents(List.of(expression)).size());
     }
@@ -51,14 +66,17 @@ final class CombinedEstimates {
       case PlanNode.Aggregate aggregate -> addCalls(aggregate);
       case PlanNode.Window window -> addCalls(window);
       case PlanNode.UnionAll _, PlanNode.Expand _ -> {
-        // A row comes from only one branch.
+        // A row comes from only one branch, but an aggregate reads them all.
         for (int index = 0; index < node.getOutputs().size(); index++) {
+          List<Expression> values = List.copyOf(Plans.getBranchValues(node, index));
           eventsByVariable.put(
               node.getOutputs().get(index),
-              Plans.getBranchValues(node, index).stream()
-                  .map(value -> collectEvents(List.of(value)))
-                  .max(Comparator.comparingInt(Set::size))
-                  .orElse(Set.of()));
+              isCombined
+                  ? collectEvents(values)
+                  : values.stream()
+                      .map(value -> collectEvents(List.of(value)))
+                      .max(Comparator.comparingInt(Set::size))
+                      .orElse(Set.of()));
         }
       }
       default -> {}

@@ -35,6 +35,10 @@ public final class LimitBounder {
   private final PlanNode.Limit limit;
   private final BoundingContext context;
   private final double lastPosition;
+
+  /** The expected count of unseen rows in the range below which it assumes that there is none. */
+  private final double negligibleMean;
+
   private BoundedPlan input;
 
   public LimitBounder(PlanNode.Limit limit, BoundedPlan input, BoundingContext context) {
@@ -43,6 +47,7 @@ public final class LimitBounder {
     this.context = context;
     this.lastPosition =
         limit.count() == null ? Double.POSITIVE_INFINITY : (double) limit.offset() + limit.count();
+    negligibleMean = BoundingContext.ERROR_RATE / context.countRareEvents();
   }
 
   public BoundedPlan boundLimit() {
@@ -83,7 +88,9 @@ public final class LimitBounder {
     if (!order.isEmpty()) {
       latest =
           after.bindExpression(
-              createSum(latest, PrecedingRows.countUnseenPreceding(input, order, latest)));
+              createSum(
+                  latest,
+                  PrecedingRows.countUnseenPreceding(input, order, latest, negligibleMean)));
     }
     RowState restricted =
         input
@@ -110,7 +117,7 @@ public final class LimitBounder {
   }
 
   private UnseenRows.Frequency limitFrequency(UnseenRows.Frequency frequency) {
-    boolean isUnlikely = frequency.ratio() * lastPosition < BoundingContext.ERROR_RATE;
+    boolean isUnlikely = frequency.ratio() * lastPosition < negligibleMean;
     return frequency.dropSample().limitCount(isUnlikely ? frequency.outlierCount() : lastPosition);
   }
 

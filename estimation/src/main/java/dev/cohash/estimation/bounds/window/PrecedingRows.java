@@ -161,14 +161,25 @@ final class PrecedingRows {
   /** Returns an upper bound of the unseen rows that precede a row with {@code seenPosition}. */
   static Expression countUnseenPreceding(
       BoundedPlan input, List<SortKey> order, Expression seenPosition) {
+    return countUnseenPreceding(input, order, seenPosition, BoundingContext.ERROR_RATE);
+  }
+
+  /** The same, but it is 0 only if fewer than {@code negligibleMean} such rows are expected. */
+  static Expression countUnseenPreceding(
+      BoundedPlan input, List<SortKey> order, Expression seenPosition, double negligibleMean) {
     Expression total = ZERO;
     for (UnseenRows rows : input.unseenRows()) {
       UnseenRows.Frequency frequency = rows.frequency();
       Expression count = createDouble(frequency.maxCount());
       if (Double.isFinite(frequency.ratio())) {
         // Unseen rows are no more frequent among the first rows than seen rows from one partition.
-        Expression limit =
-            getCountLimit(createProduct(seenPosition, createDouble(frequency.ratio())), frequency);
+        Expression mean = createProduct(seenPosition, createDouble(frequency.ratio()));
+        Expression limit = getCountLimit(mean, frequency);
+        if (negligibleMean < BoundingContext.ERROR_RATE) {
+          limit =
+              createGreatest(
+                  limit, selectCase(isLess(mean, createDouble(negligibleMean)), ZERO, ONE));
+        }
         count = createLeast(count, createSum(limit, createDouble(frequency.countClusteredRows())));
       }
       if (!order.isEmpty()) {
