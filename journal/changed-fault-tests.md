@@ -246,4 +246,22 @@ An independent review of the three diffs found them as strict: they select the s
 ## A moved node and a restored log
 
 `moved_node_contradicts_restored_log.py` observed for 20 s from the return of `cluster start-process`, and a coordinator on busy cores needed 22 s to start. The 20 s now begin
-with the first answer, which is checked too. The fault and the assertion are unchanged. The script fails on 50b6ba63 and passes on 45aba644, once each. The review is pending.
+with the first answer, which is checked too. The fault and the assertion are unchanged. The script fails on 50b6ba63 and passes on 45aba644, once each. A model that did not make the change found it as strict for the stale answer. The limit for the first answer, which it does not test, grew from 20 s to 180 s.
+
+## Changes of 0.4.0 that had no review
+
+A model that made none of these changes read their diffs, and ran none of them.
+
+| Test | Verdict | Response |
+|---|---|---|
+| `rolling_restart_fails_no_query` was deleted with the drain | **Looser** | It is back, with plain restarts. It excuses only the connections of the restarting coordinator, and passes. Its first draft relied on `cluster wait`, which waits for replicas and not for coordinators, and so stopped a second coordinator too early. |
+| `planning_outlasts_deadline` accepts the refusal | **Looser** | The original is back as `long_planning_is_refused`, an open bug. |
+| `RandomWriteTest` waits 2 s between restarts | **Looser** | The wait is removed. The heartbeat summaries that it blamed are not the cause, since queries do not read them. |
+| `FormatCompatibilityTest` lost `version-4.zip` | **Looser** | It opens that archive again. |
+| `history_survives_wiped_node` ignores the exit code | **Looser** | It enforces the exit code, on unshared cores. |
+| `checks/` excused any error of a sampled query that must be exact | **Looser** | It excuses only `53000`. |
+| `checks/` retried errors of class 42 after 10 s | **Looser** | It no longer does. |
+| `checks/` accepts `uncertain` for the groups of a 1% sample, and does not shuffle the resent upserts of two tables | **Slightly looser** | Not restored |
+| `checks/` expects `23503` instead of `0A000` for a statement that became supported | As strict | |
+| `pause_processes`, `kill_process` and `LocalCluster.signalProcesses` wait for every thread | Stricter | |
+| `unlabeled_total_of_two_rows` was deleted | **Looser**, but it asked for what no loader can tell from data | Not restored |
