@@ -3,9 +3,12 @@ package dev.cohash.load;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.batch.BatchContents;
@@ -126,7 +129,8 @@ final class BatchCommitter {
         }
         ClusterState state = overlay.applyChanges(committedState);
         appendLastStep.accept(committedState);
-        BatchCommit commit = createCommit(steps.checkSteps(committedState), state);
+        BatchCommit commit =
+            createCommit(steps.checkSteps(committedState), state, committedState.catalog());
         attemptStopwatch.stop();
         priority.awaitEarlierClaims(commit.tableWrites(), state.catalog());
         context.checkCancellation();
@@ -172,7 +176,8 @@ final class BatchCommitter {
   }
 
   /** Merges {@code checked}, without the tables that the transaction has dropped since. */
-  private BatchCommit createCommit(List<CheckedStep> checked, ClusterState state) {
+  private BatchCommit createCommit(
+      List<CheckedStep> checked, ClusterState state, Catalog committed) {
     Set<Integer> tableIds =
         state.catalog().tables().stream().map(Table::id).collect(Collectors.toSet());
     Map<Integer, TableWrite> tableWrites = new TreeMap<>();
@@ -181,6 +186,20 @@ final class BatchCommitter {
       step.tableWrites()
           .forEach(write -> tableWrites.merge(write.tableId(), write, TableWrite::computeUnion));
       splitRows.putAll(step.splitRows());
+    }
+    // A replica may still join the rows of a dropped table to their parents, so those must stay.
+    for (int ancestorId :
+        steps.listAncestorIds(Sets.difference(tableWrites.keySet(), tableIds), committed)) {
+      tableWrites.putIfAbsent(
+          ancestorId,
+          new TableWrite(
+              ancestorId,
+              KeyRanges.EMPTY,
+              false,
+              TableWrite.NO_READ_VERSION,
+              KeyRanges.EMPTY,
+              KeyRanges.EMPTY,
+              false));
     }
     tableWrites.keySet().retainAll(tableIds);
     splitRows.keySet().retainAll(tableIds);

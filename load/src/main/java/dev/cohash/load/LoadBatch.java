@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -341,7 +342,13 @@ public final class LoadBatch implements AutoCloseable {
     LoadContext.checkTableUnchanged(table, state.catalog());
     retainConcurrentWrites(table, state.getLoadVersion());
     StepChain.WriteResult result =
-        steps.writeOnNodes(write, !hasRelatedRows(table), overlay, state, spool, progressListener);
+        steps.writeOnNodes(
+            write,
+            !hasRelatedRows(table),
+            overlay,
+            state,
+            spool,
+            progressListener.andThen(createQuotaCheck(write, state)));
     return result.rowCount()
         - appendChanges(table, write.changes(), result.routedChanges(), state.getLoadVersion());
   }
@@ -452,6 +459,34 @@ public final class LoadBatch implements AutoCloseable {
     rows.close();
     stagedRows.forEach(BatchRows::close);
     spool.close();
+  }
+
+  /**
+   * Returns a check of the row count so far, which stops an insertion that cannot commit before it
+   * fills the disks. The transaction may remove all committed rows of the schema.
+   */
+  private LongConsumer createQuotaCheck(NodeWrite write, ClusterState state) {
+    String schemaName = write.table().name().schemaName();
+    Long maxRowCount = state.catalog().findSchema(schemaName).map(Schema::maxRowCount).orElse(null);
+    if (maxRowCount == null
+        || write.changes().stream().anyMatch(change -> change.kind() != RowChange.Kind.INSERT)) {
+      return _ -> {};
+    }
+    ClusterState committed = context.metadata().getLastKnownState();
+    long storedRowCount =
+        committed.catalog().tables().stream()
+            .filter(table -> table.name().schemaName().equals(schemaName))
+            .mapToLong(committed.manifest()::countLogicalRows)
+            .sum();
+    return rowCount -> {
+      if (rowCount > Math.max(maxRowCount, storedRowCount)) {
+        throw new SqlException(
+            SqlState.DISK_FULL,
+            "the statement inserts more rows than the quota of schema \"%s\", which is %d"
+                .formatted(schemaName, maxRowCount),
+            "Nothing was stored. Select fewer rows, or have an admin raise max_rows with ALTER SCHEMA.");
+      }
+    };
   }
 
   private void beginRows() {

@@ -2,6 +2,7 @@ package dev.cohash.common.manifest;
 
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.vector.Batch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,21 @@ public record Manifest(
   /** Returns the split keys of {@code table}, if it is a root table that has any. */
   public Optional<SplitKeys> findSplitKeys(Table table) {
     return Optional.ofNullable(splitRows.get(table.id())).map(rows -> new SplitKeys(table, rows));
+  }
+
+  /** Returns the rows of a table in all partitions, with each copy of a split key's row. */
+  public long countStoredRows(int tableId) {
+    return Stream.concat(Stream.of(replicated), partitions.stream())
+        .mapToLong(entry -> entry.statistics().getTable(tableId).rowCount())
+        .sum();
+  }
+
+  /** Returns the {@code count(*)} of {@code table}. */
+  public long countLogicalRows(Table table) {
+    return countStoredRows(table.id())
+        - findSplitKeys(table)
+            .map(keys -> Arrays.stream(keys.countCopies(partitions.size())).asLongStream().sum())
+            .orElse(0L);
   }
 
   public boolean hasRows(int tableId) {

@@ -19,6 +19,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.query.GroupKeys;
 import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.query.ScannedTables;
 import dev.cohash.coordinator.role.RoleManager;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
@@ -347,6 +348,10 @@ final class StatementExecutor {
 
   private StatementResult insertRows(Statement.Insert insert, Execution execution) {
     beginWrite("INSERT", execution);
+    if (insert.onConflict() == ConflictAction.REPLACE
+        && ScannedTables.listTableIds(insert.source().root()).contains(insert.table().id())) {
+      checkPinnedTarget(insert.table(), execution);
+    }
     return new Command("INSERT 0 " + createWriter(execution).insertRows(insert));
   }
 

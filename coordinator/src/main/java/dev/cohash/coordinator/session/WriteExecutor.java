@@ -1,6 +1,5 @@
 package dev.cohash.coordinator.session;
 
-import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -79,17 +78,18 @@ record WriteExecutor(
     QueryRunner.PlannedQuery query = queryRunner.planExactQuery(source, Set.of(), execution.read());
     if (queryRunner.estimateRowCount(query)
             >= Long.getLong(MIN_ROW_COUNT_PROPERTY, MIN_NODE_WRITE_ROW_COUNT)
-        && planStage(query).isPresent()) {
-      return writeOnNodes(table, source, changes, query.read().state().getLoadVersion());
+        && planStage(query, changes).isPresent()) {
+      return writeOnNodes(table, source, changes, query.read().state().getLoadVersion(), true);
     }
     ResultRows rows;
     try {
       rows = gatherRows(query);
     } catch (SqlException e) {
-      if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || planStage(query).isEmpty()) {
+      if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED
+          || planStage(query, changes).isEmpty()) {
         throw e;
       }
-      return writeOnNodes(table, source, changes, query.read().state().getLoadVersion());
+      return writeOnNodes(table, source, changes, query.read().state().getLoadVersion(), false);
     }
     return applyResult(table, source, changes, query, rows);
   }
@@ -123,8 +123,9 @@ record WriteExecutor(
     }
   }
 
+  /** {@code canGather} is false if the query has already exceeded a limit as an exact query. */
   private long writeOnNodes(
-      Table table, QueryPlan source, List<RowChange> changes, long readVersion) {
+      Table table, QueryPlan source, List<RowChange> changes, long readVersion, boolean canGather) {
     LoadBatch batch = transaction.getBatch();
     boolean readsPinnedVersion = readVersion < execution.read().state().getLoadVersion();
     if (!readsPinnedVersion) {
@@ -133,16 +134,25 @@ record WriteExecutor(
     // The plan no longer carries the rows that have just been staged.
     QueryRunner.PlannedQuery query =
         queryRunner.planExactQuery(source, Set.of(table.id()), execution.read());
-    WriterStage stage = planStage(query).orElse(null);
+    WriterStage stage = planStage(query, changes).orElse(null);
     if (stage == null) {
       return applyResult(table, source, changes, query, gatherRows(query));
     }
     return queryRunner.runNodeWrite(
         query,
         progressListener -> {
-          WriterStage.Inputs inputs =
-              QueryComputation.runComputation(
-                  () -> stage.runInputs(input -> executeInput(query, input)));
+          WriterStage.Inputs inputs;
+          try {
+            inputs =
+                QueryComputation.runComputation(
+                    () -> stage.runInputs(input -> executeInput(query, input)));
+          } catch (SqlException e) {
+            if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || !canGather) {
+              throw e;
+            }
+            // An exact query exchanges an input that is too large to broadcast.
+            return applyResult(table, source, changes, query, gatherRows(query));
+          }
           NodeWrite write =
               new NodeWrite(
                   table,
@@ -156,14 +166,18 @@ record WriteExecutor(
           return batch.writeOnNodes(
               write,
               query.read().state().manifest(),
-              progressListener.andThen(rowCount -> checkLimits(write, query, rowCount)));
+              progressListener.andThen(rowCount -> checkDeadline(query, rowCount)));
         });
   }
 
   /** Empty also if rows are lost, for which the query then fails. */
-  private static Optional<WriterStage> planStage(QueryRunner.PlannedQuery query) {
+  private static Optional<WriterStage> planStage(
+      QueryRunner.PlannedQuery query, List<RowChange> changes) {
     ClusterState state = query.read().state();
-    return WriterStage.planStage(query.plan(), state.catalog(), state.manifest())
+    // Of the rows that have one key, ON CONFLICT DO NOTHING keeps the first.
+    boolean keepsOrder =
+        changes.stream().anyMatch(change -> change.kind() == RowChange.Kind.INSERT_IF_ABSENT);
+    return WriterStage.planStage(query.plan(), state.catalog(), state.manifest(), keepsOrder)
         .filter(_ -> query.read().incompletePartitionCount() == 0);
   }
 
@@ -252,28 +266,12 @@ record WriteExecutor(
     return transaction.getAttempt().findFirstAttempt().isPresent();
   }
 
-  /**
-   * Stops a running {@code write} at its deadline, or before its rows fill the disks beyond a
-   * quota.
-   */
-  private static void checkLimits(NodeWrite write, QueryRunner.PlannedQuery query, long rowCount) {
+  private static void checkDeadline(QueryRunner.PlannedQuery query, long rowCount) {
     if (System.nanoTime() - query.deadlineNanos() > 0) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the statement had computed %d rows when cohash.max_deadline passed".formatted(rowCount),
           "Nothing was stored. Write fewer rows at a time, or have an admin raise that limit of the role.");
-    }
-    String schemaName = write.table().name().schemaName();
-    Long maxRowCount =
-        query.read().state().catalog().findSchema(schemaName).map(Schema::maxRowCount).orElse(null);
-    if (maxRowCount != null
-        && rowCount > maxRowCount
-        && write.changes().stream().allMatch(change -> change.kind() == RowChange.Kind.INSERT)) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "the statement inserts more rows than the quota of schema \"%s\", which is %d"
-              .formatted(schemaName, maxRowCount),
-          "Nothing was stored. Select fewer rows, or have an admin raise max_rows with ALTER SCHEMA.");
     }
   }
 }

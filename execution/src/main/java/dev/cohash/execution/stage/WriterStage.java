@@ -45,14 +45,15 @@ public record WriterStage(
 
   /**
    * Returns the stage for the planned query of a write; empty if no partition computes final rows.
+   * If {@code keepsOrder}, sorted rows count as the coordinator's.
    */
   public static Optional<WriterStage> planStage(
-      QueryPlan plan, Catalog catalog, Manifest manifest) {
+      QueryPlan plan, Catalog catalog, Manifest manifest, boolean keepsOrder) {
     QueryScope scope = new QueryScope(plan.root(), plan.variables(), catalog, manifest, false);
     PropertyDeriver properties = scope.createPropertyDeriver();
     List<PlanNode> partitioned = new ArrayList<>();
     List<PlanNode> others = new ArrayList<>();
-    for (PlanNode branch : listBranches(plan.root())) {
+    for (PlanNode branch : listBranches(plan.root(), keepsOrder)) {
       if (branch instanceof PlanNode.Gather(PlanNode input)
           && properties.getProperties(input).isPartitioned()) {
         partitioned.add(input);
@@ -104,11 +105,11 @@ public record WriterStage(
    * Returns plans whose union has the rows of {@code node}, in any order, with each Gather as high
    * as it can be.
    */
-  private static List<PlanNode> listBranches(PlanNode node) {
+  private static List<PlanNode> listBranches(PlanNode node, boolean keepsOrder) {
     return switch (node) {
-      case PlanNode.Sort sort -> listBranches(sort.input());
+      case PlanNode.Sort sort when !keepsOrder -> listBranches(sort.input(), keepsOrder);
       case PlanNode.Project _, PlanNode.Filter _ ->
-          listBranches(node.getInputs().getFirst()).stream()
+          listBranches(node.getInputs().getFirst(), keepsOrder).stream()
               .map(
                   branch ->
                       branch instanceof PlanNode.Gather(PlanNode input)
@@ -126,7 +127,7 @@ public record WriterStage(
                                   input.getOutputs().stream(),
                                   Assignment::new)
                               .toList()))
-              .flatMap(input -> listBranches(input).stream())
+              .flatMap(input -> listBranches(input, keepsOrder).stream())
               .toList();
       default -> List.of(node);
     };

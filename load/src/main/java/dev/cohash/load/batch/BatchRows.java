@@ -227,11 +227,13 @@ public final class BatchRows implements AutoCloseable {
   }
 
   private void flushBuffer(int tableId) {
-    Buffer buffer = buffersByTableId.remove(tableId);
+    Buffer buffer = buffersByTableId.get(tableId);
     if (buffer != null) {
       pagesByTableId.put(
           tableId,
           new SpooledPage(buffer.buildPage(), rewriteSpoolsByTableId.getOrDefault(tableId, spool)));
+      // A query may fail on a full spool, and its transaction continue from a savepoint.
+      buffersByTableId.remove(tableId);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -109,6 +110,15 @@ public final class DeletedKeys {
         table.id(),
         columnIndexes,
         columnIndexes.stream().map(table.getColumnTypes()::get).toList());
+  }
+
+  /** Returns the output of whole rows that the batch stores again. */
+  public static FindKeys.Output createCopiedOutput(Table table) {
+    return new FindKeys.Output(
+        table.id(),
+        IntStream.range(0, table.columns().size()).boxed().toList(),
+        table.getColumnTypes(),
+        true);
   }
 
   /** Returns, for each table of the lineage, its keys that remove rows of {@code table}. */

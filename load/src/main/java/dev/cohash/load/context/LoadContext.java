@@ -54,6 +54,20 @@ public record LoadContext(
     return transport.sendRequest(new Address(node.host(), node.port()), request, REQUEST_TIMEOUT);
   }
 
+  public LoadContext withAvailabilityTimeout(Duration timeout) {
+    return new LoadContext(
+        metadata,
+        transport,
+        nodes,
+        spoolDirectory,
+        cpuExecutor,
+        parallelism,
+        transferKibibytes,
+        timeout,
+        isCancelled,
+        stagedKeys);
+  }
+
   /** Returns how many tasks a batch submits ahead, so that no thread waits for its consumer. */
   public int getWindowSize() {
     return 2 * parallelism;

@@ -1,5 +1,7 @@
 package dev.cohash.load.request;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -49,6 +51,7 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
   private final Map<Integer, int[]> keyIndexesByPartition = new TreeMap<>();
   private final IdentityHashMap<int[], Batch> keyBatches = new IdentityHashMap<>();
   private final Map<Integer, int[]> oversizedPartitions = new TreeMap<>();
+  private final Set<Integer> disputedIndexes = new TreeSet<>();
   private boolean isStopped;
 
   /**
@@ -73,9 +76,19 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
   }
 
   public void searchPartitions() {
-    askPartitions(
-        keyIndexesByPartition.keySet(),
-        "the keys of table \"%s\" cannot be checked".formatted(query.table().name()));
+    try {
+      askPartitions(
+          keyIndexesByPartition.keySet(),
+          "the keys of table \"%s\" cannot be checked".formatted(query.table().name()));
+    } catch (ReplicaRefusalException e) {
+      throw disputedIndexes.isEmpty()
+          ? e
+          : new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the rows of table \"%s\" in partitions %s cannot be copied, because their replicas differ"
+                  .formatted(query.table().name(), disputedIndexes),
+              "Nothing was loaded. Have an admin resolve the dispute, or keep the parent keys of those rows.");
+    }
     if (oversizedPartitions.isEmpty()) {
       return;
     }
@@ -157,11 +170,13 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
 
   @Override
   Map<Integer, FindKeys.PartitionResult> getAnswers(FindKeys.Response response) {
+    disputedIndexes.addAll(response.disputedIndexes());
     return Maps.uniqueIndex(response.results(), FindKeys.PartitionResult::partitionIndex);
   }
 
   @Override
   boolean acceptAnswer(int partitionIndex, FindKeys.PartitionResult result) {
+    disputedIndexes.remove(partitionIndex);
     int[] probedIndexes = requireNonNull(keyIndexesByPartition.get(partitionIndex));
     // The outputs of a truncated result are not used.
     if (result.oversized() && !result.truncated()) {

@@ -1,7 +1,5 @@
 package dev.cohash.load.request;
 
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.Placement;
@@ -138,7 +136,7 @@ abstract class ReplicaRequests<R, A> {
       throw new ReplicaRefusalException(
           problem,
           hasDroppedTable
-              ? "a table was dropped during the load"
+              ? NodeErrors.DROPPED_TABLE_CAUSE
               : "no live replica of partition %d is current; see cohash.lost_partitions"
                   .formatted(partitionIndex));
     }
@@ -236,8 +234,7 @@ abstract class ReplicaRequests<R, A> {
     }
     boolean isTableDropped =
         sent.response.state() == Future.State.FAILED
-            && sent.response.exceptionNow() instanceof SqlException failure
-            && failure.getSqlState() == SqlState.UNDEFINED_TABLE;
+            && NodeErrors.isTableDropped(sent.response.exceptionNow());
     hasDroppedTable |= isTableDropped;
     for (int partitionIndex : sent.request.partitionIndexes()) {
       Target unanswered = targets.get(partitionIndex);

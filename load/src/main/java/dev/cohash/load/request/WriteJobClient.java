@@ -37,7 +37,9 @@ final class WriteJobClient {
   private final WriteJobs.Assignment assignment;
   private final long jobId = ThreadLocalRandom.current().nextLong();
   private final CompletableFuture<RunWriteJob.Result> result;
+  private final long startNanos = System.nanoTime();
   private volatile long rowCount;
+  private volatile long progressNanos = startNanos;
   private volatile boolean isCanceled;
 
   /**
@@ -67,6 +69,15 @@ final class WriteJobClient {
 
   long getRowCount() {
     return rowCount;
+  }
+
+  Duration getElapsedTime() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  /** Returns the time since the job last produced rows, or had pages for the coordinator. */
+  Duration getTimeWithoutProgress() {
+    return Duration.ofNanos(System.nanoTime() - progressNanos);
   }
 
   /** Stops the job, and frees what the node and its peers keep for it. */
@@ -139,6 +150,9 @@ final class WriteJobClient {
       }
     }
     RunWriteJob.Progress progress = Futures.awaitResult(response);
+    if (progress.rowCount() != rowCount || progress.hasMorePages()) {
+      progressNanos = System.nanoTime();
+    }
     rowCount = progress.rowCount();
     return progress;
   }

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.PartitionContent;
@@ -22,19 +25,24 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link WriteTask} once for each of some partitions, on one of its replicas. If a job fails
- * or its node stops responding, only its partitions run again. Unlike {@link ReplicaRequests} it
- * does not hedge, because a job may take hours. Not thread-safe.
+ * or its node stops responding, only its partitions run again. A job may take hours, so it is
+ * hedged only if it produces no rows, and only on a replica that has finished its own jobs. Not
+ * thread-safe.
  */
 public final class WriteJobs {
   /**
@@ -53,22 +61,30 @@ public final class WriteJobs {
     /** Receives returned rows, on another thread. They count only after {@link #acceptResult}. */
     default void acceptPages(List<RunWriteJob.ReturnedPage> pages) {}
 
+    /**
+     * Precedes {@link #acceptResult}. Fails with 40001 if what the job has staged cannot be copied
+     * to enough nodes within {@code timeout}.
+     */
+    default void completeCopies(RunWriteJob.Result result, Duration timeout) {}
+
     /** Receives the result of the job, whose fragment has produced {@code rowCount} rows. */
     void acceptResult(RunWriteJob.Result result, long rowCount);
   }
-
-  /**
-   * The SQLSTATE classes of failures of a node or its connection; any other would recur on a
-   * replica.
-   */
-  private static final List<String> NODE_FAILURE_CLASSES =
-      List.of("08", "53", "55", "57", "58", "XX001");
 
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** How long a replica may take to catch up to a version that is no longer the latest. */
   private static final long REFUSAL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A job has stalled after this time without a new row, plus twice that of any finished job. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long other statements avoid a node whose job has stalled. */
+  private static final Duration SUSPICION_TIME = Duration.ofSeconds(30);
+
+  /** Limits {@link Job#completeCopies} if another replica could run the job. */
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 
   private static final class Target {
     final Multiset<Integer> failedNodeIds = HashMultiset.create();
@@ -89,9 +105,15 @@ public final class WriteJobs {
   private final Map<Integer, Target> targets = new HashMap<>();
   private final Set<Integer> unassignedIndexes = new TreeSet<>();
   private final Set<RunningJob> runningJobs = new HashSet<>();
+  private final Set<RunningJob> canceledJobs = new HashSet<>();
+
+  /** Maps a stalled job to the one that hedges it, and back, while both run. */
+  private final Map<RunningJob, RunningJob> rivalJobs = new HashMap<>();
+
   private final BlockingQueue<RunningJob> completions = new LinkedBlockingQueue<>();
   private final Semaphore pagePermits;
   private long acceptedRowCount;
+  private Duration longestJobTime = Duration.ZERO;
   private String lastFailure = "no replica is up";
 
   /** {@code problem} starts the error message if a partition cannot be run. */
@@ -117,10 +139,10 @@ public final class WriteJobs {
       while (!targets.isEmpty()) {
         assignPartitions()
             .forEach(assignment -> startJob(assignment, jobFactory.apply(assignment)));
+        hedgeStalledJobs(jobFactory);
         context.awaitCompletions(completions).forEach(this::consumeCompletion);
         progressListener.accept(
-            acceptedRowCount
-                + runningJobs.stream().mapToLong(running -> running.client().getRowCount()).sum());
+            acceptedRowCount + runningJobs.stream().mapToLong(this::countUniqueRows).sum());
       }
     } finally {
       cancelJobs();
@@ -128,8 +150,8 @@ public final class WriteJobs {
   }
 
   /**
-   * Like {@link #runJobs}, for an idempotent task that every live replica should run. Returns
-   * whether all did.
+   * Like {@link #runJobs}, for an idempotent task that every live replica should run. It waits for
+   * one that has stalled only if no other has answered. Returns whether all ran it.
    */
   public boolean runOnAllReplicas(
       Collection<Integer> partitionIndexes, Function<Assignment, Job> jobFactory) {
@@ -142,12 +164,15 @@ public final class WriteJobs {
         Assignment assignment = new Assignment(nodeId, List.of(), 0, partitionsByNode.get(nodeId));
         startJob(assignment, jobFactory.apply(assignment));
       }
-      while (!runningJobs.isEmpty()) {
+      Set<Integer> unansweredIndexes = new HashSet<>(partitionsByNode.values());
+      while (!unansweredIndexes.isEmpty() || !runningJobs.stream().allMatch(this::isDispensable)) {
         for (RunningJob completed : context.awaitCompletions(completions)) {
+          WriteJobClient client = completed.client();
           runningJobs.remove(completed);
-          if (!completed.client().getResult().isCompletedExceptionally()) {
-            completed
-                .client()
+          client.getAssignment().partitionIndexes().forEach(unansweredIndexes::remove);
+          if (!client.getResult().isCompletedExceptionally()) {
+            recordJobTime(client);
+            client
                 .getResult()
                 .join()
                 .receipts()
@@ -155,6 +180,7 @@ public final class WriteJobs {
           }
         }
       }
+      runningJobs.stream().filter(this::hasStalled).forEach(this::suspectNode);
     } finally {
       cancelJobs();
     }
@@ -165,7 +191,8 @@ public final class WriteJobs {
     return finishedIndexes.size() == partitionsByNode.size();
   }
 
-  private void startJob(Assignment assignment, Job job) {
+  @CanIgnoreReturnValue
+  private RunningJob startJob(Assignment assignment, Job job) {
     RunWriteJob.Definition definition =
         new RunWriteJob.Definition(
             state.getLoadVersion(),
@@ -178,16 +205,95 @@ public final class WriteJobs {
             job);
     runningJobs.add(running);
     var _ = running.client().getResult().whenComplete((_, _) -> completions.add(running));
+    return running;
   }
 
   /** Returns once no job passes further pages to the caller, whose resources they use. */
   private void cancelJobs() {
-    runningJobs.forEach(running -> running.client().cancelJob());
-    runningJobs.forEach(running -> running.client().getResult().handle((_, _) -> true).join());
+    List.copyOf(runningJobs).forEach(this::cancelJob);
+    canceledJobs.forEach(running -> running.client().getResult().handle((_, _) -> true).join());
+  }
+
+  private void cancelJob(RunningJob running) {
+    running.client().cancelJob();
+    runningJobs.remove(running);
+    canceledJobs.add(running);
+  }
+
+  /** A job and its hedge produce the same rows. */
+  private long countUniqueRows(RunningJob running) {
+    RunningJob rival = rivalJobs.get(running);
+    long rowCount = running.client().getRowCount();
+    return rival == null ? rowCount : Math.max(rowCount, rival.client().getRowCount()) / 2;
+  }
+
+  private void recordJobTime(WriteJobClient client) {
+    longestJobTime = Comparators.max(longestJobTime, client.getElapsedTime());
+  }
+
+  private boolean hasStalled(RunningJob running) {
+    return running
+            .client()
+            .getTimeWithoutProgress()
+            .compareTo(STALL_TIMEOUT.plus(longestJobTime.multipliedBy(2)))
+        > 0;
+  }
+
+  private boolean isDispensable(RunningJob running) {
+    return hasStalled(running)
+        || !context.nodes().isResponsive(running.client().getAssignment().nodeId());
+  }
+
+  private void suspectNode(RunningJob stalled) {
+    context
+        .nodes()
+        .addStraggler(
+            stalled.client().getAssignment().nodeId(),
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, SUSPICION_TIME.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** A node with a hanging disk answers each poll, like one that computes a slow join. */
+  private void hedgeStalledJobs(Function<Assignment, Job> jobFactory) {
+    for (RunningJob stalled : runningJobs.stream().filter(this::hasStalled).toList()) {
+      Assignment first = stalled.client().getAssignment();
+      List<Target> jobTargets = listTargets(first);
+      Optional<Integer> idleNodeId =
+          rivalJobs.containsKey(stalled)
+              ? Optional.empty()
+              : first.peerNodeIds().stream().filter(id -> canHedge(id, jobTargets)).findFirst();
+      idleNodeId.ifPresent(
+          nodeId -> {
+            jobTargets.forEach(target -> target.attemptIndex++);
+            Assignment second =
+                new Assignment(
+                    nodeId,
+                    first.peerNodeIds().stream().filter(id -> !id.equals(nodeId)).toList(),
+                    jobTargets.getFirst().attemptIndex,
+                    first.partitionIndexes());
+            RunningJob hedge = startJob(second, jobFactory.apply(second));
+            rivalJobs.put(stalled, hedge);
+            rivalJobs.put(hedge, stalled);
+          });
+    }
+  }
+
+  private boolean canHedge(int nodeId, List<Target> jobTargets) {
+    return context.nodes().isUp(nodeId)
+        && jobTargets.stream().allMatch(target -> System.nanoTime() - target.nextAttemptNanos >= 0)
+        && runningJobs.stream()
+            .noneMatch(running -> running.client().getAssignment().nodeId() == nodeId);
+  }
+
+  private List<Target> listTargets(Assignment assignment) {
+    return assignment.partitionIndexes().stream()
+        .map(index -> requireNonNull(targets.get(index)))
+        .toList();
   }
 
   /**
-   * Gives each partition to the replica that has failed least, and then has the fewest partitions.
+   * Gives each partition to the replica that has failed least, then is no straggler, and then has
+   * the fewest partitions.
    */
   private List<Assignment> assignPartitions() {
     ListMultimap<Assignment, Integer> groups = LinkedListMultimap.create();
@@ -201,6 +307,7 @@ public final class WriteJobs {
             Collections.min(
                 replicas,
                 Comparator.<Integer>comparingInt(target.failedNodeIds::count)
+                    .thenComparing(id -> !context.nodes().isResponsive(id))
                     .thenComparingInt(assignedNodeIds::count));
         assignedNodeIds.add(nodeId);
         List<Integer> peers = replicas.stream().filter(other -> other != nodeId).sorted().toList();
@@ -252,22 +359,26 @@ public final class WriteJobs {
   }
 
   private void consumeCompletion(RunningJob completed) {
+    if (!runningJobs.remove(completed)) {
+      return; // It was canceled.
+    }
     WriteJobClient client = completed.client();
     int nodeId = client.getAssignment().nodeId();
-    runningJobs.remove(completed);
     client.cancelJob();
-    boolean hasFailed = client.getResult().isCompletedExceptionally();
-    if (hasFailed) {
-      Throwable failure = client.getResult().exceptionNow();
-      if (!(failure instanceof SqlException error
-          && NODE_FAILURE_CLASSES.stream().anyMatch(error.getSqlState().getCode()::startsWith))) {
-        Throwables.throwIfUnchecked(failure);
-      }
-      lastFailure = "node %d: %s".formatted(nodeId, failure.getMessage());
-      LoggerFactory.getLogger(WriteJobs.class)
-          .info("A write job failed, and runs again: {}", lastFailure);
-    } else {
+    RunningJob rival = rivalJobs.remove(completed);
+    rivalJobs.remove(rival);
+    boolean hasFailed = !checkResult(completed, rival != null);
+    if (!hasFailed && !client.getResult().join().receipts().isEmpty()) {
       RunWriteJob.Result result = client.getResult().join();
+      // Returned rows belong to a whole job, so only one of the two can count.
+      if (rival != null) {
+        if (hasStalled(rival)) {
+          suspectNode(rival);
+        }
+        cancelJob(rival);
+        rival = null;
+      }
+      recordJobTime(client);
       result.receipts().forEach(receipt -> targets.remove(receipt.partitionIndex()));
       acceptedRowCount += client.getRowCount();
       completed.job().acceptResult(result, client.getRowCount());
@@ -276,9 +387,62 @@ public final class WriteJobs {
       Target target = targets.get(index);
       if (target != null) {
         recordFailure(target, nodeId, hasFailed);
-        unassignedIndexes.add(index);
+        if (rival == null) {
+          unassignedIndexes.add(index);
+        }
       }
     }
+  }
+
+  /** Returns false if the job must run again, and throws a failure that would then recur. */
+  private boolean checkResult(RunningJob completed, boolean hasRival) {
+    WriteJobClient client = completed.client();
+    Throwable failure;
+    if (client.getResult().isCompletedExceptionally()) {
+      failure = client.getResult().exceptionNow();
+      if (NodeErrors.isTableDropped(failure)) {
+        throw new ReplicaRefusalException(problem, NodeErrors.DROPPED_TABLE_CAUSE);
+      }
+      if (!NodeErrors.isNodeFailure(failure)) {
+        Throwables.throwIfUnchecked(failure);
+      }
+    } else {
+      BooleanSupplier canRunElsewhere =
+          () -> !hasRival && hasUntriedReplica(client.getAssignment());
+      boolean hasShortTimeout = canRunElsewhere.getAsBoolean();
+      try {
+        completed
+            .job()
+            .completeCopies(
+                client.getResult().join(),
+                hasShortTimeout ? COPY_TIMEOUT : context.availabilityTimeout());
+        return true;
+      } catch (SqlException e) {
+        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+            || !(hasShortTimeout || canRunElsewhere.getAsBoolean())) {
+          throw e;
+        }
+        failure = e;
+      }
+    }
+    lastFailure = "node %d: %s".formatted(client.getAssignment().nodeId(), failure.getMessage());
+    LoggerFactory.getLogger(WriteJobs.class)
+        .info("A write job failed, and runs again: {}", lastFailure);
+    return false;
+  }
+
+  /** Returns whether each partition has another live replica that has not failed it. */
+  private boolean hasUntriedReplica(Assignment assignment) {
+    return assignment.partitionIndexes().stream()
+        .allMatch(
+            index ->
+                listLiveReplicas(index).stream()
+                    .anyMatch(
+                        nodeId ->
+                            nodeId != assignment.nodeId()
+                                && !requireNonNull(targets.get(index))
+                                    .failedNodeIds
+                                    .contains(nodeId)));
   }
 
   /**

@@ -65,8 +65,23 @@ final class KeyLocator {
       int @Nullable [] candidates,
       List<Integer> inspectedColumns,
       RowInspector inspector) {
+    return findKeys(
+        table, keys, candidates, DeletedKeys.createOutput(table, inspectedColumns), inspector);
+  }
+
+  /** Passes the whole rows that have {@code keys} to {@code inspector}, which may store them. */
+  void readRows(Table table, Batch keys, RowInspector inspector) {
+    int[] _ = findKeys(table, keys, null, DeletedKeys.createCopiedOutput(table), inspector);
+  }
+
+  private int[] findKeys(
+      Table table,
+      Batch keys,
+      int @Nullable [] candidates,
+      FindKeys.Output inspectedOutput,
+      RowInspector inspector) {
     List<FindKeys.Output> outputs = new ArrayList<>();
-    outputs.add(DeletedKeys.createOutput(table, inspectedColumns));
+    outputs.add(inspectedOutput);
     if (deletedKeys.affectsTable(table)) {
       outputs.addAll(deletedKeys.listKeyOutputs(table));
     }

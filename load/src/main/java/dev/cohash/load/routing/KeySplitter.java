@@ -1,5 +1,7 @@
 package dev.cohash.load.routing;
 
+import dev.cohash.common.error.SqlState;
+import dev.cohash.common.error.SqlException;
 import static dev.cohash.load.key.KeyIndex.ABSENT;
 
 import com.google.common.hash.Hasher;
@@ -12,6 +14,7 @@ import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -185,16 +188,19 @@ final class KeySplitter {
   private Map<Object, List<@Nullable Object>> readStoredRows(List<Object> keys) {
     Map<Object, List<@Nullable Object>> rows = new HashMap<>();
     if (!keys.isEmpty()) {
-      var _ =
-          locator.locateKeys(
-              root,
-              Batch.fromRows(
-                  root.primaryKey().stream().map(root.getColumnTypes()::get).toList(),
-                  keys.stream().map(key -> List.of(key)).toList()),
-              null,
-              IntStream.range(0, root.columns().size()).boxed().toList(),
-              (keyIndex, values, rowIndex) ->
-                  rows.put(keys.get(keyIndex), values.getRow(rowIndex)));
+      try {
+        locator.readRows(
+            root,
+            Batch.fromRows(
+                root.primaryKey().stream().map(root.getColumnTypes()::get).toList(),
+                keys.stream().map(key -> List.of(key)).toList()),
+            (keyIndex, values, rowIndex) -> rows.put(keys.get(keyIndex), values.getRow(rowIndex)));
+      } catch (SqlException e) {
+        // The load continues without splitting a key whose row is disputed.
+        if (e.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+          throw e;
+        }
+      }
     }
     return rows;
   }

@@ -93,9 +93,7 @@ final class RowMover implements AutoCloseable {
             clusterState,
             table,
             parentKey,
-            List.of(
-                DeletedKeys.createOutput(
-                    table, IntStream.range(0, table.columns().size()).boxed().toList())));
+            List.of(DeletedKeys.createCopiedOutput(table)));
     List<SpooledPage> carried = new ArrayList<>();
     for (LeavingRows parents :
         List.copyOf(leavingRowsByTableId.get(parentKey.referencedTableId()))) {

@@ -3,6 +3,7 @@ package dev.cohash.load.spool;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Off-heap memory for one routing of a batch. It is allocated by one thread and used by any. */
 public final class ScratchMemory implements AutoCloseable {
@@ -11,16 +12,21 @@ public final class ScratchMemory implements AutoCloseable {
       Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final Arena arena = Arena.ofShared();
-  private final SpoolFile spool;
+  private final Path spoolDirectory;
+  private @Nullable SpoolFile spool;
   private long anonymousByteCount;
 
+  /** Creates no file yet, and so cannot fail. */
   public ScratchMemory(Path spoolDirectory) {
-    spool = new SpoolFile(spoolDirectory);
+    this.spoolDirectory = spoolDirectory;
   }
 
   /** Returns memory that is aligned for longs. */
   public MemorySegment allocateZeroes(long byteCount) {
     if (anonymousByteCount + byteCount > MAX_ANONYMOUS_BYTES) {
+      if (spool == null) {
+        spool = new SpoolFile(spoolDirectory);
+      }
       return spool
           .mapZeroes(Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES, arena)
           .asSlice(0, byteCount);
@@ -32,6 +38,8 @@ public final class ScratchMemory implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
-    spool.close();
+    if (spool != null) {
+      spool.close();
+    }
   }
 }

@@ -24,7 +24,9 @@ import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.RunWriteJob;
 import dev.cohash.rpc.load.WriteTask;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,21 +90,33 @@ final class NodeStep implements BatchStep {
     return stagingIds.get(attemptIndex);
   }
 
-  void addResult(long stagingId, RunWriteJob.Result result) {
-    for (RunWriteJob.Receipt receipt : result.receipts()) {
-      if (receipt.deltaCount() > 0) {
-        deltas.put(
-            receipt.partitionIndex(),
-            new StagedDeltas(
-                stagingId,
-                receipt.partitionIndex(),
-                receipt.deltaCount(),
-                receipt.byteCount(),
-                receipt.statistics(),
-                result.holderNodeIds()));
-        deletionCount += receipt.deletionCount();
-      }
-    }
+  /**
+   * Returns the deltas of a job, once enough nodes have them. Its node may have reached none of its
+   * peers, and only now can the job still run elsewhere.
+   */
+  List<StagedDeltas> copyDeltas(long stagingId, RunWriteJob.Result result, Duration timeout) {
+    List<StagedDeltas> staged =
+        result.receipts().stream()
+            .filter(receipt -> receipt.deltaCount() > 0)
+            .map(
+                receipt ->
+                    new StagedDeltas(
+                        stagingId,
+                        receipt.partitionIndex(),
+                        receipt.deltaCount(),
+                        receipt.byteCount(),
+                        receipt.statistics(),
+                        result.holderNodeIds()))
+            .toList();
+    return result.holderNodeIds().size() > 1
+        ? staged
+        : completeCopies(context.withAvailabilityTimeout(timeout), stagingId, staged);
+  }
+
+  /** {@code staged} is what {@link #copyDeltas} returned for {@code result}. */
+  void addResult(RunWriteJob.Result result, List<StagedDeltas> staged) {
+    staged.forEach(partition -> deltas.put(partition.partitionIndex(), partition));
+    deletionCount += result.receipts().stream().mapToLong(RunWriteJob.Receipt::deletionCount).sum();
     keys = keys.computeUnion(result.keys());
     parentKeys = parentKeys.computeUnion(result.parentKeys());
   }
@@ -187,13 +201,21 @@ final class NodeStep implements BatchStep {
         .asMap()
         .forEach(
             (stagingId, group) ->
-                DeltaStager.completeCopies(context, stagingId, group, stagedRevision)
-                    .stageDeltas()
-                    .forEach(
-                        held ->
-                            deltas.computeIfPresent(
-                                held.partitionIndex(), (_, staged) -> staged.applyUpdate(held))));
+                completeCopies(context, stagingId, group)
+                    .forEach(held -> deltas.put(held.partitionIndex(), held)));
     stagedRevision = revision;
+  }
+
+  /** Returns {@code group} with its new holders. */
+  private List<StagedDeltas> completeCopies(
+      LoadContext copyContext, long stagingId, Collection<StagedDeltas> group) {
+    Map<Integer, StagedDeltas> stagedByPartition =
+        Maps.uniqueIndex(group, StagedDeltas::partitionIndex);
+    return DeltaStager.completeCopies(copyContext, stagingId, group, stagedRevision)
+        .stageDeltas()
+        .stream()
+        .map(held -> requireNonNull(stagedByPartition.get(held.partitionIndex())).applyUpdate(held))
+        .toList();
   }
 
   private List<TableWrite> listWritesSince(long loadVersion, ClusterState state) {

@@ -13,10 +13,12 @@ import dev.cohash.load.context.LoadContext;
 import dev.cohash.load.copy.CopyParser;
 import dev.cohash.load.request.WriteJobs;
 import dev.cohash.load.spool.SpoolFile;
+import dev.cohash.load.staging.StagedDeltas;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.RunWriteJob;
 import dev.cohash.rpc.load.WriteTask;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -158,6 +160,8 @@ record NodeWriter(
     long stagingId = step.getStagingId(assignment.attemptIndex());
     SpooledChanges returned = new SpooledChanges();
     return new WriteJobs.Job() {
+      private List<StagedDeltas> staged = List.of();
+
       @Override
       public WriteTask getTask() {
         ClusterState latest = context.metadata().getLastKnownState();
@@ -174,8 +178,13 @@ record NodeWriter(
       }
 
       @Override
+      public void completeCopies(RunWriteJob.Result result, Duration timeout) {
+        staged = step.copyDeltas(stagingId, result, timeout);
+      }
+
+      @Override
       public void acceptResult(RunWriteJob.Result result, long rowCount) {
-        step.addResult(stagingId, result);
+        step.addResult(result, staged);
         routed.addChanges(returned);
         totalRowCount.add(rowCount);
       }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -83,6 +84,20 @@ public final class StepChain implements AutoCloseable {
     }
   }
 
+  /** Returns the ancestors of those of {@code tableIds} that a step writes. */
+  public Set<Integer> listAncestorIds(Set<Integer> tableIds, Catalog committed) {
+    Set<Integer> ancestorIds = new TreeSet<>();
+    for (Entry entry : entries) {
+      for (int tableId : Sets.intersection(entry.step().getWriteSet().tableIds(), tableIds)) {
+        Catalog catalog = entry.overlay().applyChanges(committed);
+        catalog.listLineage(catalog.getTable(tableId)).stream()
+            .skip(1)
+            .forEach(ancestor -> ancestorIds.add(ancestor.id()));
+      }
+    }
+    return ancestorIds;
+  }
+
   /** Appends {@code contents} as a step, which {@link #checkSteps} validates. */
   public void appendRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
     entries.add(new Entry(createStep(contents, overlay, committed), overlay));
@@ -95,7 +110,7 @@ public final class StepChain implements AutoCloseable {
     appendRows(contents, overlay, committed);
     try (var _ = context.metadata().leaseVersion(committed)) {
       var _ = resumePass(committed).checkStep(entries.size() - 1);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       lastPass = null;
       entries.removeLast().step().close();
       throw e;

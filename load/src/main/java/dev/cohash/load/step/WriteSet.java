@@ -7,6 +7,7 @@ import dev.cohash.common.load.RowChange;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.commit.TableWrite;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,7 +40,18 @@ public record WriteSet(Set<Integer> tableIds, boolean isAppendOnly) {
   /** Returns whether these writes may affect a read or a key check of {@code otherTableIds}. */
   public boolean isRelatedTo(Set<Integer> otherTableIds, Catalog catalog) {
     return !Collections.disjoint(listRelatedTableIds(tableIds, catalog), otherTableIds)
-        || !Collections.disjoint(listRelatedTableIds(otherTableIds, catalog), tableIds);
+        || !Collections.disjoint(
+            listRelatedTableIds(otherTableIds, catalog), listChangedTableIds(catalog));
+  }
+
+  /** Includes the tables to which a deletion may cascade. */
+  private Set<Integer> listChangedTableIds(Catalog catalog) {
+    return isAppendOnly
+        ? tableIds
+        : catalog.tables().stream()
+            .filter(table -> tableIds.contains(table.id()))
+            .flatMap(table -> catalog.listCascadingTableIds(table).stream())
+            .collect(Collectors.toCollection(() -> new HashSet<>(tableIds)));
   }
 
   /**

@@ -78,7 +78,8 @@ public record PurgeRunner(MaintenanceContext context) {
                         loadVersion,
                         state.revision(),
                         droppedColumns,
-                        purgedRevisions.get(nodeId))),
+                        purgedRevisions.get(nodeId),
+                        false)),
             failures);
     if (!failures.isEmpty()) {
       throw failures.values().iterator().next();

@@ -1,8 +1,12 @@
 package dev.cohash.metadata.repair;
 
+import dev.cohash.common.catalog.Table;
+import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.metadata.commit.BatchCommit;
 import dev.cohash.metadata.commit.CommitResult;
 import dev.cohash.metadata.commit.PartitionDelta;
+import dev.cohash.metadata.commit.TableWrite;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.CommitCodec;
@@ -12,7 +16,9 @@ import dev.cohash.metadata.state.Staging;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Commits a staged batch through the log, and has the nodes apply it. Thread-safe.
@@ -86,16 +92,52 @@ public record CommitSubmitter(
 
   /** Returns about how many added rows would keep the busiest node as long as {@code commit}. */
   private static long estimateNodeWork(BatchCommit commit, MetadataState state) {
+    Set<Integer> writtenIds =
+        commit.tableWrites().stream().map(TableWrite::tableId).collect(Collectors.toSet());
+    List<Table> childTables =
+        state.catalog().tables().stream()
+            .filter(table -> table.findParentKey().isPresent())
+            .filter(
+                table ->
+                    state.catalog().listLineage(table).stream()
+                        .anyMatch(member -> writtenIds.contains(member.id())))
+            .toList();
     LongSummaryStatistics work =
         commit.deltas().stream()
             .mapToLong(
                 delta ->
-                    Math.abs(delta.statistics().countRows())
+                    estimateChangedRows(delta, childTables, state)
                         + state.manifest().getEntry(delta.partitionIndex()).statistics().countRows()
                             / STORED_ROWS_PER_ADDED_ROW)
             .summaryStatistics();
     return Math.max(
         work.getMax(),
         work.getSum() * state.placement().replicationFactor() / state.membership().nodes().size());
+  }
+
+  /**
+   * Counts the rows that {@code delta} adds or removes, and estimates the rows of {@code
+   * childTables} that its replaced rows displace, which a node writes again. The statistics have
+   * only the net row count, and the rows whose addition and removal cancel.
+   */
+  private static long estimateChangedRows(
+      PartitionDelta delta, List<Table> childTables, MetadataState state) {
+    PartitionStatistics stored = state.manifest().getEntry(delta.partitionIndex()).statistics();
+    long rowCount = 0;
+    for (TableStatistics change : delta.statistics().tables().values()) {
+      rowCount += Math.abs(change.rowCount()) + 2 * change.removedRowCount();
+    }
+    for (Table table : childTables) {
+      double displacedShare =
+          state.catalog().listLineage(table).stream()
+              .skip(1)
+              .mapToDouble(
+                  ancestor ->
+                      (double) delta.statistics().getTable(ancestor.id()).removedRowCount()
+                          / Math.max(1, stored.getTable(ancestor.id()).rowCount()))
+              .sum();
+      rowCount += (long) (Math.min(1, displacedShare) * stored.getTable(table.id()).rowCount());
+    }
+    return rowCount;
   }
 }

@@ -116,7 +116,7 @@ final class NodeRemovalPlanner {
     // With the revision as its id, a job is shared by coordinators that both act as the leader.
     PurgeReplicas request =
         new PurgeReplicas(
-            state.revision(), state.getLoadVersion(), state.revision(), Map.of(), null);
+            state.revision(), state.getLoadVersion(), state.revision(), Map.of(), null, true);
     return pollPurge(state.membership().getNode(nodeId), request)
         .exceptionally(
             failure -> {

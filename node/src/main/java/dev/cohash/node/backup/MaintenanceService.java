@@ -18,6 +18,7 @@ import dev.cohash.rpc.backup.ReadStatistics;
 import dev.cohash.rpc.backup.WriteBackup;
 import dev.cohash.storage.ReplicaStore;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -147,12 +148,22 @@ public final class MaintenanceService implements AutoCloseable {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (!Futures.awaitResult(
         replication.checkSettled(request.revision(), request.loadVersion()))) {
-      if (stopwatch.elapsed().compareTo(SETTLE_TIMEOUT) > 0) {
+      if (request.precedesRemoval() && hasRetainedDeltas()) {
+        stopwatch.reset().start();
+      }
+      if (executor.isShutdown() || stopwatch.elapsed().compareTo(SETTLE_TIMEOUT) > 0) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the node is still catching up after %d s".formatted(SETTLE_TIMEOUT.toSeconds()));
       }
       LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
     }
+  }
+
+  /** The nodes of a large write have its only copies until its transaction ends. */
+  private boolean hasRetainedDeltas() {
+    return !Collections.disjoint(
+        store.listStagingIds(),
+        Futures.awaitResult(replication.readAssignment()).retainedStagingIds());
   }
 }

@@ -142,6 +142,7 @@ public final class KeyLookupService {
 
   private static FindKeys.Response findKeys(ReplicaStore store, FindKeys request) {
     List<FindKeys.PartitionResult> results = new ArrayList<>();
+    List<Integer> disputedIndexes = new ArrayList<>();
     long remainingByteCount = request.maxOutputByteCount();
     for (FindKeys.Probe probe : request.probes()) {
       KeyLookup lookup = new KeyLookup(probe.keys());
@@ -154,6 +155,12 @@ public final class KeyLookupService {
         KeyLookup.Matches matches =
             lookup.findRows(
                 snapshot.getTable(request.tableId()), request.keyColumns(), probe.maxMatchCount());
+        if (matches.ordinals().length > 0
+            && request.outputs().stream().anyMatch(FindKeys.Output::isCopied)
+            && store.getDisputedPartitions().containsPartition(partition.partitionIndex())) {
+ disputedIndexes.add(partition.partitionIndex());
+          continue;
+        }
         List<OutputRows> outputs = locateOutputs(snapshot, matches.ordinals(), request);
         long byteCount = outputs.stream().mapToLong(OutputRows::measureBytes).sum();
         boolean isOversized = byteCount > remainingByteCount;
@@ -167,7 +174,7 @@ public final class KeyLookupService {
                 isOversized));
       }
     }
-    return new FindKeys.Response(results);
+    return new FindKeys.Response(results, disputedIndexes);
   }
 
   private static List<OutputRows> locateOutputs(

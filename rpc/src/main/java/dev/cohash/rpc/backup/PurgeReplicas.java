@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param droppedColumns the indexes of the columns to erase, by table id
  * @param purgedImportRevision the node's result in the previous round of this purge, if any. It has
  *     nothing to do unless it has copied a replica since.
+ * @param precedesRemoval whether the node waits for the open batches whose deltas it has, however
+ *     long
  */
 public record PurgeReplicas(
     long jobId,
     long loadVersion,
     long revision,
     Map<Integer, Set<Integer>> droppedColumns,
-    @Nullable Long purgedImportRevision)
+    @Nullable Long purgedImportRevision,
+    boolean precedesRemoval)
     implements Request<JobStatus> {}

@@ -25,10 +25,19 @@ public record FindKeys(
   /** Searches each of {@code partitions} for all {@code keys}. */
   public record Probe(Batch keys, List<PartitionContent> partitions, int maxMatchCount) {}
 
-  public record Output(int tableId, List<Integer> columnIndexes, List<DataType> types) {}
+  /**
+   * {@code isCopied} if the sender stores the values, which a disputed replica must not provide.
+   */
+  public record Output(
+      int tableId, List<Integer> columnIndexes, List<DataType> types, boolean isCopied) {
+    public Output(int tableId, List<Integer> columnIndexes, List<DataType> types) {
+      this(tableId, columnIndexes, types, false);
+    }
+  }
 
-  /** Has a result for each partition that the node holds at the requested content id. */
-  public record Response(List<PartitionResult> results) {}
+  /** Has a result for each partition that the node holds at the requested content id, except
+   * the {@code disputedIndexes}, whose rows would have been copied. */
+  public record Response(List<PartitionResult> results, List<Integer> disputedIndexes) {}
 
   /**
    * The matches in one partition.
