@@ -1,7 +1,5 @@
 package dev.cohash.load.request;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -19,7 +17,9 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**

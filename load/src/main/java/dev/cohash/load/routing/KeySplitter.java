@@ -1,7 +1,5 @@
 package dev.cohash.load.routing;
 
-import dev.cohash.common.error.SqlState;
-import dev.cohash.common.error.SqlException;
 import static dev.cohash.load.key.KeyIndex.ABSENT;
 
 import com.google.common.hash.Hasher;
@@ -10,11 +8,12 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.SplitKeys;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.context.LoadContext;
-import dev.cohash.load.request.ReplicaRefusalException;
 import dev.cohash.load.spool.PageSizes;
 import dev.cohash.load.spool.SpooledPage;
 import dev.cohash.rpc.cluster.ClusterState;

@@ -361,7 +361,7 @@ public final class MetadataStore {
     }
     state.checkNoRollback();
     List<String> notices = change.get();
-    limits.checkGrowth(state, editor.buildState());
+    limits.checkGrowth(state, editor.buildState(), editor.getFormatVersion());
     history.recordCatalogNotices(requestId, notices);
     return new CommandResult.Applied(notices);
   }
@@ -388,7 +388,7 @@ public final class MetadataStore {
                   ? editor.appendBatch(commit)
                   : editor.appendTransaction(commit, changes));
       editor.withholdVersion(isWithheld);
-      limits.checkGrowth(state, editor.buildState());
+      limits.checkGrowth(state, editor.buildState(), editor.getFormatVersion());
       BatchIdentity identity = commit.identity();
       if (identity != null) {
         history.checkBatchId(identity.batchId(), limits);

@@ -313,6 +313,10 @@ final class StateEditor {
     return editor.getNotices();
   }
 
+  int getFormatVersion() {
+    return formatVersion;
+  }
+
   long openBatch(int randomBits) {
     if (staging.openStagingIds().size() >= MAX_OPEN_BATCH_COUNT) {
       throw new SqlException(

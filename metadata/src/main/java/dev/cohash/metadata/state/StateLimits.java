@@ -88,8 +88,8 @@ public record StateLimits(long heapByteCount) {
   }
 
   @SuppressWarnings("ReferenceEquality") // A state shares the unchanged parts of its predecessor.
-  void checkGrowth(MetadataState previous, MetadataState next) {
-    SchemaQuotas.checkGrowth(previous, next);
+  void checkGrowth(MetadataState previous, MetadataState next, int formatVersion) {
+    new SchemaQuotas(formatVersion).checkGrowth(previous, next);
     if (next.catalog() != previous.catalog()) {
       checkGrowth(
           "the definitions of tables, views and roles",

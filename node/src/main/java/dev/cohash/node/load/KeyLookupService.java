@@ -158,7 +158,7 @@ public final class KeyLookupService {
         if (matches.ordinals().length > 0
             && request.outputs().stream().anyMatch(FindKeys.Output::isCopied)
             && store.getDisputedPartitions().containsPartition(partition.partitionIndex())) {
- disputedIndexes.add(partition.partitionIndex());
+          disputedIndexes.add(partition.partitionIndex());
           continue;
         }
         List<OutputRows> outputs = locateOutputs(snapshot, matches.ordinals(), request);

@@ -35,8 +35,10 @@ public record FindKeys(
     }
   }
 
-  /** Has a result for each partition that the node holds at the requested content id, except
-   * the {@code disputedIndexes}, whose rows would have been copied. */
+  /**
+   * Has a result for each partition that the node holds at the requested content id, except the
+   * {@code disputedIndexes}, whose rows would have been copied.
+   */
   public record Response(List<PartitionResult> results, List<Integer> disputedIndexes) {}
 
   /**
