@@ -3,21 +3,23 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 import psycopg
 from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
 from dbt.adapters.events.logging import AdapterLogger
 from dbt.adapters.sql.connections import SQLConnectionManager
 from dbt_common.exceptions import DbtDatabaseError
+from psycopg.pq import TransactionStatus
 from psycopg.sql import SQL, Identifier
 
 LOGGER = AdapterLogger("Cohash")
 
 # A test must judge all rows, and the label columns would change the shape of a result.
-SESSION_SETUP = """
-SET cohash.answer_mode = exact;
-SELECT set_config('cohash.deadline', current_setting('cohash.max_deadline'), false)"""
+SETUP_TEMPLATE = SQL(
+    "SET {scope} cohash.answer_mode = exact; "
+    "SELECT set_config('cohash.deadline', current_setting('cohash.max_deadline'), {is_local}); "
+)
 
 
 @dataclass
@@ -48,11 +50,19 @@ class CohashCredentials(Credentials):
         return ("host", "port", "user", "role", "database", "schema", "sslmode")
 
 
+class CohashConnection(psycopg.Connection[Any]):
+    # Precedes each transaction behind a pooler, where a session's settings would pass to other clients.
+    transaction_setup = ""
+
+
 class LastResultCursor(psycopg.ClientCursor):
     """After several statements, has the result of the last one, as dbt expects. psycopg starts at the first."""
 
-    def execute(self, *arguments: Any, **options: Any) -> "LastResultCursor":
-        super().execute(*arguments, **options)
+    def execute(self, query: Any, params: Any = None, **options: Any) -> "LastResultCursor":
+        setup = cast(CohashConnection, self.connection).transaction_setup
+        if setup and self.connection.info.transaction_status == TransactionStatus.IDLE:
+            query, params = setup + self.mogrify(query, params), None
+        super().execute(query, params, **options)
         self.response = self.create_response()
         while self.nextset():
             # The row count of delete+insert precedes the drop of its staging table.
@@ -102,7 +112,7 @@ class CohashConnectionManager(SQLConnectionManager):
 
 def open_session(credentials: CohashCredentials) -> psycopg.Connection:
     """Opens a connection in autocommit mode, because dbt sends BEGIN and COMMIT itself."""
-    session = psycopg.connect(
+    session = CohashConnection.connect(
         host=credentials.host,
         port=credentials.port,
         dbname=credentials.database,
@@ -115,7 +125,14 @@ def open_session(credentials: CohashCredentials) -> psycopg.Connection:
         autocommit=True,
         cursor_factory=LastResultCursor,
     )
-    session.execute(SESSION_SETUP)
+    # A pooler gives its client a process id of its own.
+    is_pooled = session.execute("SELECT pg_backend_pid()").fetchone() != (session.info.backend_pid,)
+    scope = SQL("LOCAL" if is_pooled else "SESSION")
+    setup = SETUP_TEMPLATE.format(scope=scope, is_local=is_pooled)
     if credentials.role is not None:
-        session.execute(SQL("SET ROLE {}").format(Identifier(credentials.role)))
+        setup += SQL("SET {} ROLE {}; ").format(scope, Identifier(credentials.role))
+    if is_pooled:
+        session.transaction_setup = setup.as_string(session)
+    else:
+        session.execute(setup)
     return session
