@@ -18,6 +18,19 @@ public final class RowLocation {
 
   private RowLocation() {}
 
+  /**
+   * Returns what stands for the line number of a statement's row at the 1-based {@code rowNumber}.
+   */
+  public static long encodeRowNumber(long rowNumber) {
+    return -rowNumber;
+  }
+
+  private static String formatPosition(long lineNumber) {
+    return lineNumber == NO_LINE
+        ? ""
+        : "%s %d, ".formatted(lineNumber < 0 ? "row" : "line", Math.abs(lineNumber));
+  }
+
   /** Describes some columns of one of {@code rows}, which has all columns of {@code table}. */
   public static String describeRow(
       Table table, long lineNumber, List<Integer> columnIndexes, Batch rows, int rowIndex) {
@@ -44,7 +57,7 @@ public final class RowLocation {
     return "table \"%s\", %s%s %s, value (%s)"
         .formatted(
             table.name(),
-            lineNumber == NO_LINE ? "" : "line %d, ".formatted(lineNumber),
+            formatPosition(lineNumber),
             columnIndexes.size() == 1 ? "column" : "columns",
             columnNames,
             Ascii.truncate(value, MAX_VALUE_LENGTH, "..."));

@@ -17,10 +17,13 @@ import java.util.stream.LongStream;
 
 /** Rows with all columns of {@code table}, and the input line of each. */
 public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[] lineNumbers) {
-  /** Returns a page in which row n is line n. */
+  /** Returns a page of rows that are no lines of any text. Errors name each by its position. */
   public static RowPage numberRows(Table table, ConflictAction onConflict, Batch rows) {
     return new RowPage(
-        table, onConflict, rows, LongStream.rangeClosed(1, rows.rowCount()).toArray());
+        table,
+        onConflict,
+        rows,
+        LongStream.rangeClosed(1, rows.rowCount()).map(RowLocation::encodeRowNumber).toArray());
   }
 
   public RowPage fillDefaults(ColumnDefaults defaults) {

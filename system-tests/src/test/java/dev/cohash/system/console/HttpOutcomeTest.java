@@ -108,6 +108,18 @@ class HttpOutcomeTest {
   }
 
   @Test
+  void namesTheRowOfAnInsertAndNoLineOfTheScript() {
+    JsonNode response =
+        runSql(
+            "CREATE TABLE codes (n integer PRIMARY KEY); INSERT INTO codes VALUES (1);\n\nINSERT INTO codes VALUES (2), (1)",
+            "codes");
+
+    assertThat(response.at("/error/message").asString())
+        .contains("row 2, column")
+        .doesNotContain("line");
+  }
+
+  @Test
   void runsAResendOfARequestThatStoredNothing() {
     String sql = "INSERT INTO events VALUES (4); SELECT * FROM later";
     runSql(sql, "retry");
