@@ -2,7 +2,7 @@
 
 Promise (docs/dbt.md, "What works"): seeds, snapshots, contracts and `on_schema_change` work, and a model is one transaction.
 
-Trigger: a source widens two string columns and loses a third, under every strategy and under views. Then a seed and a model fail.
+Trigger: a source widens two string columns and loses a third, under every strategy and under views. Then seeds and models fail.
 There is no control.
 
 Expected: the rows of EXPECTED_ROWS, both before and after the failures.
@@ -27,7 +27,7 @@ INCREMENTAL_MODEL = """
 select * from public.sales {%% if is_incremental() %%} where code >= (select max(code) from {{ this }}) {%% endif %%}"""
 TEXTS_BY_NAME = {
     "dbt_project.yml": "name: pricing\nprofile: pricing\nflags: {send_anonymous_usage_stats: false, use_colors: false}\n",
-    "seeds/rates.csv": "rate,starts_at\n1e3,2024-10-27T02:30:00+02:00\n",
+    "seeds/rates.csv": 'rate,starts_at,budget\n1e3,2024-10-27T02:30:00+02:00,"1,234.5"\n',
     "models/merged.sql": INCREMENTAL_MODEL % "distribution={'by': 'code'}",
     "models/replaced.sql": INCREMENTAL_MODEL % "incremental_strategy='delete+insert', distribution={'by': 'id'}",
     "models/keys.sql": "{{ config(unique_key='id') }} select id from public.sales",
@@ -115,6 +115,7 @@ with start_cluster() as cluster:
         {
             "models/merged.sql": failing_model % "post_hook='select 1 / 0'",
             "models/replaced.sql": failing_model % "post_hook='select 1 / 0', incremental_strategy='delete+insert'",
+            "seeds/prices.csv": 'price\n"4,50"\n',
             "seeds/schema.yml": "seeds: [{name: rates, config: {column_types: {starts_at: timestamp}}}]",
         },
     )

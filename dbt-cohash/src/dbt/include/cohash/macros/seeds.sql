@@ -30,6 +30,6 @@
     {#- COPY reports a column that does not exist. #}
     {% do columns.append(table_columns | selectattr('name', 'eq', stored_name) | first or api.Column(name, 'text')) %}
   {% endfor %}
-  {% do adapter.copy_rows(sql, agate_table, columns) %}
+  {% do adapter.copy_rows(sql, agate_table, columns, config.get('delimiter')) %}
   {{ return(sql) }}
 {% endmacro %}

@@ -10,6 +10,7 @@ import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.common.vector.Vector;
+import dev.cohash.load.copy.CopyParser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,21 @@ public record RowPage(Table table, ConflictAction onConflict, Batch rows, long[]
   }
 
   public RowPage fillDefaults(ColumnDefaults defaults) {
+    defaults.values().forEach(this::checkDefaultLength);
     return new RowPage(table, onConflict, defaults.fillRows(rows), lineNumbers);
+  }
+
+  /** The export of a longer value would not load back. */
+  private void checkDefaultLength(int columnIndex, Object value) {
+    if (value instanceof String text && CopyParser.exceedsFieldLimit(text)) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the default of column \"%s\" of table \"%s\" has more than %d characters"
+              .formatted(
+                  table.columns().get(columnIndex).name(),
+                  table.name(),
+                  CopyParser.MAX_FIELD_CHARS));
+    }
   }
 
   /** Returns these rows with NULL in the columns that {@code widerTable} has gained. */
