@@ -85,6 +85,7 @@ final class Authenticator {
           "the token is unknown or has expired",
           "Log in again.");
     }
+    long _ = sessions.authorizeLogin(login.user());
     return login.user();
   }
 
@@ -144,6 +145,7 @@ final class Authenticator {
     } else {
       throttle.finishLogin(user, request.address(), isPasswordValid);
     }
+    long _ = sessions.authorizeLogin(user);
     return new Login(user, verifier.storedKey());
   }
 

@@ -40,10 +40,10 @@ final class RequestRegistry {
                   true)),
           false);
 
-  /** Includes the user, so that nobody can cancel or read another user's request. */
-  private record RequestKey(String user, HashCode idHash) {
-    RequestKey(String user, String requestId) {
-      this(user, Hashing.sha256().hashString(requestId, UTF_8));
+  /** Includes the role's id, so that no other role can cancel or read the request. */
+  private record RequestKey(long roleId, HashCode idHash) {
+    RequestKey(long roleId, String requestId) {
+      this(roleId, Hashing.sha256().hashString(requestId, UTF_8));
     }
   }
 
@@ -55,7 +55,7 @@ final class RequestRegistry {
       Cache<HashCode, Boolean> cancelledIdHashes) {}
 
   private final Map<RequestKey, Runnable> cancellersByKey = new HashMap<>();
-  private final LoadingCache<String, RoleHistory> historiesByUser =
+  private final LoadingCache<Long, RoleHistory> historiesByUser =
       CacheBuilder.newBuilder()
           .expireAfterAccess(RETENTION_PERIOD)
           .build(CacheLoader.from(() -> new RoleHistory(createCache(), createCache())));
@@ -66,16 +66,16 @@ final class RequestRegistry {
    * runs first if the id has been cancelled.
    */
   Response runRequest(
-      String user,
+      long roleId,
       String requestId,
       byte[] body,
       Runnable canceller,
       Supplier<ScriptResult> script) {
-    RequestKey key = new RequestKey(user, requestId);
+    RequestKey key = new RequestKey(roleId, requestId);
     HashCode bodyHash = Hashing.sha256().hashBytes(body);
     RecordedResponse earlier;
     synchronized (this) {
-      RoleHistory history = historiesByUser.getUnchecked(user);
+      RoleHistory history = historiesByUser.getUnchecked(roleId);
       earlier = history.responsesByBodyHash().getIfPresent(bodyHash);
       if (earlier != null && !earlier.isIdempotent()) {
         return earlier.response();
@@ -99,7 +99,7 @@ final class RequestRegistry {
     } finally {
       synchronized (this) {
         if (recorded != null) {
-          historiesByUser.getUnchecked(user).responsesByBodyHash().put(bodyHash, recorded);
+          historiesByUser.getUnchecked(roleId).responsesByBodyHash().put(bodyHash, recorded);
         }
         cancellersByKey.remove(key);
       }
@@ -107,11 +107,11 @@ final class RequestRegistry {
   }
 
   /** Cancels the running and later requests with the id, and returns whether one was running. */
-  boolean cancelRequest(String user, String requestId) {
-    RequestKey key = new RequestKey(user, requestId);
+  boolean cancelRequest(long roleId, String requestId) {
+    RequestKey key = new RequestKey(roleId, requestId);
     Runnable canceller;
     synchronized (this) {
-      historiesByUser.getUnchecked(user).cancelledIdHashes().put(key.idHash(), true);
+      historiesByUser.getUnchecked(roleId).cancelledIdHashes().put(key.idHash(), true);
       canceller = cancellersByKey.get(key);
     }
     if (canceller != null) {

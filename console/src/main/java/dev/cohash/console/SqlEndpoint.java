@@ -61,7 +61,10 @@ final class SqlEndpoint {
   Response cancelRequest(String user, Request request) {
     String requestId = request.readJson(CancelBody.class).requestId();
     return Response.createJson(
-        200, Map.of("cancelled", requestId != null && registry.cancelRequest(user, requestId)));
+        200,
+        Map.of(
+            "cancelled",
+            requestId != null && registry.cancelRequest(sessions.authorizeLogin(user), requestId)));
   }
 
   private Response runScript(String user, Request request) {
@@ -101,7 +104,11 @@ final class SqlEndpoint {
       return body.requestId() == null
           ? script.get().toResponse()
           : registry.runRequest(
-              user, body.requestId(), request.body(), runner::cancelScript, script);
+              sessions.authorizeLogin(user),
+              body.requestId(),
+              request.body(),
+              runner::cancelScript,
+              script);
     }
   }
 

@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RequestRegistryTest {
+  private static final long MARIA_ID = 1;
+  private static final long PABLO_ID = 2;
   private static final WriteTracker.Counts COMMITTED = new WriteTracker.Counts(1, 0, 0);
   private static final WriteTracker.Counts ROLLED_BACK = new WriteTracker.Counts(0, 1, 0);
   private static final WriteTracker.Counts UNKNOWN = new WriteTracker.Counts(0, 0, 1);
@@ -17,18 +19,18 @@ class RequestRegistryTest {
 
   @Test
   void repeatsAnUnknownOutcomeToTheSameUser() {
-    runRequest("maria", UNKNOWN, false);
+    runRequest(MARIA_ID, UNKNOWN, false);
 
-    assertThat(runRequest("maria", COMMITTED, false)).isEqualTo(UNKNOWN);
-    assertThat(runRequest("pablo", COMMITTED, false)).isEqualTo(COMMITTED);
+    assertThat(runRequest(MARIA_ID, COMMITTED, false)).isEqualTo(UNKNOWN);
+    assertThat(runRequest(PABLO_ID, COMMITTED, false)).isEqualTo(COMMITTED);
   }
 
   @Test
   void resolvesAnUnknownOutcomeUnderABatchIdOnlyByACommit() {
-    runRequest("maria", UNKNOWN, true);
+    runRequest(MARIA_ID, UNKNOWN, true);
 
-    assertThat(runRequest("maria", ROLLED_BACK, false)).isEqualTo(UNKNOWN);
-    assertThat(runRequest("maria", COMMITTED, false)).isEqualTo(COMMITTED);
+    assertThat(runRequest(MARIA_ID, ROLLED_BACK, false)).isEqualTo(UNKNOWN);
+    assertThat(runRequest(MARIA_ID, COMMITTED, false)).isEqualTo(COMMITTED);
   }
 
   @Test
@@ -38,10 +40,10 @@ class RequestRegistryTest {
         () -> {
           throw new IllegalStateException("run " + runCount.incrementAndGet());
         };
-    assertThatThrownBy(() -> registry.runRequest("maria", "id", new byte[0], () -> {}, script))
+    assertThatThrownBy(() -> registry.runRequest(MARIA_ID, "id", new byte[0], () -> {}, script))
         .hasMessage("run 1");
 
-    Response response = registry.runRequest("maria", "id", new byte[0], () -> {}, script);
+    Response response = registry.runRequest(MARIA_ID, "id", new byte[0], () -> {}, script);
 
     assertThat(Response.MAPPER.readTree(response.body()).at("/error/sqlstate").asString())
         .isEqualTo("08007");
@@ -50,10 +52,10 @@ class RequestRegistryTest {
 
   /** Returns the counts in the response to a request whose script would give {@code writes}. */
   private WriteTracker.Counts runRequest(
-      String user, WriteTracker.Counts writes, boolean isIdempotent) {
+      long roleId, WriteTracker.Counts writes, boolean isIdempotent) {
     ScriptResult result =
         new ScriptResult(200, isIdempotent, List.of(), List.of(), null, writes, false, 0);
-    Response response = registry.runRequest(user, "id", new byte[0], () -> {}, () -> result);
+    Response response = registry.runRequest(roleId, "id", new byte[0], () -> {}, () -> result);
     return Response.MAPPER.treeToValue(
         Response.MAPPER.readTree(response.body()).get("writes"), WriteTracker.Counts.class);
   }

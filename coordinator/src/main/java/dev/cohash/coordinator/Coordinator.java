@@ -1,6 +1,7 @@
 package dev.cohash.coordinator;
 
 import com.google.common.io.Closer;
+import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.console.ConsoleServer;
@@ -159,6 +160,12 @@ public final class Coordinator implements AutoCloseable {
           : RoleLookup.findRole(services.metadata(), user, settings)
               .map(Role::passwordVerifier)
               .map(ScramVerifier::parseText);
+    }
+
+    @Override
+    public long authorizeLogin(String user) {
+      Authorizer authorizer = new Authorizer(services.metadata().getLastKnownState().catalog());
+      return RoleLookup.authorizeLogin(authorizer, user).id();
     }
 
     @Override

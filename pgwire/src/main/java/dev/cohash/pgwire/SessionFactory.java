@@ -12,6 +12,12 @@ public interface SessionFactory {
    */
   Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings);
 
+  /**
+   * Returns the role id of the authenticated {@code user}, without waiting. Fails as opening a
+   * session would if that role may not log in.
+   */
+  long authorizeLogin(String user);
+
   /** Returns the {@code cohash.deadline} of {@code user} with {@code settings}, without waiting. */
   Duration getDeadline(String user, Map<String, String> settings);
 

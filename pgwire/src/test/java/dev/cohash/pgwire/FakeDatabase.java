@@ -30,6 +30,11 @@ final class FakeDatabase implements SessionFactory {
   }
 
   @Override
+  public long authorizeLogin(String user) {
+    return user.hashCode();
+  }
+
+  @Override
   public Optional<ScramVerifier> findVerifier(String user, Map<String, String> settings) {
     return Optional.empty();
   }

@@ -1,6 +1,7 @@
 package dev.cohash.common.access;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Acl;
@@ -24,8 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Evaluates requirements in one catalog. One about an object that the catalog lacks is satisfied:
- * system and temporary relations are open to their session, and other checks report a dropped one.
- * Not thread-safe.
+ * system relations are open to every role, and other checks report a dropped one. Not thread-safe.
  */
 public final class Authorizer {
   private static final Set<Privilege> WRITE_PRIVILEGES =
@@ -37,9 +37,16 @@ public final class Authorizer {
   private final Map<Long, Set<Long>> granteeIdsByRole = new HashMap<>();
 
   public Authorizer(Catalog catalog) {
+    this(catalog, List.of());
+  }
+
+  /** {@code temporaryAcls} are those of a session's temporary relations. */
+  public Authorizer(Catalog catalog, List<Acl> temporaryAcls) {
     this.catalog = catalog;
     roles = catalog.createRoleGraph();
-    aclsByObject = Suppliers.memoize(() -> Maps.uniqueIndex(catalog.acls(), Acl::object));
+    aclsByObject =
+        Suppliers.memoize(
+            () -> Maps.uniqueIndex(Iterables.concat(catalog.acls(), temporaryAcls), Acl::object));
   }
 
   public RoleGraph getRoles() {
@@ -50,9 +57,11 @@ public final class Authorizer {
     return Optional.ofNullable(aclsByObject.get().get(object));
   }
 
-  /** The role admin owns the objects that the catalog does not store. */
+  /**
+   * The role admin owns the objects that the catalog does not store, and those of dropped roles.
+   */
   public Role getOwner(Securable object) {
-    return findAcl(object).map(acl -> roles.getRole(acl.ownerId())).orElse(Role.BOOTSTRAP);
+    return findAcl(object).flatMap(acl -> roles.findRole(acl.ownerId())).orElse(Role.BOOTSTRAP);
   }
 
   /** Fails with 42501 unless {@code role} satisfies {@code requirement}. */
@@ -198,6 +207,7 @@ public final class Authorizer {
   private String describeColumn(Permission permission) {
     return permission.columnIndex() != null
             && permission.object() instanceof Securable.OfRelation(RelationName name)
+            && catalog.containsRelation(name)
             && permission.columnIndex() < catalog.getColumns(name).size()
         ? " on column \"%s\""
             .formatted(catalog.getColumns(name).get(permission.columnIndex()).name())

@@ -2,6 +2,7 @@ package dev.cohash.common.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ public sealed interface CatalogChange {
       implements CatalogChange {
     public CreateTable(Table table, boolean ifNotExists) {
       this(table, ifNotExists, null);
+    }
+
+    public CreateTable markConfidential() {
+      return new CreateTable(
+          table, ifNotExists, new Creator(Objects.requireNonNull(creator).ownerId(), true));
     }
   }
 

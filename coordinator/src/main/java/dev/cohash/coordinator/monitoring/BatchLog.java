@@ -3,6 +3,7 @@ package dev.cohash.coordinator.monitoring;
 import static dev.cohash.coordinator.monitoring.ViewRows.createColumn;
 
 import com.google.common.collect.EvictingQueue;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
@@ -37,6 +38,7 @@ public final class BatchLog {
       @Nullable Long loadVersion,
       String state,
       String user,
+      long roleId,
       Instant startedAt,
       double elapsedMillis,
       long rowCount,
@@ -52,7 +54,7 @@ public final class BatchLog {
   }
 
   /** Commits {@code batch}, and records the outcome. */
-  public LoadResult commitBatch(String user, LoadBatch batch, CommitRequest request) {
+  public LoadResult commitBatch(Role role, LoadBatch batch, CommitRequest request) {
     long startNanos = System.nanoTime();
     Long loadVersion = null;
     String state = "failed";
@@ -73,7 +75,8 @@ public final class BatchLog {
               request.batchId(),
               loadVersion,
               state,
-              user,
+              role.name(),
+              role.id(),
               ViewRows.getInstant(startNanos),
               ViewRows.getElapsedMillis(startNanos),
               batch.getRowCount(),
@@ -111,7 +114,7 @@ public final class BatchLog {
               record.startedAt(),
               record.elapsedMillis(),
               record.rowCount(),
-              viewer.filterText(record.user(), record.detail())));
+              viewer.filterText(record.roleId(), record.detail())));
     }
     metadata
         .listRecentBatches(MAX_LISTED_BATCH_ID_COUNT)

@@ -42,12 +42,14 @@ public final class QueryLog {
       AtomicReference<@Nullable Long> writtenRowCount,
       AtomicReference<@Nullable String> timeline) {}
 
+  private record OwnedRecord(long roleId, QueryRecord query) {}
+
   private final QueryTotals totals;
   private final Metrics metrics;
   private final LogFile logFile;
   private final QueryHistory history;
   private final Set<RunningQuery> runningQueries = new LinkedHashSet<>();
-  private final Queue<QueryRecord> records = EvictingQueue.create(MAX_RECORD_COUNT);
+  private final Queue<OwnedRecord> records = EvictingQueue.create(MAX_RECORD_COUNT);
   private long lastQueryId;
 
   QueryLog(QueryTotals totals, Metrics metrics, LogFile logFile, QueryHistory history) {
@@ -138,9 +140,13 @@ public final class QueryLog {
   void storeEntry(long roleId, QueryRecord executed, HistoryEntry entry) {
     if (!executed.equals(entry.query())) {
       synchronized (this) {
-        List<QueryRecord> updated =
+        List<OwnedRecord> updated =
             records.stream()
-                .map(record -> record.queryId() == executed.queryId() ? entry.query() : record)
+                .map(
+                    record ->
+                        record.query().queryId() == executed.queryId()
+                            ? new OwnedRecord(roleId, entry.query())
+                            : record)
                 .toList();
         records.clear();
         records.addAll(updated);
@@ -178,7 +184,8 @@ public final class QueryLog {
         + "...";
   }
 
-  private static List<?> createRow(QueryRecord record, Viewer viewer) {
+  private static List<?> createRow(OwnedRecord owned, Viewer viewer) {
+    QueryRecord record = owned.query();
     return Arrays.<@Nullable Object>asList(
         record.queryId(),
         record.startedAt(),
@@ -190,9 +197,9 @@ public final class QueryLog {
         record.loadVersion(),
         record.rowCount(),
         record.sqlstate(),
-        viewer.filterText(record.userName(), record.detail()),
-        viewer.filterText(record.userName(), record.query()),
-        viewer.filterText(record.userName(), record.timeline()));
+        viewer.filterText(owned.roleId(), record.detail()),
+        viewer.filterText(owned.roleId(), record.query()),
+        viewer.filterText(owned.roleId(), record.timeline()));
   }
 
   private synchronized RunningQuery startQuery(Role role, String sql, long receiptNanos) {
@@ -216,14 +223,15 @@ public final class QueryLog {
     runningQueries.remove(query);
     metrics.setRunningQueryCount(runningQueries.size());
     if (record != null) {
-      records.add(record);
+      records.add(new OwnedRecord(query.roleId(), record));
       metrics.recordQuery(record);
     }
   }
 
-  private synchronized List<QueryRecord> listRecords() {
-    List<QueryRecord> all = new ArrayList<>(records);
-    runningQueries.stream().map(QueryRecord::fromRunning).forEach(all::add);
+  private synchronized List<OwnedRecord> listRecords() {
+    List<OwnedRecord> all = new ArrayList<>(records);
+    runningQueries.forEach(
+        query -> all.add(new OwnedRecord(query.roleId(), QueryRecord.fromRunning(query))));
     return all;
   }
 }

@@ -2,10 +2,10 @@ package dev.cohash.coordinator.monitoring;
 
 import org.jspecify.annotations.Nullable;
 
-/** The user who reads a system view. */
-public record Viewer(String user, boolean admin) {
-  /** Returns {@code text}, which may quote data of {@code owner}, or null if it is hidden. */
-  public @Nullable String filterText(String owner, @Nullable String text) {
-    return admin || user.equals(owner) ? text : null;
+/** The user who reads a system view. {@code roleId} tells it from a dropped role of its name. */
+public record Viewer(String user, boolean admin, long roleId) {
+  /** Returns {@code text}, which may quote data of the role {@code ownerId}, or else null. */
+  public @Nullable String filterText(long ownerId, @Nullable String text) {
+    return admin || roleId == ownerId ? text : null;
   }
 }

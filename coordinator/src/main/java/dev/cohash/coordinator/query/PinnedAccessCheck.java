@@ -1,17 +1,21 @@
 package dev.cohash.coordinator.query;
 
+import com.google.common.collect.Sets;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
-import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Disclosure;
+import dev.cohash.common.plan.QueryPlan;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,44 +31,105 @@ import org.jspecify.annotations.Nullable;
  * That version may have values which were masked or deleted before the role got its access.
  *
  * @param pinnedCatalog the last catalog while {@code loadVersion} was the latest version
+ * @param loginRole the role that logged in, which may have assumed {@code role}
  */
-record PinnedAccessCheck(Catalog catalog, Catalog pinnedCatalog, long loadVersion, Role role) {
+record PinnedAccessCheck(
+    Catalog catalog, Catalog pinnedCatalog, long loadVersion, Role role, Role loginRole) {
   /**
    * A column that may be selected.
    *
    * @param source the view that has the column, or null for the table
    * @param reader the view whose owner may select it, or null for the role
+   * @param functions those that {@code reader} calls, directly or not
    */
   private record ColumnRead(
-      @Nullable RelationName source, int columnIndex, @Nullable View reader) {}
+      @Nullable RelationName source,
+      int columnIndex,
+      @Nullable View reader,
+      Set<SqlFunction> functions) {}
 
-  void checkPlan(PlanNode plan) {
-    Collection<Integer> tableIds = ScannedTables.listTableIds(plan);
-    for (Table table : pinnedCatalog.tables()) {
-      if (tableIds.contains(table.id()) && !role.isSuperuser() && !hadAccess(table)) {
+  /**
+   * Returns {@code query}, whose answer may name no key of a table that the role could not read.
+   */
+  QueryPlan checkQuery(QueryPlan query) {
+    if (role.isSuperuser()) {
+      return query;
+    }
+    boolean hidesKeys = false;
+    for (Table table : listScannedTables(query)) {
+      if (!hadAccess(table)) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
             "permission denied: role \"%s\" got access to table \"%s\" after load version %d"
-                .formatted(role.name(), catalog.getTable(table.id()).name(), loadVersion),
+                .formatted(
+                    couldAssumeRole() ? role.name() : loginRole.name(),
+                    catalog.getTable(table.id()).name(),
+                    loadVersion),
             "Pin a later version, or use RESET cohash.load_version.");
       }
+      hidesKeys |= !streamKeyTables(table).allMatch(this::hadAccess);
     }
+    return hidesKeys && query.disclosure() == Disclosure.FULL
+        ? query.withDisclosure(Disclosure.NO_KEYS)
+        : query;
+  }
+
+  /** Returns whether every role could read the tables of {@code query} as far as it can now. */
+  boolean wasPublic(QueryPlan query) {
+    return listScannedTables(query).stream()
+        .allMatch(table -> hadReads(Role.PUBLIC, Role.PUBLIC, table));
+  }
+
+  private List<Table> listScannedTables(QueryPlan query) {
+    Collection<Integer> tableIds = ScannedTables.listTableIds(query.root());
+    return pinnedCatalog.tables().stream().filter(table -> tableIds.contains(table.id())).toList();
+  }
+
+  /** Returns the tables whose keys an estimate or a plan over {@code table} may list. */
+  private Stream<Table> streamKeyTables(Table table) {
+    Set<Integer> tableIds = Sets.newHashSet(pinnedCatalog.getRootTable(table).id());
+    catalog
+        .getTable(table.id())
+        .foreignKeys()
+        .forEach(key -> tableIds.add(key.referencedTableId()));
+    return pinnedCatalog.tables().stream().filter(other -> tableIds.contains(other.id()));
   }
 
   private boolean hadAccess(Table table) {
-    Authorizer pinned = new Authorizer(pinnedCatalog);
-    return pinned
-        .getRoles()
-        .findRole(role.id())
-        .filter(
-            pinnedRole ->
-                pinned.canReadColumns(pinnedRole, table.name(), table.listColumnIndexes())
-                    || new ReadCollector(pinnedCatalog, pinnedRole)
-                        .listReads(table.name())
-                        .containsAll(
-                            new ReadCollector(catalog, role)
-                                .listReads(catalog.getTable(table.id()).name())))
-        .isPresent();
+    RoleGraph pinnedRoles = pinnedCatalog.createRoleGraph();
+    return pinnedRoles
+            .findRole(role.id())
+            .filter(pinned -> hadReads(pinned, role, table))
+            .isPresent()
+        && (couldAssumeRole()
+            || pinnedRoles
+                .findRole(loginRole.id())
+                .filter(pinned -> couldReadAll(pinned, table))
+                .isPresent());
+  }
+
+  private boolean couldAssumeRole() {
+    RoleGraph pinnedRoles = pinnedCatalog.createRoleGraph();
+    return loginRole.id() == role.id()
+        || catalog.createRoleGraph().findRole(loginRole.id()).filter(Role::isSuperuser).isPresent()
+        || pinnedRoles
+            .findRole(loginRole.id())
+            .filter(pinned -> pinnedRoles.canActAs(pinned, role))
+            .isPresent();
+  }
+
+  private boolean couldReadAll(Role pinnedRole, Table table) {
+    return new Authorizer(pinnedCatalog)
+        .canReadColumns(pinnedRole, table.name(), table.listColumnIndexes());
+  }
+
+  private boolean hadReads(Role pinnedRole, Role latestRole, Table table) {
+    return couldReadAll(pinnedRole, table)
+        || new ReadCollector(pinnedCatalog, pinnedRole)
+            .listReads(table.name())
+            .containsAll(
+                new ReadCollector(catalog, latestRole)
+                    .listReads(catalog.getTable(table.id()).name()));
   }
 
   /** Collects the reads by which a role reaches a table, directly or through views. */
@@ -101,13 +167,24 @@ record PinnedAccessCheck(Catalog catalog, Catalog pinnedCatalog, long loadVersio
       Role grantee =
           reader == null ? role : authorizer.getOwner(new Securable.OfRelation(reader.name()));
       boolean isView = catalog.findView(relation).isPresent();
+      Set<SqlFunction> functions = new HashSet<>();
+      collectFunctions(reader == null ? List.of() : reader.functions(), functions);
       return IntStream.range(0, catalog.getColumns(relation).size())
           .filter(
               index ->
                   authorizer.isSatisfied(
                       grantee, Requirement.createGranted(relation, Privilege.SELECT, index)))
-          .mapToObj(index -> new ColumnRead(isView ? relation : null, index, reader))
+          .mapToObj(index -> new ColumnRead(isView ? relation : null, index, reader, functions))
           .toList();
+    }
+
+    private void collectFunctions(List<SqlFunction.Signature> calls, Set<SqlFunction> functions) {
+      for (SqlFunction.Signature call : calls) {
+        catalog
+            .findFunction(call.name())
+            .filter(functions::add)
+            .ifPresent(function -> collectFunctions(function.functions(), functions));
+      }
     }
   }
 }

@@ -356,6 +356,14 @@ public final class QueryRunner {
               .formatted(read.state().getLoadVersion(), version.getAsLong()),
           "Retry, or connect to another coordinator.");
     }
+    // The statement's privileges were checked in the catalog of the version that was read.
+    if (version.orElse(0) > read.state().getLoadVersion()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "load version %d is not available; the latest is %d"
+              .formatted(version.getAsLong(), read.state().getLoadVersion()),
+          "Use RESET cohash.load_version to read the latest version.");
+    }
     return version.isEmpty()
         ? read
         : new StateRead(
@@ -396,14 +404,10 @@ public final class QueryRunner {
                     .checkPlan(query.root()));
     new DisclosureGuard(query)
         .checkVersion(state.getLoadVersion(), latest.state().getLoadVersion());
-    if (state.getLoadVersion() < latest.state().getLoadVersion()) {
-      new PinnedAccessCheck(
-              state.catalog(),
-              metadata.getLastCatalog(state.getLoadVersion()),
-              state.getLoadVersion(),
-              roleResolver.apply(state.catalog()))
-          .checkPlan(query.root());
-    }
+    QueryPlan permitted =
+        state.getLoadVersion() < latest.state().getLoadVersion()
+            ? createAccessCheck(state.catalog(), state.getLoadVersion()).checkQuery(query)
+            : query;
     Runnable check = () -> checkPlanning(deadlineNanos);
     QueryPlan overlaid =
         runPlanningStep(
@@ -414,8 +418,28 @@ public final class QueryRunner {
             check,
             () ->
                 Planner.planQuery(
-                    overlaid, selectReliableCatalog(state, query), state.manifest(), check))
-        .withDisclosure(query.disclosure());
+                    overlaid, selectReliableCatalog(state, permitted), state.manifest(), check))
+        .withDisclosure(permitted.disclosure());
+  }
+
+  /**
+   * Returns whether {@code query} reads a pinned version, since which the access of every role to
+   * one of its tables has grown.
+   */
+  public boolean readsRestrictedVersion(QueryPlan query, StateRead read) {
+    long latestVersion = read.state().getLoadVersion();
+    long version = settings.getPinnedLoadVersion().orElse(latestVersion);
+    return version < latestVersion
+        && !createAccessCheck(read.state().catalog(), version).wasPublic(query);
+  }
+
+  private PinnedAccessCheck createAccessCheck(Catalog catalog, long loadVersion) {
+    return new PinnedAccessCheck(
+        catalog,
+        metadata.getLastCatalog(loadVersion),
+        loadVersion,
+        roleResolver.apply(catalog),
+        loginRole);
   }
 
   private static <T> T runPlanningStep(Runnable check, Supplier<T> step) {

@@ -1,6 +1,10 @@
 package dev.cohash.coordinator.role;
 
+import dev.cohash.common.access.Authorizer;
+import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryBudget;
@@ -21,6 +25,20 @@ public final class RoleLookup {
   private static final Duration MAX_UNCONFIRMED_TIME = Duration.ofMinutes(2);
 
   private RoleLookup() {}
+
+  /** Returns the role {@code user}. Fails with 28000 without LOGIN, and 42501 without CONNECT. */
+  public static Role authorizeLogin(Authorizer authorizer, String user) {
+    Role role = authorizer.getRoles().findRole(user).orElse(null);
+    if (role == null || !role.canLogin()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"%s\" %s"
+              .formatted(user, role == null ? "does not exist" : "is not permitted to log in"));
+    }
+    authorizer.checkRequirement(
+        role, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
+    return role;
+  }
 
   /**
    * Fails with 57P03 if no quorum has confirmed the catalog for so long, {@code unconfirmedTime},

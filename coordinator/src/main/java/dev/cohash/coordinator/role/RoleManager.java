@@ -97,7 +97,7 @@ public record RoleManager(Role role, Role sessionRole, RoleGraph roles) {
   }
 
   public Viewer createViewer() {
-    return new Viewer(sessionRole.name(), role.isSuperuser());
+    return new Viewer(sessionRole.name(), role.isSuperuser(), sessionRole.id());
   }
 
   public static String getCommandName(RoleStatement statement) {

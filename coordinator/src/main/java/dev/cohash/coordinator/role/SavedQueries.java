@@ -1,15 +1,10 @@
 package dev.cohash.coordinator.role;
 
 import dev.cohash.common.access.Authorizer;
-import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
-import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.SavedQuery;
-import dev.cohash.common.catalog.Securable;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.console.SavedQueryStore;
 import dev.cohash.metadata.MetadataService;
 import dev.cohash.metadata.cluster.StateRead;
@@ -66,22 +61,10 @@ public record SavedQueries(MetadataService metadata) implements SavedQueryStore 
   private Access checkAccess(String user) {
     StateRead read = metadata.readState(MAX_QUORUM_WAIT);
     Catalog catalog = read.state().catalog();
-    Authorizer authorizer = new Authorizer(catalog);
-    Role role =
-        authorizer
-            .getRoles()
-            .findRole(user)
-            .filter(Role::canLogin)
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                        "role \"%s\" is not permitted to log in".formatted(user)));
+    Role role = RoleLookup.authorizeLogin(new Authorizer(catalog), user);
     if (!read.linearizable()) {
       RoleLookup.checkConfirmed(role, metadata.getUnconfirmedTime());
     }
-    authorizer.checkRequirement(
-        role, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
     return new Access(catalog, role, read.linearizable());
   }
 

@@ -4,9 +4,7 @@ import com.google.common.base.Suppliers;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
-import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.Role;
-import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.ResultChangedException;
 import dev.cohash.common.error.SqlException;
@@ -100,22 +98,7 @@ public final class Session implements ClientSession {
           "The only database is " + BindContext.DATABASE_NAME + ".");
     }
     Authorizer authorizer = new Authorizer(services.metadata().getLastKnownState().catalog());
-    loginRole =
-        authorizer
-            .getRoles()
-            .findRole(user)
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                        "role \"%s\" does not exist".formatted(user)));
-    if (!loginRole.canLogin()) {
-      throw new SqlException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "role \"%s\" is not permitted to log in".formatted(user));
-    }
-    authorizer.checkRequirement(
-        loginRole, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
+    loginRole = RoleLookup.authorizeLogin(authorizer, user);
     settings =
         new SessionSettings(
             new RoleManager(loginRole, loginRole, authorizer.getRoles()).selectDefaults(),
@@ -166,8 +149,11 @@ public final class Session implements ClientSession {
             new TemporaryTableWriter(temporaryTables, settings, queryRunner, filteredListener),
             client.memory(),
             filteredListener);
-    activity = new SessionActivity(user, client, queryRunner::cancelQuery);
-    cancelKey = services.sessions().addSession(new Viewer(user, loginRole.isSuperuser()), activity);
+    activity = new SessionActivity(loginRole, client, queryRunner::cancelQuery);
+    cancelKey =
+        services
+            .sessions()
+            .addSession(new Viewer(user, loginRole.isSuperuser(), loginRole.id()), activity);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.coordinator.monitoring.QueryLog;
@@ -9,7 +10,7 @@ import dev.cohash.sql.statement.SessionSignal;
 
 /** What a session is doing, as its own thread publishes it, and the signals that others send it. */
 final class SessionActivity implements SessionRegistry.Member {
-  private final String user;
+  private final Role role;
   private final Client client;
   private final Runnable canceller;
   private final long startMillis = System.currentTimeMillis();
@@ -18,8 +19,8 @@ final class SessionActivity implements SessionRegistry.Member {
   private String query = "";
   private long queryStartMillis;
 
-  SessionActivity(String user, Client client, Runnable canceller) {
-    this.user = user;
+  SessionActivity(Role role, Client client, Runnable canceller) {
+    this.role = role;
     this.client = client;
     this.canceller = canceller;
   }
@@ -43,13 +44,14 @@ final class SessionActivity implements SessionRegistry.Member {
   @Override
   public synchronized SessionRegistry.Activity getActivity() {
     return new SessionRegistry.Activity(
-        user,
+        role.name(),
         applicationName,
         client.address().getHostAddress(),
         startMillis,
         queryStartMillis,
         state,
-        query);
+        query,
+        role.id());
   }
 
   @Override

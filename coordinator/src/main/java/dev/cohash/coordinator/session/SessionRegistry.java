@@ -1,6 +1,7 @@
 package dev.cohash.coordinator.session;
 
 import dev.cohash.common.catalog.Column;
+import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -61,7 +62,8 @@ public final class SessionRegistry {
       long startMillis,
       long queryStartMillis,
       String state,
-      String query) {}
+      String query,
+      long roleId) {}
 
   public record ListSessions() implements Request<SessionList> {}
 
@@ -76,7 +78,7 @@ public final class SessionRegistry {
 
   public record SignalOutcome(boolean isDelivered) {}
 
-  private record Entry(int secret, String user, Member member) {}
+  private record Entry(int secret, long roleId, Member member) {}
 
   private final Transport transport;
   private final List<Address> coordinatorAddresses;
@@ -101,7 +103,7 @@ public final class SessionRegistry {
   /** Returns the session's cancel key. A role that is not an admin gets half of the sessions. */
   synchronized long addSession(Viewer owner, Member member) {
     long ownCount =
-        entries.values().stream().filter(entry -> entry.user().equals(owner.user())).count();
+        entries.values().stream().filter(entry -> entry.roleId() == owner.roleId()).count();
     if (entries.size() >= maxSessionCount || (!owner.admin() && ownCount >= maxSessionCount / 2)) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS,
@@ -117,7 +119,7 @@ public final class SessionRegistry {
               + coordinatorIndex;
     } while (entries.containsKey(processId));
     int secret = random.nextInt();
-    entries.put(processId, new Entry(secret, owner.user(), member));
+    entries.put(processId, new Entry(secret, owner.roleId(), member));
     return ((long) processId << Integer.SIZE) | Integer.toUnsignedLong(secret);
   }
 
@@ -132,7 +134,10 @@ public final class SessionRegistry {
   public void cancelStatement(long cancelKey) {
     sendSignal(
         new SendSignal(
-            getProcessId(cancelKey), SessionSignal.CANCEL, (int) cancelKey, new Viewer("", false)));
+            getProcessId(cancelKey),
+            SessionSignal.CANCEL,
+            (int) cancelKey,
+            new Viewer("", false, Role.PUBLIC.id())));
   }
 
   /**
@@ -168,11 +173,11 @@ public final class SessionRegistry {
         (long) processId,
         activity.user(),
         activity.applicationName(),
-        viewer.filterText(activity.user(), activity.clientAddress()),
+        viewer.filterText(activity.roleId(), activity.clientAddress()),
         Instant.ofEpochMilli(activity.startMillis()),
         activity.query().isEmpty() ? null : Instant.ofEpochMilli(activity.queryStartMillis()),
         activity.state(),
-        viewer.filterText(activity.user(), activity.query()),
+        viewer.filterText(activity.roleId(), activity.query()),
         "client backend",
         (long) (processId % MetadataConfig.MAX_LISTED_COORDINATOR_COUNT));
   }
@@ -218,7 +223,7 @@ public final class SessionRegistry {
     }
     if (request.secret() == null
         && !request.sender().admin()
-        && !request.sender().user().equals(entry.user())) {
+        && request.sender().roleId() != entry.roleId()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: signaling the session of another role requires admin access");

@@ -1,5 +1,6 @@
 package dev.cohash.coordinator.session;
 
+import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
@@ -39,12 +40,12 @@ record TemporaryTableWriter(
           "relation \"%s\" already exists".formatted(name));
       return new Command("CREATE TABLE");
     }
-    tables.createTable(create.table(), null);
+    tables.createTable(create.table(), null, create.creator());
     if (create.source() == null) {
       return new Command("CREATE TABLE");
     }
     Batch rows = queryRunner.runExactQuery(create.source(), read).rows();
-    tables.appendRows(name, rows);
+    tables.appendRows(name, rows, queryRunner.readsRestrictedVersion(create.source(), read));
     return new Command("SELECT " + rows.rowCount());
   }
 
@@ -63,7 +64,8 @@ record TemporaryTableWriter(
             List.of(),
             List.of(),
             new Distribution.Replicated()),
-        create.view());
+        create.view(),
+        new CatalogChange.Creator(create.ownerId(), false));
     return new Command("CREATE VIEW");
   }
 
@@ -121,7 +123,10 @@ record TemporaryTableWriter(
 
   StatementResult insertRows(Statement.Insert insert, StateRead read) {
     Batch rows = queryRunner.runExactQuery(insert.source(), read).rows();
-    tables.appendRows(insert.table().name().localName(), insert.defaults().fillRows(rows));
+    tables.appendRows(
+        insert.table().name().localName(),
+        insert.defaults().fillRows(rows),
+        insert.isConfidential() || queryRunner.readsRestrictedVersion(insert.source(), read));
     return new Command("INSERT 0 " + rows.rowCount());
   }
 
@@ -138,7 +143,8 @@ record TemporaryTableWriter(
               block -> {
                 Batch rows =
                     block.parseRows(settings.getTimeZone(), settings.getDateOrder()).rows();
-                tables.appendRows(copy.table().name().localName(), copy.defaults().fillRows(rows));
+                tables.appendRows(
+                    copy.table().name().localName(), copy.defaults().fillRows(rows), false);
                 rowCount.add(rows.rowCount());
               });
           return rowCount.sum();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Booleans;
+import dev.cohash.common.catalog.CatalogChange.Creator;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Table;
@@ -51,7 +52,8 @@ public final class TemporaryTables {
   /** The bytes of the committed tables and of everything that the transaction has added. */
   private int reservedBytes;
 
-  private record Contents(Table table, Batch rows, int byteCount, @Nullable TemporaryView view) {}
+  private record Contents(
+      Table table, Batch rows, int byteCount, @Nullable TemporaryView view, Creator creator) {}
 
   public TemporaryTables(ClientMemory.Account memory) {
     this.memory = memory;
@@ -69,7 +71,8 @@ public final class TemporaryTables {
                         ? contents.table().columns()
                         : contents.view().definition().columns(),
                     contents.rows()::toRows,
-                    contents.view()))
+                    contents.view(),
+                    contents.creator()))
         .toList();
   }
 
@@ -156,7 +159,7 @@ public final class TemporaryTables {
   /**
    * Creates or replaces an empty table, or {@code view} with the name and columns of {@code table}.
    */
-  public void createTable(Table table, @Nullable TemporaryView view) {
+  public void createTable(Table table, @Nullable TemporaryView view, Creator creator) {
     checkLimit(
         Sets.union(tables.keySet(), Set.of(table.name().localName())).size(),
         MAX_TABLE_COUNT,
@@ -165,7 +168,8 @@ public final class TemporaryTables {
         reserveBytes((long) table.toString().length() + Objects.toString(view, "").length());
     tables.put(
         table.name().localName(),
-        new Contents(table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount, view));
+        new Contents(
+            table, Batch.fromRows(table.getColumnTypes(), List.of()), byteCount, view, creator));
   }
 
   public void dropTables(List<String> names) {
@@ -176,7 +180,8 @@ public final class TemporaryTables {
     dropTables(List.copyOf(tables.keySet()));
   }
 
-  public void appendRows(String name, Batch newRows) {
+  /** {@code isConfidential} tells that {@code newRows} derive from what not every role can read. */
+  public void appendRows(String name, Batch newRows, boolean isConfidential) {
     Contents contents = requireNonNull(tables.get(name));
     checkLimit(
         (long) contents.rows().rowCount() + newRows.rowCount(), MAX_ROW_COUNT, "rows in a table");
@@ -191,7 +196,9 @@ public final class TemporaryTables {
         Batch.concatenateBatches(table.getColumnTypes(), List.of(contents.rows(), newRows));
     checkNotNull(table, newRows);
     checkPrimaryKey(table, rows);
-    tables.put(name, new Contents(table, rows, contents.byteCount() + byteCount, null));
+    Creator creator =
+        isConfidential ? new Creator(contents.creator().ownerId(), true) : contents.creator();
+    tables.put(name, new Contents(table, rows, contents.byteCount() + byteCount, null, creator));
   }
 
   void endTransaction(boolean committed) {

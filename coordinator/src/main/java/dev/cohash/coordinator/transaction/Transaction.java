@@ -567,7 +567,7 @@ public final class Transaction {
   }
 
   private void commitBatch(CommitRequest request) {
-    LoadResult result = monitoring.getBatchLog().commitBatch(loginRole.name(), getBatch(), request);
+    LoadResult result = monitoring.getBatchLog().commitBatch(loginRole, getBatch(), request);
     if (result.repeated()) {
       noticeListener.accept(
           Notice.createNotice(

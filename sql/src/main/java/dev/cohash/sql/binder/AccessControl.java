@@ -10,7 +10,9 @@ import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.Privilege;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
+import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.plan.Disclosure;
@@ -19,6 +21,7 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.statement.RoleReference;
 import dev.cohash.sql.system.SystemCatalog;
 import java.util.Collection;
@@ -42,6 +45,9 @@ final class AccessControl {
 
   /** The views that read something which the current role cannot. */
   private final Set<RelationName> privilegedViews = new HashSet<>();
+
+  /** The views whose own text reads something which not every role can. */
+  private final Set<RelationName> confidentialViews = new HashSet<>();
 
   private final SecurityBarriers barriers = new SecurityBarriers();
   private boolean isConfidential;
@@ -96,7 +102,33 @@ final class AccessControl {
 
   /** Describes the creation of a relation from the queries that have been bound. */
   CatalogChange.Creator describeCreator() {
-    return new CatalogChange.Creator(getCurrentRole().id(), isConfidential);
+    return new CatalogChange.Creator(getCurrentRole().id(), isConfidential());
+  }
+
+  /**
+   * Returns whether the bound queries read what not every role can. A view over such data may show
+   * each role other rows, which a copy keeps, but another view does not.
+   */
+  boolean isConfidential() {
+    return isConfidential || (!isViewDefinition && !confidentialViews.isEmpty());
+  }
+
+  /** Like {@link #isConfidential()}, for the text of {@code view}, which has been bound. */
+  boolean isConfidential(View view) {
+    return confidentialViews.contains(view.name())
+        || !view.functions().stream()
+            .map(SqlFunction.Signature::name)
+            .allMatch(this::isPublicFunction);
+  }
+
+  /** Checks that the statement's own text may call the function {@code name}. */
+  void checkCall(RelationName name) {
+    checkWrite(Requirement.createUsage(name.schemaName()));
+    isConfidential = isConfidential || !isPublicFunction(name);
+  }
+
+  private boolean isPublicFunction(RelationName name) {
+    return getAuthorizer().isSatisfied(Role.PUBLIC, Requirement.createUsage(name.schemaName()));
   }
 
   /** Checks that the text of {@code view}, or else of the statement, may name {@code relation}. */
@@ -199,10 +231,27 @@ final class AccessControl {
       }
     }
     if (view == null) {
-      isConfidential = isConfidential || !canRead(Role.PUBLIC, read.relation(), read.requirement());
-    } else if (!canRead(getCurrentRole(), read.relation(), read.requirement())) {
+      isConfidential = isConfidential || !isPublic(read);
+      return;
+    }
+    if (!isPublic(read)) {
+      confidentialViews.add(view);
+    }
+    if (!canRead(getCurrentRole(), read.relation(), read.requirement())) {
       privilegedViews.add(view);
     }
+  }
+
+  /** The server's own views, such as cohash.queries, have the rows that their reader may see. */
+  private boolean isPublic(Read read) {
+    if (Schema.isReservedName(read.relation().schemaName())) {
+      for (SystemTable table : session.systemTables()) {
+        if (table.getQualifiedName().equals(read.relation())) {
+          return table.creator() == null ? isViewDefinition : !table.creator().isConfidential();
+        }
+      }
+    }
+    return canRead(Role.PUBLIC, read.relation(), read.requirement());
   }
 
   private boolean canReadColumns(Table table, List<Integer> columnIndexes) {

@@ -206,7 +206,8 @@ record CheckBinder(StatementContext context, Table table) {
               insert.defaults(),
               insert.onConflict(),
               insert.earlierBinding(),
-              insert.readsOnlyReplacedRows());
+              insert.readsOnlyReplacedRows(),
+              insert.isConfidential());
       case Statement.Update update ->
           new Statement.Update(
               update.table(),

@@ -5,10 +5,12 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
 import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -197,6 +199,7 @@ public final class CommandBinder {
     }
     // Scripts begin with DROP TABLE IF EXISTS, which must not need admin access to do nothing.
     boolean isAdmin = context.getAccess().getCurrentRole().isSuperuser();
+    names.stream().filter(RelationName::isTemporary).forEach(context.getAccess()::checkOwnership);
     if (namesTemporaryTable || !(namesPermanentTable || isAdmin)) {
       return new Statement.DropTemporaryTables(
           drop.views(),
@@ -342,6 +345,10 @@ public final class CommandBinder {
             context.getSystemCatalog().listSchemas(true),
             context.getFunctionContext().session().getInputSettings(),
             context.getFunctions());
+    CatalogChange.Creator creator = context.getAccess().describeCreator();
+    if (create.orReplace()) {
+      context.getAccess().checkOwnership(name);
+    }
     if (create.temporary()) {
       context
           .getSystemCatalog()
@@ -355,17 +362,19 @@ public final class CommandBinder {
               context.getDependencyColumnNames(),
               context.getCatalog(),
               context.getFunctionContext().session().transactionTime()),
-          create.orReplace());
+          create.orReplace(),
+          context
+              .getAccess()
+              .getAuthorizer()
+              .findAcl(new Securable.OfRelation(name))
+              .map(Acl::ownerId)
+              .orElse(context.getAccess().getCurrentRole().id()));
     }
     if (create.orReplace()) {
-      context.getAccess().checkOwnership(name);
       context.getCatalog().findView(name).ifPresent(existing -> checkReplacement(existing, view));
     }
-    return new Statement.ChangeCatalog(
-        "CREATE VIEW",
-        new CatalogChange.CreateView(
-            view, create.orReplace(), context.getAccess().describeCreator()),
-        List.of());
+    return new AutomaticGrants(context)
+        .bindViewChange(new CatalogChange.CreateView(view, create.orReplace(), creator), creator);
   }
 
   /** Other views may read the existing columns, so a replacement can only add columns. */

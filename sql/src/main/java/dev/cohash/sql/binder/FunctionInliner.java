@@ -4,7 +4,6 @@ import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 
 import com.google.common.collect.Lists;
-import dev.cohash.common.access.Requirement;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Schema;
@@ -121,7 +120,7 @@ record FunctionInliner(StatementContext context, Scope scope) {
           "a SQL function in " + scope.clause().getDescription(), "Write out its expression.");
     }
     if (scope.view() == null && context.getInlinedFunctions().isEmpty()) {
-      context.getAccess().checkWrite(Requirement.createUsage(function.getName().schemaName()));
+      context.getAccess().checkCall(function.getName());
       context.recordFunction(function.signature());
     }
     List<DataType> types = function.signature().parameterTypes();

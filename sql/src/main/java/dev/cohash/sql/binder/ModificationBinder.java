@@ -102,14 +102,18 @@ final class ModificationBinder {
             ColumnDefaults.NONE,
             action,
             earlierBinding,
-            readsOnlyReplacedRows);
+            readsOnlyReplacedRows,
+            context.getAccess().isConfidential());
       }
     }
     return new Statement.Insert(
         table,
         planGivenColumns(table, source, givenIndexes),
         defaultBinder.evaluateOmittedColumns(table, givenIndexes),
-        action);
+        action,
+        null,
+        false,
+        context.getAccess().isConfidential());
   }
 
   /** The defaults stay out of the rows, whose digest must not depend on the time of a resend. */

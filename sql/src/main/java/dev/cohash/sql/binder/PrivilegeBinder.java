@@ -50,6 +50,8 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
     }
     if (!granteeIds.contains(Role.PUBLIC.id())) {
       reportPublicAccess(permissions);
+    } else if (statement.action() == GrantAction.REVOKE) {
+      permissions.forEach(this::checkCommonDefault);
     }
     return List.of(
         new CatalogChange.ChangeAcls(
@@ -59,6 +61,28 @@ record PrivilegeBinder(StatementContext context, List<String> notices) {
                 List.copyOf(permissions),
                 granteeIds,
                 statement.cascade())));
+  }
+
+  /** Revoking a creator's default would have no effect beside the one of all creators. */
+  private void checkCommonDefault(Permission revoked) {
+    if (revoked.object() instanceof Securable.OfDefaults(_, String schemaName, _)
+        && schemaName != null
+        && context
+            .getAccess()
+            .getAuthorizer()
+            .findAcl(new Securable.OfDefaults(Role.PUBLIC.id(), schemaName, false))
+            .stream()
+            .flatMap(acl -> acl.grants().stream())
+            .anyMatch(
+                grant ->
+                    grant.granteeId() == Role.PUBLIC.id()
+                        && grant.privilege() == revoked.privilege())) {
+      context
+          .getAccess()
+          .checkWrite(
+              new Requirement.Superuser(
+                  "revoking the default privilege of all creators in schema " + schemaName));
+    }
   }
 
   /** Whoever restricts a relation of the schema public may expect PostgreSQL's defaults. */

@@ -81,7 +81,8 @@ final class TableBinder {
           createTemporaryTable(
               context.getResolver().resolveTemporaryName(create.name()), columns, List.of()),
           create.ifNotExists(),
-          source);
+          source,
+          context.getAccess().describeCreator());
     }
     columns.forEach(column -> checkColumnType(column.name(), column.type()));
     Table table =
@@ -160,7 +161,8 @@ final class TableBinder {
         bindColumnsAndKey(
             context.getResolver().resolveTemporaryName(create.name()), create, sources),
         create.ifNotExists(),
-        null);
+        null,
+        context.getAccess().describeCreator());
   }
 
   private static void checkTemporaryLayout(Command.CreateTable create) {

@@ -22,10 +22,12 @@ public sealed interface Statement {
   int TEMPORARY_TABLE_ID = -1;
 
   /** {@code source} is the query of CREATE ... AS, and must be answered exactly. */
-  record CreateTemporaryTable(Table table, boolean ifNotExists, @Nullable QueryPlan source)
+  record CreateTemporaryTable(
+      Table table, boolean ifNotExists, @Nullable QueryPlan source, CatalogChange.Creator creator)
       implements Statement {}
 
-  record CreateTemporaryView(TemporaryView view, boolean orReplace) implements Statement {}
+  record CreateTemporaryView(TemporaryView view, boolean orReplace, long ownerId)
+      implements Statement {}
 
   /** DROP TABLE, or DROP VIEW if {@code views}, of names among which none is permanent. */
   record DropTemporaryTables(boolean views, List<String> names, boolean ifExists, boolean cascade)
@@ -53,6 +55,7 @@ public sealed interface Statement {
    *
    * @param readsOnlyReplacedRows whether it merges stored rows with proposed rows that come from no
    *     table
+   * @param isConfidential whether {@code source} reads what not every role can
    */
   record Insert(
       Table table,
@@ -60,11 +63,12 @@ public sealed interface Statement {
       ColumnDefaults defaults,
       ConflictAction onConflict,
       @Nullable WholeRowUpsert earlierBinding,
-      boolean readsOnlyReplacedRows)
+      boolean readsOnlyReplacedRows,
+      boolean isConfidential)
       implements Statement {
     public Insert(
         Table table, QueryPlan source, ColumnDefaults defaults, ConflictAction onConflict) {
-      this(table, source, defaults, onConflict, null, false);
+      this(table, source, defaults, onConflict, null, false, true);
     }
   }
 

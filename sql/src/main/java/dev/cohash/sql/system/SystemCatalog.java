@@ -9,6 +9,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.CheckConstraint;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.ForeignKey;
@@ -16,6 +17,7 @@ import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.RoleGraph;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.sql.context.BindContext;
@@ -56,7 +58,20 @@ public final class SystemCatalog {
 
   public SystemCatalog(BindContext session) {
     this.session = session;
-    authorizer = Suppliers.memoize(() -> new Authorizer(session.catalog()));
+    authorizer =
+        Suppliers.memoize(() -> new Authorizer(session.catalog(), listTemporaryAcls(session)));
+  }
+
+  private static List<Acl> listTemporaryAcls(BindContext session) {
+    List<Acl> acls = new ArrayList<>();
+    for (SystemTable table : session.systemTables()) {
+      if (table.creator() != null) {
+        acls.add(
+            Acl.createInitial(
+                new Securable.OfRelation(table.getQualifiedName()), table.creator().ownerId()));
+      }
+    }
+    return acls;
   }
 
   BindContext getSession() {
