@@ -34,6 +34,7 @@ public final class Authorizer {
   private final Catalog catalog;
   private final RoleGraph roles;
   private final Supplier<Map<Securable, Acl>> aclsByObject;
+  private final Supplier<Map<Long, RelationName>> namesById = Suppliers.memoize(this::indexNames);
   private final Map<Long, Set<Long>> granteeIdsByRole = new HashMap<>();
 
   public Authorizer(Catalog catalog) {
@@ -104,6 +105,7 @@ public final class Authorizer {
                   .findRole(other.roleId())
                   .filter(found -> isSatisfied(found, other.requirement()))
                   .isPresent();
+          case Requirement.ReadById read -> canReadById(role, read);
           case Requirement.NoDefault(String name) -> !role.settings().containsKey(name);
         };
   }
@@ -142,6 +144,22 @@ public final class Authorizer {
         || isOwner(role, object)
         || object.listPrivileges().stream()
             .anyMatch(privilege -> hasPrivilege(role, object, privilege, _ -> true));
+  }
+
+  private boolean canReadById(Role role, Requirement.ReadById read) {
+    RelationName name = namesById.get().getOrDefault(read.relationId(), read.name());
+    return isSatisfied(role, Requirement.createRead(name, read.columnIndex()))
+        && (!read.needsUsage()
+            || name.schemaName().equals(read.name().schemaName())
+            || isSatisfied(role, Requirement.createUsage(name.schemaName())));
+  }
+
+  /** The id of a view is a random or hashed long, and so differs from those of tables. */
+  private Map<Long, RelationName> indexNames() {
+    Map<Long, RelationName> names = new HashMap<>();
+    catalog.tables().forEach(table -> names.put((long) table.id(), table.name()));
+    catalog.views().forEach(view -> names.put(view.id(), view.name()));
+    return names;
   }
 
   private boolean isOwner(Role role, Securable object) {
@@ -198,6 +216,8 @@ public final class Authorizer {
           "permission denied: must be owner of relation %s or of its schema".formatted(name);
       case Requirement.AnyWrite _ ->
           "permission denied: a batch requires loader access, or a privilege to write or create a table";
+      case Requirement.ReadById read ->
+          "permission denied: the role can no longer read relation " + read.name();
       case Requirement.OfRole other -> describeFailure(other.requirement());
       case Requirement.NoDefault(String name) ->
           "permission denied: removing the default of %s requires admin access".formatted(name);

@@ -30,8 +30,26 @@ public sealed interface Requirement {
   /** The role {@code roleId} satisfies {@code requirement}. A superuser is exempt from this. */
   record OfRole(long roleId, Requirement requirement) implements Requirement {}
 
+  /**
+   * The role can read the table or view {@code relationId} under its current name. If it was
+   * dropped or copied to a new id, {@code name} decides.
+   *
+   * @param columnIndex null for any column
+   * @param needsUsage whether a relation that has moved also needs USAGE on its new schema
+   */
+  record ReadById(
+      long relationId, RelationName name, @Nullable Integer columnIndex, boolean needsUsage)
+      implements Requirement {}
+
   /** The role has no default for {@code settingName}, which only a superuser may remove. */
   record NoDefault(String settingName) implements Requirement {}
+
+  /** {@code columnIndex} is null for any column. */
+  static Requirement createRead(RelationName relation, @Nullable Integer columnIndex) {
+    return columnIndex == null
+        ? new AnyColumn(relation, Privilege.SELECT)
+        : createGranted(relation, Privilege.SELECT, columnIndex);
+  }
 
   static Requirement createUsage(String schemaName) {
     return createGranted(new Securable.OfSchema(schemaName), Privilege.USAGE);

@@ -42,6 +42,7 @@ final class AccessControl {
   private final SystemCatalog systemCatalog;
   private final boolean isViewDefinition;
   private final Map<Variable, Read> readsByVariable = new HashMap<>();
+  private final Map<RelationName, Optional<Long>> relationIds = new HashMap<>();
 
   /** The views that read something which the current role cannot. */
   private final Set<RelationName> privilegedViews = new HashSet<>();
@@ -55,7 +56,11 @@ final class AccessControl {
 
   /** {@code view} is the permanent view whose text reads {@code relation}, if any. */
   private record Read(
-      RelationName relation, Requirement requirement, @Nullable RelationName view) {}
+      RelationName relation, @Nullable Integer columnIndex, @Nullable RelationName view) {
+    Requirement getRequirement() {
+      return Requirement.createRead(relation, columnIndex);
+    }
+  }
 
   /** As in PostgreSQL, the reads of a view are checked at each use, not at its definition. */
   AccessControl(BindContext session, SystemCatalog systemCatalog, boolean isViewDefinition) {
@@ -133,13 +138,11 @@ final class AccessControl {
 
   /** Checks that the text of {@code view}, or else of the statement, may name {@code relation}. */
   void checkRelation(RelationName relation, @Nullable View view) {
-    checkRead(createRead(relation, new Requirement.AnyColumn(relation, Privilege.SELECT), view));
+    checkRead(createRead(relation, null, view));
   }
 
   void checkColumnRead(RelationName relation, int columnIndex) {
-    checkRead(
-        createRead(
-            relation, Requirement.createGranted(relation, Privilege.SELECT, columnIndex), null));
+    checkRead(createRead(relation, columnIndex, null));
   }
 
   /** Records that {@code fields} are the columns of the same names in {@code relation}. */
@@ -150,12 +153,7 @@ final class AccessControl {
       indexesByName.put(columns.get(index).name(), index);
     }
     for (Field field : fields) {
-      Read read =
-          createRead(
-              relation,
-              Requirement.createGranted(
-                  relation, Privilege.SELECT, indexesByName.get(field.name())),
-              view);
+      Read read = createRead(relation, indexesByName.get(field.name()), view);
       Expressions.getVariables(field.value())
           .forEach(variable -> readsByVariable.put(variable, read));
     }
@@ -211,23 +209,21 @@ final class AccessControl {
   }
 
   private static Read createRead(
-      RelationName relation, Requirement requirement, @Nullable View view) {
+      RelationName relation, @Nullable Integer columnIndex, @Nullable View view) {
     return new Read(
-        relation, requirement, view == null || view.name().isTemporary() ? null : view.name());
+        relation, columnIndex, view == null || view.name().isTemporary() ? null : view.name());
   }
 
   private void checkRead(Read read) {
     RelationName view = read.view();
-    if (!isViewDefinition && view == null) {
-      checkWrite(read.requirement());
-    }
-    if (!isViewDefinition && view != null) {
-      Role owner = getAuthorizer().getOwner(new Securable.OfRelation(view));
-      getAuthorizer().checkRequirement(owner, read.requirement());
-      if (!owner.equals(Role.BOOTSTRAP)) {
-        session
-            .requirementListener()
-            .accept(new Requirement.OfRole(owner.id(), read.requirement()));
+    if (!isViewDefinition) {
+      Role reader =
+          view == null
+              ? getCurrentRole()
+              : getAuthorizer().getOwner(new Securable.OfRelation(view));
+      getAuthorizer().checkRequirement(reader, read.getRequirement());
+      if (!reader.equals(Role.BOOTSTRAP)) {
+        recordRead(read, reader);
       }
     }
     if (view == null) {
@@ -237,9 +233,29 @@ final class AccessControl {
     if (!isPublic(read)) {
       confidentialViews.add(view);
     }
-    if (!canRead(getCurrentRole(), read.relation(), read.requirement())) {
+    if (!canRead(getCurrentRole(), read.relation(), read.getRequirement())) {
       privilegedViews.add(view);
     }
+  }
+
+  /** Makes the commit check a read of a permanent relation again, even after a rename. */
+  private void recordRead(Read read, Role reader) {
+    relationIds
+        .computeIfAbsent(read.relation(), this::findRelationId)
+        .map(
+            id ->
+                new Requirement.ReadById(
+                    id, read.relation(), read.columnIndex(), read.view() == null))
+        .map(check -> read.view() == null ? check : new Requirement.OfRole(reader.id(), check))
+        .ifPresent(session.requirementListener());
+  }
+
+  private Optional<Long> findRelationId(RelationName name) {
+    Catalog catalog = session.catalog();
+    return catalog
+        .findTable(name)
+        .map(table -> (long) table.id())
+        .or(() -> catalog.findView(name).map(View::id));
   }
 
   /** The server's own views, such as cohash.queries, have the rows that their reader may see. */
@@ -251,7 +267,7 @@ final class AccessControl {
         }
       }
     }
-    return canRead(Role.PUBLIC, read.relation(), read.requirement());
+    return canRead(Role.PUBLIC, read.relation(), read.getRequirement());
   }
 
   private boolean canReadColumns(Table table, List<Integer> columnIndexes) {
