@@ -12,7 +12,8 @@ import dev.cohash.common.error.SqlState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that have a {@code request_id}. Browsers and proxies resend a POST whose connection
@@ -38,7 +39,7 @@ final class RequestRegistry {
                       "Check whether it took effect before you send it with another request_id."),
                   "repeated",
                   true)),
-          false);
+          null);
 
   /** Includes the role's id, so that no other role can cancel or read the request. */
   private record RequestKey(long roleId, HashCode idHash) {
@@ -47,7 +48,7 @@ final class RequestRegistry {
     }
   }
 
-  private record RecordedResponse(Response response, boolean isIdempotent) {}
+  private record RecordedResponse(Response response, @Nullable String unresolvedBatchId) {}
 
   /** {@code responsesByBodyHash} is keyed by the whole body, which contains the id. */
   private record RoleHistory(
@@ -62,22 +63,22 @@ final class RequestRegistry {
 
   /**
    * Returns the result of {@code script}, or of an earlier request with the same {@code body} that
-   * may have committed. An idempotent request runs again, to resolve its outcome. {@code canceller}
-   * runs first if the id has been cancelled.
+   * may have committed. One whose outcome is unknown under a batch id runs again to resolve it, and
+   * {@code script} gets that id. {@code canceller} runs first if the id has been cancelled.
    */
   Response runRequest(
       long roleId,
       String requestId,
       byte[] body,
       Runnable canceller,
-      Supplier<ScriptResult> script) {
+      Function<@Nullable String, ScriptResult> script) {
     RequestKey key = new RequestKey(roleId, requestId);
     HashCode bodyHash = Hashing.sha256().hashBytes(body);
     RecordedResponse earlier;
     synchronized (this) {
       RoleHistory history = historiesByUser.getUnchecked(roleId);
       earlier = history.responsesByBodyHash().getIfPresent(bodyHash);
-      if (earlier != null && !earlier.isIdempotent()) {
+      if (earlier != null && earlier.unresolvedBatchId() == null) {
         return earlier.response();
       }
       if (cancellersByKey.putIfAbsent(key, canceller) != null) {
@@ -89,12 +90,12 @@ final class RequestRegistry {
     }
     RecordedResponse recorded = LOST_RESPONSE;
     try {
-      ScriptResult result = script.get();
+      ScriptResult result = script.apply(earlier == null ? null : earlier.unresolvedBatchId());
       if (!result.writes().mayHaveCommitted()) {
         recorded = earlier;
         return earlier == null ? result.toResponse() : earlier.response();
       }
-      recorded = new RecordedResponse(result.toRepeatedResponse(), result.isIdempotent());
+      recorded = new RecordedResponse(result.toRepeatedResponse(), result.unresolvedBatchId());
       return result.toResponse();
     } finally {
       synchronized (this) {

@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code /api/v1/sql} to a request whose statements were started.
  *
  * @param status the HTTP status
- * @param isIdempotent whether a batch id covers everything that may have committed
+ * @param unresolvedBatchId the batch id that covers everything that may have committed, if the
+ *     outcome is unknown
  * @param results those of the statements before the failure, if there is one
  * @param notices those that belong to no result, such as a notice of the final commit
  * @param repeated whether this is the recorded result of an earlier copy of the request
  */
 record ScriptResult(
     @JsonIgnore int status,
-    @JsonIgnore boolean isIdempotent,
+    @JsonIgnore @Nullable String unresolvedBatchId,
     List<ResultEncoder.Result> results,
     List<String> notices,
     Response.@Nullable ErrorDetail error,
@@ -33,14 +34,15 @@ record ScriptResult(
   /** Returns the response to a resend, which is small enough to retain. */
   Response toRepeatedResponse() {
     Response response =
-        new ScriptResult(status, isIdempotent, results, notices, error, writes, true, elapsedMs)
+        new ScriptResult(
+                status, unresolvedBatchId, results, notices, error, writes, true, elapsedMs)
             .toResponse();
     if (response.body().length <= MAX_REPEATED_BYTES) {
       return response;
     }
     return new ScriptResult(
             status,
-            isIdempotent,
+            unresolvedBatchId,
             List.of(),
             List.of("The request had already run, and its results were too large to retain."),
             error == null

@@ -68,23 +68,26 @@ final class ScriptRunner implements AutoCloseable {
 
   /**
    * The settings in {@code fixedSettingNames} keep their startup values whatever {@code sql} sets.
+   *
+   * @param requiredBatchId that of an earlier copy whose outcome is unknown, or null
    */
   ScriptResult runScript(
-      String sql, List<@Nullable String> parameters, Set<String> fixedSettingNames) {
+      String sql,
+      List<@Nullable String> parameters,
+      Set<String> fixedSettingNames,
+      @Nullable String requiredBatchId) {
+    writes.requireBatchId(requiredBatchId);
     try {
       runStatements(sql, parameters, fixedSettingNames);
-      return createResult(200, false, null);
+      return createResult(200, null);
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = StatementFailures.toSqlException(e);
-      boolean isIdempotent = false;
       if (error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-        isIdempotent = writes.hasOnlyPendingWrites() && session.hasBatchId();
         writes.recordUnknownOutcome();
       }
       runCleanup(session::abortTransaction);
       writes.recordTransactionEnd(); // Closing the session discards what a savepoint has kept.
-      return createResult(
-          Response.getStatus(error), isIdempotent, Response.ErrorDetail.fromException(error));
+      return createResult(Response.getStatus(error), Response.ErrorDetail.fromException(error));
     }
   }
 
@@ -199,11 +202,10 @@ final class ScriptRunner implements AutoCloseable {
     return takenNotices;
   }
 
-  private ScriptResult createResult(
-      int status, boolean isIdempotent, Response.@Nullable ErrorDetail error) {
+  private ScriptResult createResult(int status, Response.@Nullable ErrorDetail error) {
     return new ScriptResult(
         status,
-        isIdempotent,
+        writes.getUnresolvedBatchId(),
         IntStream.range(0, results.size())
             .mapToObj(index -> results.get(index).withWriteStatus(writes.getStatus(index)))
             .toList(),

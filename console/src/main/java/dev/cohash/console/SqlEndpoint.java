@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Admits and cancels the requests of {@code /api/v1/sql}. */
@@ -93,16 +93,17 @@ final class SqlEndpoint {
             request.receiptNanos())) {
       var _ = request.disconnection().thenRun(runner::cancelScript);
       String sql = body.sql();
-      Supplier<ScriptResult> script =
-          () ->
+      Function<@Nullable String, ScriptResult> script =
+          requiredBatchId ->
               runner.runScript(
                   sql,
                   body.parameters() == null ? List.of() : body.parameters(),
                   Boolean.TRUE.equals(body.fixedSettings()) && body.settings() != null
                       ? body.settings().keySet()
-                      : Set.of());
+                      : Set.of(),
+                  requiredBatchId);
       return body.requestId() == null
-          ? script.get().toResponse()
+          ? script.apply(null).toResponse()
           : registry.runRequest(
               sessions.authorizeLogin(user),
               body.requestId(),

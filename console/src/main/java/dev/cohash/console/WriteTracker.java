@@ -1,6 +1,8 @@
 package dev.cohash.console;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.pgwire.WriteListener;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +33,15 @@ final class WriteTracker implements WriteListener {
   private final Map<Integer, Status> statusesByIndex = new HashMap<>();
   private final NavigableSet<Integer> pendingIndexes = new TreeSet<>();
   private int statementIndex;
+  private boolean isCommitting;
+  private @Nullable String committingBatchId;
+  private @Nullable String unresolvedBatchId;
+  private @Nullable String requiredBatchId;
+
+  /** Refuses the request's first commit unless it has {@code batchId}, if that is not null. */
+  void requireBatchId(@Nullable String batchId) {
+    requiredBatchId = batchId;
+  }
 
   void beginStatement(int index) {
     statementIndex = index;
@@ -47,12 +58,25 @@ final class WriteTracker implements WriteListener {
   }
 
   @Override
+  public void beginCommit(@Nullable String batchId) {
+    if (requiredBatchId != null && !requiredBatchId.equals(batchId)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "an earlier copy of the request had the batch id \"%s\"".formatted(requiredBatchId));
+    }
+    isCommitting = true;
+    committingBatchId = batchId;
+  }
+
+  @Override
   public void recordCommit() {
+    requiredBatchId = null;
     resolveWrites(pendingIndexes, Status.COMMITTED);
   }
 
   @Override
   public void recordTransactionEnd() {
+    isCommitting = false;
     resolveWrites(pendingIndexes, Status.ROLLED_BACK);
   }
 
@@ -62,17 +86,21 @@ final class WriteTracker implements WriteListener {
     return () -> resolveWrites(pendingIndexes.tailSet(savepointIndex), Status.ROLLED_BACK);
   }
 
-  /** Returns whether the open transaction has written, and no earlier write has committed. */
-  boolean hasOnlyPendingWrites() {
-    return !pendingIndexes.isEmpty() && !countWrites().mayHaveCommitted();
-  }
-
   /** A commit, or else the running statement itself, has failed but may have taken effect. */
   void recordUnknownOutcome() {
-    if (pendingIndexes.isEmpty()) {
+    if (isCommitting) {
+      unresolvedBatchId = countWrites().mayHaveCommitted() ? null : committingBatchId;
+      resolveWrites(pendingIndexes, Status.UNKNOWN);
+    } else if (!pendingIndexes.contains(statementIndex)) {
       statusesByIndex.putIfAbsent(statementIndex, Status.UNKNOWN);
     }
-    resolveWrites(pendingIndexes, Status.UNKNOWN);
+  }
+
+  /**
+   * Returns the batch id that covers everything that may have committed, if its outcome is unknown.
+   */
+  @Nullable String getUnresolvedBatchId() {
+    return unresolvedBatchId;
   }
 
   /** Returns null for a statement that did not write. */

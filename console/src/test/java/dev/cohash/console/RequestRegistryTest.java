@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RequestRegistryTest {
@@ -36,8 +37,8 @@ class RequestRegistryTest {
   @Test
   void doesNotRepeatARequestThatFailedWithoutAResult() {
     AtomicInteger runCount = new AtomicInteger();
-    Supplier<ScriptResult> script =
-        () -> {
+    Function<@Nullable String, ScriptResult> script =
+        _ -> {
           throw new IllegalStateException("run " + runCount.incrementAndGet());
         };
     assertThatThrownBy(() -> registry.runRequest(MARIA_ID, "id", new byte[0], () -> {}, script))
@@ -54,8 +55,9 @@ class RequestRegistryTest {
   private WriteTracker.Counts runRequest(
       long roleId, WriteTracker.Counts writes, boolean isIdempotent) {
     ScriptResult result =
-        new ScriptResult(200, isIdempotent, List.of(), List.of(), null, writes, false, 0);
-    Response response = registry.runRequest(roleId, "id", new byte[0], () -> {}, () -> result);
+        new ScriptResult(
+            200, isIdempotent ? "batch" : null, List.of(), List.of(), null, writes, false, 0);
+    Response response = registry.runRequest(roleId, "id", new byte[0], () -> {}, _ -> result);
     return Response.MAPPER.treeToValue(
         Response.MAPPER.readTree(response.body()).get("writes"), WriteTracker.Counts.class);
   }

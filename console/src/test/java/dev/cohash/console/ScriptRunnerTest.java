@@ -38,10 +38,11 @@ class ScriptRunnerTest {
                 memory,
                 new ResultEncoder(1, false, memory),
                 0)) {
-      ScriptResult result = runner.runScript("INSERT", List.of(), Set.of());
+      ScriptResult result = runner.runScript("INSERT", List.of(), Set.of(), null);
 
       assertThat(result.results().getFirst().writeStatus()).isEqualTo(expectedStatus);
-      assertThat(result.isIdempotent()).isEqualTo(expectedStatus == WriteTracker.Status.UNKNOWN);
+      assertThat(result.unresolvedBatchId())
+          .isEqualTo(expectedStatus == WriteTracker.Status.UNKNOWN ? "orders-1" : null);
       assertThat(result.writes().mayHaveCommitted())
           .isEqualTo(expectedStatus == WriteTracker.Status.UNKNOWN);
     }
@@ -67,10 +68,12 @@ class ScriptRunnerTest {
         (_, method, _) ->
             switch (method.getName()) {
               case "parseStatements" -> List.of(insert);
-              case "hasBatchId" -> true;
               case "getTimeZone" -> ZoneOffset.UTC;
               case "getTransactionStatus" -> ClientSession.TransactionStatus.IDLE;
-              case "commitImplicitTransaction" -> throw new SqlException(commitError, "failed");
+              case "commitImplicitTransaction" -> {
+                client.writeListener().beginCommit("orders-1");
+                throw new SqlException(commitError, "failed");
+              }
               case "abortTransaction" -> {
                 client.writeListener().recordTransactionEnd();
                 throw new IllegalStateException("the abort failed");

@@ -341,9 +341,7 @@ final class BatchCommitter {
               .formatted(
                   batchId,
                   committed.loadVersion(),
-                  hasSameSession
-                      ? ""
-                      : ": its writes depend on the role or search_path, which differ"),
+                  hasSameSession ? "" : ": its writes depend on a role or setting that differs"),
           "Nothing changed. " + hint);
     }
     return Optional.of(new LoadResult(committed.loadVersion(), true));

@@ -52,11 +52,6 @@ public interface ClientSession extends AutoCloseable {
 
   TransactionStatus getTransactionStatus();
 
-  /** Returns whether the transaction has a batch id, also between a failed commit and its abort. */
-  default boolean hasBatchId() {
-    return false;
-  }
-
   /** Returns the settings that the protocol reports to the client whenever they change. */
   Map<String, String> getReportedSettings();
 

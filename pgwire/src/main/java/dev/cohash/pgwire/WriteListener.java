@@ -1,5 +1,7 @@
 package dev.cohash.pgwire;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Learns the outcome of a session's writes, other than those to temporary tables. It is called on
  * the thread that executes the statements.
@@ -12,6 +14,11 @@ public interface WriteListener {
 
   /** The running statement, such as BACKUP, has taken effect whatever its transaction does. */
   default void recordNontransactionalWrite() {}
+
+  /**
+   * The transaction's writes are about to commit under {@code batchId}. A failure prevents that.
+   */
+  default void beginCommit(@Nullable String batchId) {}
 
   /** The transaction's writes have committed. */
   default void recordCommit() {}

@@ -70,9 +70,9 @@ final class ShellSession implements AutoCloseable {
     properties.setProperty("assumeMinServerVersion", "9.4");
     connection = options.openConnection(0, properties);
     this.printer = printer;
-    // A pooler applies the driver's values by SET, which overrides the role's defaults.
+    // A pooler applies the driver's time zone by SET, which overrides the role's default.
     try (Statement statement = connection.createStatement()) {
-      statement.execute("RESET TimeZone; RESET DateStyle");
+      statement.execute("RESET TimeZone");
     } catch (SQLException e) {
       connection.close();
       throw e;

@@ -4,6 +4,7 @@ import dev.cohash.pgwire.WriteListener;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Withholds the queries of a session's writes from the history and the log file until their
@@ -42,6 +43,11 @@ public final class UncommittedQueries implements WriteListener {
   @Override
   public void recordNontransactionalWrite() {
     clientListener.recordNontransactionalWrite();
+  }
+
+  @Override
+  public void beginCommit(@Nullable String batchId) {
+    clientListener.beginCommit(batchId);
   }
 
   @Override

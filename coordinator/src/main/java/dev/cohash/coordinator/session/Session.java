@@ -41,6 +41,7 @@ import dev.cohash.sql.Binder;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.StatementDescription;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.context.DependenceListener;
 import dev.cohash.sql.context.QueryEvaluator;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.statement.Statement;
@@ -201,11 +202,6 @@ public final class Session implements ClientSession {
   }
 
   @Override
-  public boolean hasBatchId() {
-    return transaction.getAttempt().hasBatchId();
-  }
-
-  @Override
   public Map<String, String> getReportedSettings() {
     return settings.getReportedValues();
   }
@@ -339,8 +335,8 @@ public final class Session implements ClientSession {
         systemTables,
         requirementListener,
         ResendGuard.isTransactionalWrite(parsed)
-            ? transaction.getAttempt()::recordRoleDependence
-            : () -> {},
+            ? transaction.getAttempt().getDependenceListener()
+            : DependenceListener.NONE,
         literalSettings);
   }
 
@@ -591,6 +587,9 @@ public final class Session implements ClientSession {
           writeListener.recordNontransactionalWrite();
         }
         return result;
+      }
+      if (literalSettings != null) {
+        transaction.getAttempt().addLiteralSettings(literalSettings);
       }
       return new ResendGuard(
               transaction,

@@ -59,6 +59,12 @@ import org.jspecify.annotations.Nullable;
 final class StatementExecutor {
   private static final int MAX_EFFECT_RESULT_BYTES = 2 << 20;
 
+  /**
+   * How PgBouncer applies the startup value of the JDBC driver. It must give the role's field
+   * order, as it does at startup, and not keep that of the connection's previous client.
+   */
+  private static final String POOLER_DATE_STYLE_SQL = "SET DateStyle='ISO'";
+
   private static final List<ResultColumn> EXPLAIN_COLUMNS = createTextColumns("QUERY PLAN");
 
   /**
@@ -551,7 +557,9 @@ final class StatementExecutor {
               SqlState.NO_ACTIVE_SQL_TRANSACTION,
               "SET LOCAL can only be used in transaction blocks"));
     }
-    settings.setValue(setting, set.value(), set.local());
+    boolean replaysStartup =
+        setting == Setting.DATE_STYLE && execution.text().get().sql().equals(POOLER_DATE_STYLE_SQL);
+    settings.setValue(setting, replaysStartup ? null : set.value(), set.local());
     if (setting == Setting.ROLE) {
       RoleManager _ = execution.resolveRole(); // A failure undoes the assignment.
     }

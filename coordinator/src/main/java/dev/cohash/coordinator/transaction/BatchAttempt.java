@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.type.DataType;
 import dev.cohash.coordinator.settings.SessionSettings;
 import dev.cohash.coordinator.settings.Setting;
@@ -15,6 +16,7 @@ import dev.cohash.metadata.commit.CommittedBatch;
 import dev.cohash.metadata.commit.StatementRecord;
 import dev.cohash.pgwire.Notice;
 import dev.cohash.pgwire.StatementResult;
+import dev.cohash.sql.context.DependenceListener;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedStatement;
@@ -72,8 +74,9 @@ public final class BatchAttempt {
       List<@Nullable Object> parameters,
       long segmentIndex,
       StatementScope scope) {
-    sessionDigest.addScope(scope);
-    searchPathText = statement.usesSearchPath() ? formatSearchPath(scope) : "";
+    String schemasText = formatSearchPath(scope);
+    sessionDigest.addScope(scope, schemasText, settings.getAllValues());
+    searchPathText = statement.usesSearchPath() ? schemasText : "";
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
     String text =
         statement.command() instanceof Command.Utility(Statement.ChangeRoles change)
@@ -114,9 +117,16 @@ public final class BatchAttempt {
     return findCommittedBatch().flatMap(BatchDigest::parseDigest).map(BatchDigest::session);
   }
 
-  /** Records that a write may store other values for another role. */
-  public void recordRoleDependence() {
-    sessionDigest.recordRoleDependence();
+  /** Returns the listener for the binding of the transaction's writes. */
+  public DependenceListener getDependenceListener() {
+    return sessionDigest;
+  }
+
+  /** Precedes a write that was prepared under {@code prepared}, by which its literals are read. */
+  public void addLiteralSettings(InputSettings prepared) {
+    if (!prepared.equals(new InputSettings(settings.getTimeZone(), settings.getDateOrder()))) {
+      addText(prepared.timeZone().getId() + " " + prepared.dateOrder().name());
+    }
   }
 
   SessionHashes getSessionHashes() {

@@ -1,23 +1,46 @@
 package dev.cohash.coordinator.transaction;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.load.digest.HashSum;
 import dev.cohash.load.digest.SessionHashes;
+import dev.cohash.sql.context.DependenceListener;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the roles and search paths under which the writes of one transaction run. */
-final class SessionDigest {
+/** Collects the roles, search paths and settings under which the writes of one transaction run. */
+final class SessionDigest implements DependenceListener {
   /** Bounds the memory per batch id. */
   private static final int MAX_PATH_COUNT = 8;
 
+  /** Stands for the result of {@link #formatSearchPath} among the names of settings. */
+  private static final String SCHEMAS_NAME = "*schemas";
+
   private final Map<Integer, Long> schemaMasksByPathHash = new LinkedHashMap<>();
-  private String lastScopeText = "";
-  private long roleHash;
+  private final Map<String, ValueSequence> sequencesByName = new HashMap<>();
+  private final Set<String> readNames = new HashSet<>();
+  private final ValueSequence roles = new ValueSequence();
   private boolean dependsOnRole;
+
+  /** The hash of the successive values of one part of the session. */
+  private static final class ValueSequence {
+    private @Nullable String lastValue;
+    private long hash;
+
+    void addValue(String value) {
+      if (!value.equals(lastValue)) {
+        lastValue = value;
+        hash = HashSum.hashText(hash + value);
+      }
+    }
+  }
 
   /** Returns the text for the search path of {@code scope} in the digests of format 4. */
   static String formatExistingSchemas(StatementScope scope) {
@@ -25,17 +48,33 @@ final class SessionDigest {
   }
 
   /** Called for each write statement. */
-  void addScope(StatementScope scope) {
-    String text =
-        List.of(scope.role().name(), scope.sessionUserName(), scope.schemaNames()).toString();
-    if (!text.equals(lastScopeText)) {
-      lastScopeText = text;
-      roleHash = HashSum.hashText(roleHash + text);
-    }
+  void addScope(StatementScope scope, String schemasText, Map<String, String> settings) {
+    roles.addValue(
+        List.of(scope.role().name(), scope.sessionUserName(), scope.schemaNames()).toString());
+    addValue(SCHEMAS_NAME, schemasText);
+    addValue(ANY_SETTING, settings.toString());
+    settings.forEach(this::addValue);
   }
 
-  void recordRoleDependence() {
+  private void addValue(String name, String value) {
+    sequencesByName.computeIfAbsent(name, _ -> new ValueSequence()).addValue(value);
+  }
+
+  @Override
+  public void recordRole() {
     dependsOnRole = true;
+  }
+
+  @Override
+  public void recordSearchPath() {
+    readNames.add(SCHEMAS_NAME);
+  }
+
+  @Override
+  public void recordSetting(String lowerCaseName) {
+    if (sequencesByName.containsKey(lowerCaseName)) {
+      readNames.add(lowerCaseName);
+    }
   }
 
   /**
@@ -46,7 +85,7 @@ final class SessionDigest {
    */
   String formatSearchPath(StatementScope scope, SessionHashes firstAttempt) {
     List<String> names = scope.listUsableSchemaNames();
-    int pathHash = Long.hashCode(HashSum.hashText(names.toString()));
+    int pathHash = hashName(names.toString());
     if (names.size() > Long.SIZE
         || (schemaMasksByPathHash.size() == MAX_PATH_COUNT
             && !schemaMasksByPathHash.containsKey(pathHash))) {
@@ -71,7 +110,18 @@ final class SessionDigest {
   }
 
   SessionHashes getHashes() {
-    return new SessionHashes(roleHash, dependsOnRole, ImmutableMap.copyOf(schemaMasksByPathHash));
+    ImmutableMap.Builder<Integer, Long> valueHashes = ImmutableMap.builder();
+    sequencesByName.forEach((name, sequence) -> valueHashes.put(hashName(name), sequence.hash));
+    return new SessionHashes(
+        roles.hash,
+        dependsOnRole,
+        ImmutableMap.copyOf(schemaMasksByPathHash),
+        valueHashes.buildOrThrow(),
+        readNames.stream().map(SessionDigest::hashName).collect(ImmutableSet.toImmutableSet()));
+  }
+
+  private static int hashName(String name) {
+    return Long.hashCode(HashSum.hashText(name));
   }
 
   /** Empty if unqualified names mean what they did before there were schemas. */

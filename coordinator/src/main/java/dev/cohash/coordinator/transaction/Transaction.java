@@ -532,6 +532,7 @@ public final class Transaction {
 
   private void commitWrites() {
     String batchId = settings.getBatchId();
+    writeListener.beginCommit(batchId);
     boolean hasBatch = batchId != null || (batch != null && !batch.isEmpty());
     TransactionChanges changes = schemaChanges.createCommit(hasObservedState, hasBatch);
     CommitRequest request =

@@ -71,6 +71,9 @@ record FunctionInliner(StatementContext context, Scope scope) {
             ? Optional.empty()
             : selectFunction(
                 name, arguments, context.getSystemCatalog().listSchemas(false), _ -> true);
+    if (function.isPresent() && name.schemaName() == null) {
+      context.getFunctionContext().session().dependenceListener().recordSearchPath();
+    }
     if (function.isEmpty()
         && name.schemaName() != null
         && catalog.findSchema(name.schemaName()).isPresent()) {

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param systemTables tables that the server adds to pg_catalog and information_schema, which the
  *     binder derives from {@code catalog}
  * @param requirementListener gets what a write requires of the current role, once that is checked
- * @param roleDependenceListener runs if the statement may have other values for another role
  * @param literalSettings those under which the statement was prepared; null to read its literals by
  *     the current ones
  */
@@ -37,7 +36,7 @@ public record BindContext(
     Map<String, String> settings,
     List<SystemTable> systemTables,
     Consumer<Requirement> requirementListener,
-    Runnable roleDependenceListener,
+    DependenceListener dependenceListener,
     @Nullable InputSettings literalSettings) {
   /** The name of the only database. */
   public static final String DATABASE_NAME = "cohash";
@@ -63,12 +62,12 @@ public record BindContext(
         settings,
         systemTables,
         _ -> {},
-        () -> {},
+        DependenceListener.NONE,
         null);
   }
 
   public void recordRoleDependence() {
-    roleDependenceListener.run();
+    dependenceListener.recordRole();
   }
 
   /** Returns the name of a role of the session, for use as a value of the statement. */

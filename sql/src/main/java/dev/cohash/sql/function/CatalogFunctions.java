@@ -28,6 +28,7 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.PgType;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.context.DependenceListener;
 import dev.cohash.sql.parser.Tokens;
 import dev.cohash.sql.parser.ViewText;
 import dev.cohash.sql.statement.SessionSignal;
@@ -92,9 +93,7 @@ final class CatalogFunctions {
     addConstant(table, "current_database current_catalog", createText(BindContext.DATABASE_NAME));
     table.addOverload(
         "current_schema",
-        (_, context) ->
-            createText(
-                context.systemCatalog().listSchemas(false).stream().findFirst().orElse(null)));
+        (_, context) -> createText(readSchemas(context, false).stream().findFirst().orElse(null)));
     addConstant(table, "pg_encoding_to_char", createText("UTF8"), INTEGER);
     addConstant(table, "pg_client_encoding getdatabaseencoding", createText("UTF8"));
     addConstant(table, "pg_is_in_recovery", Literal.FALSE);
@@ -165,8 +164,8 @@ final class CatalogFunctions {
         (arguments, context) ->
             Expressions.createCase(
                 arguments.getFirst(),
-                new Literal(names, context.systemCatalog().listSchemas(true)),
-                new Literal(names, context.systemCatalog().listSchemas(false))),
+                new Literal(names, readSchemas(context, true)),
+                new Literal(names, readSchemas(context, false))),
         BOOLEAN);
     table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT);
     table.addOverload("current_setting", CatalogFunctions::getSetting, TEXT, BOOLEAN);
@@ -301,14 +300,21 @@ final class CatalogFunctions {
     return text;
   }
 
+  private static List<String> readSchemas(FunctionContext context, boolean includesImplicit) {
+    context.session().dependenceListener().recordSearchPath();
+    return context.systemCatalog().listSchemas(includesImplicit);
+  }
+
   private static Expression getSetting(List<Expression> arguments, FunctionContext context) {
-    context.session().recordRoleDependence();
+    DependenceListener listener = context.session().dependenceListener();
     if (!(arguments.getFirst() instanceof Literal(_, String name))) {
+      listener.recordSetting(DependenceListener.ANY_SETTING);
       return createLookup(
           createCall(TEXT, ScalarFunction.LOWER, arguments.getFirst()),
           TEXT,
           context.session().settings());
     }
+    listener.recordSetting(name.toLowerCase(Locale.ROOT));
     String value = context.session().settings().get(name.toLowerCase(Locale.ROOT));
     if (value == null && (arguments.size() == 1 || arguments.getLast().equals(Literal.FALSE))) {
       throw createError(

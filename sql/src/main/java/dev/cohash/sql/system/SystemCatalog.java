@@ -21,6 +21,7 @@ import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.sql.context.BindContext;
+import dev.cohash.sql.context.DependenceListener;
 import dev.cohash.sql.context.SearchPath;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.parser.Tokens;
@@ -84,6 +85,9 @@ public final class SystemCatalog {
         streamSystemTables().filter(table -> table.getQualifiedName().equals(name)).findFirst();
     if (found.isPresent() && !name.schemaName().equals(Schema.TEMPORARY)) {
       session.recordRoleDependence();
+      if (name.localName().equals("pg_settings")) {
+        session.dependenceListener().recordSetting(DependenceListener.ANY_SETTING);
+      }
     }
     return found;
   }

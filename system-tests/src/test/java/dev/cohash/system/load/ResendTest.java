@@ -17,6 +17,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
@@ -165,6 +166,21 @@ class ResendTest {
 
     assertThat(sendBatch(sql)).isTrue();
     assertThat(sendBatch(sql + UNDIGESTED_SQL)).isTrue();
+  }
+
+  @Test
+  void refusesAFunctionOfAnotherSchemaOnThePath() throws SQLException {
+    for (String schemaName : List.of("north", "south")) {
+      execute(
+          connection,
+          "CREATE SCHEMA %1$s; CREATE FUNCTION %1$s.get_rate() RETURNS integer RETURN %2$d"
+              .formatted(schemaName, (int) schemaName.charAt(0)));
+    }
+    String sql = "SET LOCAL search_path = %s; UPDATE public.prices SET price = get_rate()";
+    assertThat(sendBatch(sql.formatted("north"))).isFalse();
+
+    assertThat(sendBatch(sql.formatted("absent, north"))).isTrue();
+    assertSqlState("23505", () -> sendBatch(sql.formatted("south")));
   }
 
   /** Each transaction has the number 77 once, and is another one with 78. */
