@@ -287,7 +287,10 @@ public final class ReplicaStore implements AutoCloseable {
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
     replicas.detectDamage();
     replicas.updateReplicas(
-        () -> outcomes.putAll(translateReadFaults(() -> applier.applyBatch(contentIds))));
+        () -> {
+          replicas.recordAppliedBatch(stagingId);
+          outcomes.putAll(translateReadFaults(() -> applier.applyBatch(contentIds)));
+        });
     maintenance.requestCompaction();
     return outcomes;
   }
@@ -321,7 +324,7 @@ public final class ReplicaStore implements AutoCloseable {
   /** Deletes the deltas of a batch that was abandoned or that no replica needs any more. */
   public void dropStagedBatch(long stagingId) {
     // Until its application is durable, the deltas are the only durable copy of a batch.
-    replicas.saveManifest();
+    replicas.saveBatch(stagingId);
     stagingArea.dropBatch(stagingId);
     privateVersions.dropBatch(stagingId);
   }

@@ -81,6 +81,25 @@ class DiskFailureTest {
     }
   }
 
+  @Test
+  void dropsOnlyDurableBatchesWhileTheManifestCannotBeSaved() {
+    TestDisk disk = new TestDisk();
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      TestLoader.Commit durable = loader.stageBatch(store, Map.of(0, model.insertRows(10)));
+      durable.applyTo(store);
+      TestLoader.Commit unsaved = loader.stageBatch(store, Map.of(0, model.insertRows(10)));
+      store.publishBatch(unsaved.stagingId(), 2, Map.of(0, loader.getContentId(0)), _ -> false);
+      disk.setFreeByteCount(0);
+
+      assertThatThrownBy(() -> store.dropStagedBatch(unsaved.stagingId()))
+          .hasMessageContaining("No space left");
+      store.dropStagedBatch(durable.stagingId());
+
+      assertThat(store.listStagingIds()).containsExactly(unsaved.stagingId());
+      disk.setFreeByteCount(Long.MAX_VALUE);
+    }
+  }
+
   /** A second sync of the same file would succeed, although the kernel has dropped its pages. */
   @Test
   void rewritesADataFileWhoseSyncFailed() {

@@ -78,7 +78,11 @@ record HealthReport(ClusterHealth health, List<CoordinatorStatus> coordinators) 
     }
     Set<Integer> remainingIds =
         health.nodes().stream()
-            .filter(node -> node.reachable() && !node.location().zone().equals(lostZone))
+            .filter(
+                node ->
+                    node.reachable()
+                        && !node.hasWriteFailure()
+                        && !node.location().zone().equals(lostZone))
             .map(NodeStatus::nodeId)
             .collect(Collectors.toSet());
     for (Set<Integer> witnessIds :
@@ -86,8 +90,8 @@ record HealthReport(ClusterHealth health, List<CoordinatorStatus> coordinators) 
       int remainingCount = Sets.intersection(witnessIds, remainingIds).size();
       if (2 * remainingCount < witnessIds.size()) {
         return Optional.of(
-            "%d of %d nodes would remain, but a load needs half of them"
-                .formatted(remainingCount, witnessIds.size()));
+            "%d of %d nodes would remain, but a load needs half of them%s"
+                .formatted(remainingCount, witnessIds.size(), describeWriteFailures()));
       }
     }
     Stream<Location> nodeLocations =
@@ -95,8 +99,18 @@ record HealthReport(ClusterHealth health, List<CoordinatorStatus> coordinators) 
             .filter(node -> remainingIds.contains(node.nodeId()))
             .map(NodeStatus::location);
     return listZones(nodeLocations).size() < 2
-        ? Optional.of("one zone of nodes would remain, but a load needs two")
+        ? Optional.of(
+            "one zone of nodes would remain, but a load needs two" + describeWriteFailures())
         : Optional.empty();
+  }
+
+  private String describeWriteFailures() {
+    List<Integer> nodeIds =
+        health.nodes().stream()
+            .filter(NodeStatus::hasWriteFailure)
+            .map(NodeStatus::nodeId)
+            .toList();
+    return nodeIds.isEmpty() ? "" : "; nodes %s cannot write".formatted(nodeIds);
   }
 
   private Stream<NodeStatus> streamActiveNodes() {

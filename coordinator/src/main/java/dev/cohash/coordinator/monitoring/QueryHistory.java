@@ -12,6 +12,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.sql.context.SystemTable;
+import dev.cohash.storage.file.Disk;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -137,7 +138,7 @@ final class QueryHistory implements AutoCloseable {
     for (long roleId : unwrittenEntries.keySet()) {
       try {
         writeEntries(roleId);
-      } catch (IOException | JacksonException e) {
+      } catch (IOException | JacksonException | SqlException e) {
         LOG.warn("Cannot write the query history {}: {}", getFile(roleId), e.toString());
       }
     }
@@ -150,6 +151,7 @@ final class QueryHistory implements AutoCloseable {
       return;
     }
     entries.removeIf(entry -> PASSWORD.matcher(entry.query().query()).find());
+    new Disk().restoreDirectory(directory);
     Path file = getFile(roleId);
     Integer lineCount = lineCounts.remove(roleId);
     if (lineCount != null && lineCount + entries.size() <= 2 * MAX_ENTRY_COUNT) {

@@ -19,7 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HealthReportTest {
-  /** Each character is the zone of one process: upper case if it is down, and "-" for none. */
+  /**
+   * Each character is the zone of one process: upper case if it is down, and "-" for none. Nodes in
+   * zone f cannot write.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -34,6 +37,9 @@ class HealthReportTest {
           abc    | abC   | 0 | without zone a, 1 of 3 coordinators would remain, which is no majority
           abccc  | abc   | 0 | without zone c, 2 of 5 nodes would remain, but a load needs half of them
           aabb   | abc   | 0 | without zone a, one zone of nodes would remain, but a load needs two
+          abf    | abc   | 0 | without zone a, 1 of 3 nodes would remain, but a load needs half of them; nodes [2] cannot write
+          aabbf  | abc   | 0 | without zone a, 2 of 5 nodes would remain, but a load needs half of them; nodes [4] cannot write
+          aabbbf | abc   | 0 | without zone a, one zone of nodes would remain, but a load needs two; nodes [5] cannot write
           """)
   void namesTheRiskOfLosingAZone(
       String nodeZones, String coordinatorZones, int singleZoneCount, String expected) {
@@ -65,7 +71,12 @@ class HealthReportTest {
             zone ->
                 nodes.add(
                     new NodeStatus(
-                        nodes.size(), parseZone(zone), !Character.isUpperCase(zone), 1, 1)));
+                        nodes.size(),
+                        parseZone(zone),
+                        !Character.isUpperCase(zone),
+                        zone == 'f',
+                        1,
+                        1)));
     List<CoordinatorStatus> coordinators =
         coordinatorZones
             .chars()

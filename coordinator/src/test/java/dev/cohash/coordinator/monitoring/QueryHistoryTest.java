@@ -39,6 +39,17 @@ class QueryHistoryTest {
   }
 
   @Test
+  void createsItsDirectoryAgain() throws IOException {
+    Path historyDirectory = directory.resolve("history");
+    try (QueryHistory history = new QueryHistory(historyDirectory)) {
+      Files.delete(historyDirectory);
+      history.addEntry(1, createEntry("first"));
+
+      assertThat(listTexts(history, 1)).containsExactly("first");
+    }
+  }
+
+  @Test
   void skipsAnIncompleteLineAndTextsWithAPassword() throws IOException {
     try (QueryHistory history = new QueryHistory(directory)) {
       history.addEntry(1, createEntry("first"));

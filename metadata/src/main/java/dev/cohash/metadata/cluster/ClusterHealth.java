@@ -40,11 +40,14 @@ public record ClusterHealth(
   /**
    * One registered node. A replica is current if it and the node's replicated tables are at the
    * load version, and not disputed.
+   *
+   * @param hasWriteFailure whether its disk was recently full or failing
    */
   public record NodeStatus(
       int nodeId,
       Location location,
       boolean reachable,
+      boolean hasWriteFailure,
       int replicaCount,
       int currentReplicaCount) {}
 

@@ -72,6 +72,7 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
                         nodeId,
                         state.membership().getNode(nodeId).location(),
                         reports.containsKey(nodeId),
+                        reports.containsKey(nodeId) && reports.get(nodeId).hasWriteFailure(),
                         replicaCounts.getOrDefault(nodeId, 0),
                         currentCounts.getOrDefault(nodeId, 0)))
             .toList();

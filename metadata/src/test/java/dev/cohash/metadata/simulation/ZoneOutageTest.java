@@ -2,8 +2,10 @@ package dev.cohash.metadata.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.rpc.replication.PendingDelta;
+import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,6 +55,24 @@ class ZoneOutageTest {
         .hasSizeGreaterThan(12)
         .allSatisfy(
             (index, deltas) -> assertThat(countZones(index, deltas.getLast())).isEqualTo(2));
+  }
+
+  /** Unlike a stopped node, a paused one lets each request time out. */
+  @Test
+  void batchDoesNotWaitForEachNodeOfAPausedZone() {
+    SimulatedCluster large =
+        new SimulatedCluster(
+            1, new SimulatedCluster.Settings(36, 360, 2, Duration.ofDays(1), 1, 3));
+    SimulatedLoader largeLoader = new SimulatedLoader(large);
+    largeLoader.sendFullBatch();
+    assertThat(large.simulation.runUntil(() -> large.getState().getLoadVersion() == 1, TIMEOUT))
+        .isTrue();
+
+    Maps.filterKeys(large.nodes, id -> id % 3 == 0)
+        .values()
+        .forEach(SimulatedTransport::pauseProcess);
+
+    large.runUntil(() -> largeLoader.getAcknowledgedCount() == 1, Duration.ofSeconds(15));
   }
 
   private long countZones(int partitionIndex, PendingDelta delta) {

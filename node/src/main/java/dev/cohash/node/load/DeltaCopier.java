@@ -12,17 +12,35 @@ import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.staging.StagingWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Reads staged deltas from this node if it has them, and otherwise from their sources. */
-record DeltaCopier(ReplicaStore store, Transport transport) {
+final class DeltaCopier {
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicaStore store;
+  private final Transport transport;
+
+  /** Later ranges ask these last, so that a source which is cut off costs one timeout. */
+  private final Set<Address> failedSources = new HashSet<>();
+
+  DeltaCopier(ReplicaStore store, Transport transport) {
+    this.store = store;
+    this.transport = transport;
+  }
 
   /** Appends {@code range} to {@code writer}, or fails with 55000 if no source provides it. */
   void copyDeltas(DeltaRange range, StagingWriter writer) {
-    Queue<Address> sources = new ArrayDeque<>(range.sources());
+    Queue<Address> sources =
+        new ArrayDeque<>(
+            range.sources().stream()
+                .sorted(Comparator.comparing(failedSources::contains))
+                .toList());
     int endIndex = range.firstDeltaIndex() + range.deltaCount();
     for (int deltaIndex = range.firstDeltaIndex(); deltaIndex < endIndex; ) {
       List<byte[]> deltas =
@@ -67,6 +85,7 @@ record DeltaCopier(ReplicaStore store, Transport transport) {
           return page.deltas().stream().map(ReadDeltas.Delta::bytes).toList();
         }
       } catch (SqlException e) {
+        failedSources.add(sources.element());
         failure = e.getMessage();
       }
     }

@@ -184,12 +184,13 @@ public final class StagingService {
       closed =
           true; // Until the piece is whole, so that a duplicate cannot continue a failed write.
       piece.deltas().forEach(delta -> writer.appendDelta(delta.partitionIndex(), delta.bytes()));
+      DeltaCopier copier = new DeltaCopier(store, transport);
       for (StageDeltas.Copy copy :
           Objects.requireNonNullElse(piece.copies(), List.<StageDeltas.Copy>of())) {
         if (copy.startsStep()) {
           writer.appendDelta(copy.deltas().partitionIndex(), DeltaEncoder.encodeStepBoundary());
         }
-        new DeltaCopier(store, transport).copyDeltas(copy.deltas(), writer);
+        copier.copyDeltas(copy.deltas(), writer);
       }
       if (piece.relay() != null) {
         copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);

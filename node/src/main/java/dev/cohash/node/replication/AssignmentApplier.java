@@ -1,6 +1,7 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.ListMultimap;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
@@ -119,11 +120,22 @@ record AssignmentApplier(
   /** Keeps every batch of {@code unlistedIndexes}, partitions whose backlog entries are missing. */
   void dropReleasedBatches(Set<Integer> unlistedIndexes) {
     Set<Long> backlogIds = backlogIndex.listStagingIds();
-    storage.listStagingIds().stream()
-        .filter(id -> assignment.isBatchReleased(id) && !backlogIds.contains(id))
-        .filter(
-            id -> unlistedIndexes.stream().allMatch(index -> storage.getDeltaCount(id, index) == 0))
-        .forEach(storage::dropStagedBatch);
+    SqlException failure = null;
+    for (long id : storage.listStagingIds()) {
+      if (assignment.isBatchReleased(id)
+          && !backlogIds.contains(id)
+          && unlistedIndexes.stream().allMatch(index -> storage.getDeltaCount(id, index) == 0)) {
+        try {
+          storage.dropStagedBatch(id);
+        } catch (SqlException exception) {
+          // Dropping a later batch may free the space that this one needs for its sync.
+          failure = exception;
+        }
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Deletes dropped tables, and the given replicas. */

@@ -1,6 +1,8 @@
 package dev.cohash.node.replication;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
+import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.cluster.NodeInfo;
@@ -13,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,9 +34,15 @@ import org.slf4j.LoggerFactory;
  * One attempt to stage the deltas that this node missed, from their holders or its peers. It asks
  * each source at most once per delta. Confined to the event loop.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A probe never fails.
 final class DeltaFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeltaFetcher.class);
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * A source that has not responded within this time no longer delays the delta's other sources.
+   */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
   private record MissingDelta(int partitionIndex, PendingDelta delta, Deque<NodeInfo> sources) {}
 
@@ -43,6 +53,10 @@ final class DeltaFetcher {
       new TreeMap<>();
   private final Map<Integer, Long> unobtainableVersions = new TreeMap<>();
   private final Set<NodeInfo> unreachableSources = new HashSet<>();
+  private final Set<NodeInfo> responsiveSources = new HashSet<>();
+
+  /** Each completes normally, once its source is known to be responsive or unreachable. */
+  private final Map<NodeInfo, CompletableFuture<Void>> probes = new HashMap<>();
 
   /** {@code progressListener} runs whenever further deltas are staged. */
   DeltaFetcher(ReplicationContext context, NodeAssignment assignment, Runnable progressListener) {
@@ -123,7 +137,11 @@ final class DeltaFetcher {
   /** Asks one source for the deltas of one batch, and then continues with what is still missing. */
   private CompletableFuture<Map<Integer, Long>> fetchBatch(List<MissingDelta> missingDeltas) {
     long stagingId = missingDeltas.getFirst().delta().stagingId();
-    NodeInfo source = missingDeltas.getFirst().sources().getFirst();
+    List<NodeInfo> sources = List.copyOf(missingDeltas.getFirst().sources());
+    NodeInfo source = sources.stream().filter(responsiveSources::contains).findFirst().orElse(null);
+    if (source == null) {
+      return probeSources(sources, stagingId).thenCompose(_ -> fetchDeltas());
+    }
     List<Integer> partitionIndexes = new ArrayList<>();
     for (MissingDelta missing : missingDeltas) {
       if (missing.sources().remove(source)) {
@@ -139,14 +157,60 @@ final class DeltaFetcher {
         .thenCompose(_ -> fetchDeltas());
   }
 
+  /**
+   * Completes when one of {@code sources} has responded, or the first has failed. Asking them in
+   * turn would cost a timeout for each node of a zone that is cut off.
+   */
+  private CompletableFuture<Void> probeSources(List<NodeInfo> sources, long stagingId) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    Consumer<NodeInfo> prober =
+        source ->
+            probeSource(source, stagingId)
+                .thenRun(
+                    () -> {
+                      if (responsiveSources.contains(source)) {
+                        completion.complete(null);
+                      }
+                    });
+    EventLoop.Timer timer =
+        context.getEventLoop().scheduleTask(HEDGE_DELAY, () -> sources.forEach(prober));
+    probeSource(sources.getFirst(), stagingId).thenRun(() -> completion.complete(null));
+    return completion.thenRun(timer::cancelTimer);
+  }
+
+  private CompletableFuture<Void> probeSource(NodeInfo source, long stagingId) {
+    return probes.computeIfAbsent(
+        source,
+        _ ->
+            context
+                .transport()
+                .sendRequest(
+                    source.getAddress(), new ReadDeltas(stagingId, List.of(), 0), PAGE_TIMEOUT)
+                .handle(
+                    (_, failure) -> {
+                      (isTransportFailure(failure) ? unreachableSources : responsiveSources)
+                          .add(source);
+                      return null;
+                    }));
+  }
+
+  private static boolean isTransportFailure(@Nullable Throwable failure) {
+    return failure != null
+        && Throwables.getCausalChain(failure).stream()
+            .anyMatch(TransportException.class::isInstance);
+  }
+
   private boolean recordOutcome(NodeInfo source, @Nullable Throwable failure) {
     if (failure == null) {
       progressListener.run();
       return true;
     }
     LOGGER.debug("Cannot fetch deltas from node {}", source.id(), failure);
-    if (failure.getCause() instanceof TransportException) {
+    if (isTransportFailure(failure)) {
       unreachableSources.add(source);
+      // Others may have failed with it.
+      probes.keySet().removeAll(responsiveSources);
+      responsiveSources.clear();
     }
     return false;
   }

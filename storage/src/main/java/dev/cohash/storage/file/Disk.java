@@ -32,15 +32,19 @@ public class Disk {
 
   /** Creates or truncates {@code file}, and creates its directory if another program deleted it. */
   public final ByteOutput createFile(Path file) {
-    Path directory = file.resolveSibling("");
-    // Without its own directory a node has no lock, and its disk may have been unmounted.
-    if (Files.notExists(directory) && Files.isDirectory(directory.resolveSibling(""))) {
-      List<Path> _ = openDirectory(directory);
-    }
+    restoreDirectory(file.resolveSibling(""));
     try {
       return new ByteOutput(openStream(file), file);
     } catch (IOException exception) {
       throw translateException(file, exception);
+    }
+  }
+
+  /** Creates a subdirectory of a process's directory if another program deleted it. */
+  public final void restoreDirectory(Path directory) {
+    // Without its own directory a process has no lock, and its disk may have been unmounted.
+    if (Files.notExists(directory) && Files.isDirectory(directory.resolveSibling(""))) {
+      List<Path> _ = openDirectory(directory);
     }
   }
 

@@ -64,6 +64,9 @@ public final class ReplicaSet {
   /** The files published since the manifest was saved; guarded by {@code updateLock}. */
   private final Set<DataFile> newFiles = new HashSet<>();
 
+  /** The batches applied since the manifest was last up to date; guarded by {@code updateLock}. */
+  private final Set<Long> unsavedStagingIds = new HashSet<>();
+
   public ReplicaSet(Disk disk, Path path, BucketPolicy bucketPolicy) {
     Set<Integer> droppedTableIds = ConcurrentHashMap.newKeySet();
     this.context =
@@ -329,6 +332,7 @@ public final class ReplicaSet {
       Set<DataFile> files;
       synchronized (updateLock) {
         if (!hasUnsavedChanges.getAndSet(false)) {
+          unsavedStagingIds.clear();
           return;
         }
         List<PartitionVersion> versions =
@@ -349,8 +353,26 @@ public final class ReplicaSet {
       }
       synchronized (updateLock) {
         newFiles.removeAll(files);
+        if (!hasUnsavedChanges.get()) {
+          unsavedStagingIds.clear();
+        }
       }
     }
+  }
+
+  /** Records that a batch is being applied. Call it inside {@link #updateReplicas}. */
+  public void recordAppliedBatch(long stagingId) {
+    unsavedStagingIds.add(stagingId);
+  }
+
+  /** Returns when a batch is durable wherever it was applied. Writes nothing if it already is. */
+  public void saveBatch(long stagingId) {
+    synchronized (updateLock) {
+      if (!unsavedStagingIds.contains(stagingId)) {
+        return;
+      }
+    }
+    saveManifest();
   }
 
   /**

@@ -53,6 +53,7 @@ public final class SpillStore {
     }
   }
 
+  private final Disk disk = new Disk();
   private final Path directory;
   private final long minFreeBytes;
   private final long defaultQuotaBytes;
@@ -131,11 +132,14 @@ public final class SpillStore {
   }
 
   FileChannel createFile(Path path) throws IOException {
+    disk.restoreDirectory(directory);
     return volume.createFile(path);
   }
 
   /** Concurrent writers can exceed the limit by one block each. */
   void checkFreeSpace(long byteCount) throws IOException {
+    // The open files are unlinked, so the directory may have been deleted as empty.
+    disk.restoreDirectory(directory);
     long usableBytes = volume.getUsableBytes();
     if (usableBytes - byteCount < minFreeBytes) {
       throw new SqlException(

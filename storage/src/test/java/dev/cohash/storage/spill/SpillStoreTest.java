@@ -59,6 +59,20 @@ class SpillStoreTest {
   }
 
   @Test
+  void createsItsDirectoryAgain() throws IOException {
+    Path spillDirectory = directory.resolve("spill");
+    try (SpillSpace space = SpillStore.openStore(spillDirectory, 0).openSpace("analyst")) {
+      Files.delete(spillDirectory);
+      SpillFile file = space.createFile();
+      file.appendBlock(PAYLOAD);
+      Files.delete(spillDirectory);
+      file.appendBlock(PAYLOAD);
+
+      assertThat(readPayloads(file)).containsExactly(PAYLOAD, PAYLOAD);
+    }
+  }
+
+  @Test
   void readsBlocksInOrderRepeatedly() {
     try (SpillSpace space = store.openSpace("analyst", Long.MAX_VALUE)) {
       SpillFile file = space.createFile();
