@@ -18,7 +18,8 @@ The log has a set W of witnesses, and at most one proposed set P. A *write quoru
 
 1. A change is acknowledged once a write quorum has its version on disk. That covers batches, schema and role changes, `DISCARD`, `RESTORE`, and a write that changes nothing because an earlier one did. "Batch" below stands for all of them.
 2. Proposing P is a new version. P replaces W once a write quorum of W has that version on disk.
-3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes, and that log's last batch is visible. It first polls every other node of the log once, for up to a second. It may also adopt the trust of a majority of running coordinators.
+3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes, and that log's last batch is visible.
+   Unless that quorum consists of [verified processes](bugs/restored-nodes-confirm-stale-log.md), every witness must have reported. It first polls every other node of the log once, for up to a second. It may also adopt the trust of a majority of running coordinators.
 4. An empty node gets its first version only from the latest state of a majority that trusts its log. A node never moves to a version that does not include its own.
 
 The leader proposes the serving nodes that have stored a version, without those that are decommissioned or lost.
@@ -61,7 +62,7 @@ once a majority has stored a version. A log of formats 1 to 3 has no witnesses e
 | The witnesses are the nodes of the cells | Repair would have to wait for the quorum before it could use a new node. |
 | Schema changes are refused without a write quorum | `DROP ROLE` and `DROP TABLE` are needed in outages. They take effect, and end with `08007`. |
 | Schema changes wait for one poll, and are acknowledged anyway | The first version. Three of five nodes then confirmed a copy without an acknowledged view. |
-| Every witness must confirm | `ACCEPT METADATA` would be safe with one previous witness running. But a cluster of 2,000 always has a node down, so each restart of the coordinators would need the operator. |
+| Every witness must confirm | `ACCEPT METADATA` would be safe with one previous witness running. But a cluster of 2,000 always has a node down, so each restart of the coordinators would need the operator. It now applies only if most nodes have restarted too. |
 
 ## Wrong first versions
 
@@ -96,7 +97,8 @@ Let a cluster recover by itself from a restart in which a set R of nodes runs an
 - **B.** The coordinators' disks are copied at t. A change is then acknowledged. The coordinators start from the copies, with only R, whose disks are as they were at t.
 
 Every running process reads the same disk and gets the same messages in both, so it answers the same. The answer in A is exact and lacks the change, and so is the one in B.
-A system can therefore only refuse to recover in A, or prevent B. Rule 1 prevents it, because each R contains a node that stored the change. Three things defeat that, and each is an operator's act:
+A system can therefore only refuse to recover in A, or prevent B. Rule 1 prevents it, because each R contains a node that stored the change. Three things defeat that, and each is an operator's act.
+Cohash [now refuses](bugs/restored-nodes-confirm-stale-log.md) to recover in A unless R has every witness; the table and the last section describe the time before that.
 
 | How R's disks are as they were at t | What can be known, and is checked | The operator's duty |
 |---|---|---|

@@ -1,9 +1,10 @@
 """FAIL-1, FAIL-6: coordinators on their original directories regain the quorum with one node of three down.
 
 The coordinators' disks are full during an election, as in full_disk_empties_raft_meta. With space again, they start,
-and restart once more before the nodes are up. Two of the three nodes then start.
+and restart once more before the nodes are up. The three nodes then start, since restarted nodes confirm the log only
+together. One is killed, and the coordinators restart again.
 
-Expected, as at 743e718e: exact answers.
+Expected: exact answers, both with all nodes and with the two that have kept running.
 With the bug, the repair of raft-meta recreates the caught-up marker, so the second start treats the directory as a copy.
 --control leaves the disks writable.
 """
@@ -52,13 +53,15 @@ with start_cluster(3, 4, 3) as cluster:
     wait_for_answer(cluster, lambda answer: answer is not None)
     time.sleep(5)
     cluster.run_command("stop")
-    cluster.start_process(*coordinators, *nodes[:2])
-    answer = wait_for_answer(cluster, lambda answer: answer == "exact")
-    if answer != "exact":
-        print(
-            "sizes of verified:",
-            [path.stat().st_size for path in cluster.directory.glob("coordinator-*/raft/*/verified")],
-        )
-        cluster.start_process(nodes[2])
-        print("with all nodes:", wait_for_answer(cluster, lambda answer: answer == "exact"))
-report_result(answer == "exact", f"raft-meta had {sizes} bytes; with two of three nodes the answer is {answer}")
+    cluster.start_process(*coordinators, *nodes)
+    answers = [wait_for_answer(cluster, lambda answer: answer == "exact")]
+    cluster.run_command("wait")
+    with cluster.open_connection() as connection:
+        connection.execute("INSERT INTO sales VALUES (201)")
+    for process in [cluster.list_processes("node")[2], *cluster.list_processes("coordinator")]:
+        cluster.kill_process(process)
+    cluster.start_process(*coordinators)
+    answers.append(wait_for_answer(cluster, lambda answer: answer == "exact"))
+report_result(
+    answers == ["exact", "exact"], f"raft-meta had {sizes} bytes; with three and two nodes the answers are {answers}"
+)

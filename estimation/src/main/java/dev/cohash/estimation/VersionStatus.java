@@ -9,12 +9,17 @@ import java.util.List;
  *
  * @param hasQuorum whether a quorum confirmed that the version is the latest
  * @param incompletePartitionCount partitions whose lost rows were discarded and not yet reloaded
+ * @param quorumHint tells an operator how to regain the quorum; empty if there is one
  */
-public record VersionStatus(boolean hasQuorum, int incompletePartitionCount) {
+public record VersionStatus(boolean hasQuorum, int incompletePartitionCount, String quorumHint) {
   public static final VersionStatus COMPLETE = new VersionStatus(true, 0);
 
+  public VersionStatus(boolean hasQuorum, int incompletePartitionCount) {
+    this(hasQuorum, incompletePartitionCount, "");
+  }
+
   public boolean isComplete() {
-    return equals(COMPLETE);
+    return hasQuorum && incompletePartitionCount == 0;
   }
 
   /** Returns why the version is not complete, as the reasons of a label. */

@@ -334,8 +334,7 @@ public final class QueryExecutor {
           SqlState.INSUFFICIENT_RESOURCES,
           "no quorum confirms that load version %d is the latest; an exact answer needs one"
               .formatted(environment.manifest().loadVersion()),
-          "Retry, or connect to another coordinator. If half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md. "
-              + Hints.ACCEPT_ESTIMATES);
+          status.quorumHint() + " " + Hints.ACCEPT_ESTIMATES);
     }
     if (status.incompletePartitionCount() > 0) {
       throw new SqlException(

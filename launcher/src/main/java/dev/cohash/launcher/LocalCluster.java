@@ -370,7 +370,7 @@ public final class LocalCluster {
             status.formatSummary()
                 + (status.quorumAvailable()
                     ? ""
-                    : "; if half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md");
+                    : "; if nodes are down or have lost their disks, see ACCEPT METADATA in docs/operations.md");
       } catch (IOException e) {
         problem = e.getMessage();
       }

@@ -272,8 +272,17 @@ public final class MetadataService implements AutoCloseable {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
           "no quorum of coordinators has confirmed this coordinator's metadata",
-          "Nothing was stored. Retry, or connect to another coordinator. If half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md.");
+          "Nothing was stored. " + createQuorumHint());
     }
+  }
+
+  /** Returns the hint of an error that a missing quorum causes. */
+  public String createQuorumHint() {
+    Set<Integer> absentIds = synchronizer.getAbsentWitnessIds();
+    return absentIds.isEmpty()
+        ? "Retry, or connect to another coordinator. If half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md."
+        : "After a restart, the metadata waits for nodes %s, which may know of later changes. Start them. To continue without them, run ACCEPT METADATA; see docs/operations.md."
+            .formatted(absentIds);
   }
 
   /** Like {@link #findBatch}, without blocking, as of at least every state read so far. */
@@ -593,7 +602,15 @@ public final class MetadataService implements AutoCloseable {
     if (!synchronizer.isLogTrusted()) {
       checkQuorum();
     }
-    Futures.awaitResult(readVerifiedState(WRITE_TIMEOUT)).checkNoRollback();
+    try {
+      Futures.awaitResult(readVerifiedState(WRITE_TIMEOUT)).checkNoRollback();
+    } catch (SqlException exception) {
+      throw exception.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+              && !synchronizer.getAbsentWitnessIds().isEmpty()
+          ? new SqlException(
+              exception.getSqlState(), exception.getMessage(), createQuorumHint(), exception)
+          : exception;
+    }
     if (!synchronizer.isLogTrusted()) {
       store.getState().checkNoRollback();
       throw new SqlException(

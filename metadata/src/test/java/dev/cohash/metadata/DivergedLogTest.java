@@ -76,6 +76,12 @@ class DivergedLogTest {
     int returnedId = currentIds.getLast();
     if (isReturnedNodeDecommissioned) {
       cluster.getCoordinator(0).decommissionNode(returnedId);
+    } else {
+      // The two that have restarted are a majority now, but the other witness is still absent.
+      assertThat(cluster.getCoordinator(0).readState(OBSERVATION_TIMEOUT).linearizable()).isFalse();
+      assertThat(cluster.getCoordinator(0).createQuorumHint())
+          .contains("nodes [%d]".formatted(returnedId), "ACCEPT METADATA");
+      cluster.getCoordinator(0).acceptMetadata();
     }
     cluster.awaitReady();
     cluster.loadBatch(0, "diverged");

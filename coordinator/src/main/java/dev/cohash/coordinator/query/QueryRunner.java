@@ -556,7 +556,10 @@ public final class QueryRunner {
     ClusterState state = read.state();
     Catalog catalog = selectReliableCatalog(state, plan);
     VersionStatus versionStatus =
-        new VersionStatus(read.linearizable(), read.incompletePartitionCount());
+        new VersionStatus(
+            read.linearizable(),
+            read.incompletePartitionCount(),
+            read.linearizable() ? "" : metadata.createQuorumHint());
     int sessionMaxMissingGroups = settings.getMaxMissingGroups();
     // If so, cohash.max_error chose this size, not the user.
     boolean allowsExtraPartitions = samplePercent < settings.getSamplePercent();

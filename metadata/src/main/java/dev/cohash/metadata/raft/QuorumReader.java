@@ -193,7 +193,7 @@ final class QuorumReader {
               "no majority of the %d coordinators confirmed the metadata within %d ms"
                   .formatted(appliedMembers.get().ids().size(), timeout.toMillis()),
               requiresVerification
-                  ? "Start a majority of the coordinators. After a restart they also need more than half of the data nodes with their disks. If those disks are lost, run ACCEPT METADATA; see \"Coordinators\" in docs/operations.md."
+                  ? "Start a majority of the coordinators. After a restart they also need the data nodes. If those will not return with their disks, run ACCEPT METADATA; see \"Coordinators\" in docs/operations.md."
                   : null));
     }
   }

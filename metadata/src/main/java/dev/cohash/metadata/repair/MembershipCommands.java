@@ -131,15 +131,21 @@ public record MembershipCommands(
     }
   }
 
-  /** Polls again while a witness is absent, so that a short pause does not count as its loss. */
+  /**
+   * Polls again while a witness or the node of a rollback is absent, so that a short pause does not
+   * count as its loss.
+   */
   private ReplicaInventory pollWitnesses() {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
       ReplicaInventory inventory = inventorySupplier.get();
-      if (inventory
-              .reports()
-              .keySet()
-              .containsAll(inventory.state().resolveWitnesses().listAllNodeIds())
+      Set<Integer> awaitedIds =
+          new HashSet<>(inventory.state().resolveWitnesses().listAllNodeIds());
+      Command.RecordRollback rollback = inventory.state().rollback();
+      if (rollback != null) {
+        awaitedIds.add(rollback.nodeId());
+      }
+      if (inventory.reports().keySet().containsAll(awaitedIds)
           || stopwatch.elapsed().compareTo(CONFIRMATION_TIMEOUT) > 0) {
         return inventory;
       }

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's side of the node protocol: it registers nodes, serves their assignments and polls
- * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog} and
- * {@link #resolveNodes}.
+ * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog},
+ * {@link #getAbsentWitnessIds} and {@link #resolveNodes}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
@@ -46,8 +46,9 @@ public final class NodeSynchronizer {
   private static final Duration STARTUP_POLL_INTERVAL = Duration.ofMillis(100);
 
   /**
-   * A node that does not answer the poll may run at an address that a restored log lacks. Within
-   * this time of the coordinator's start it registers, and can contradict the log.
+   * A node that does not answer the poll may run at an address that a restored log lacks, or not be
+   * in that log. Within this time of the coordinator's start it registers, and can contradict the
+   * log.
    */
   private static final Duration REGISTRATION_WAIT =
       AssignmentRequest.MAX_RETRY_DELAY.plusMillis(500);
@@ -66,6 +67,7 @@ public final class NodeSynchronizer {
   private final Consensus consensus;
   private final Transport transport;
   private final RollbackDetector rollbackDetector;
+  private final ProcessVerifier processVerifier;
   private final CoalescedTask<MetadataState> latestState;
   private final CoalescedTask<CompletableFuture<ReplicaInventory>> inventory;
   private final Map<Integer, MetadataVersion> storedVersions = new HashMap<>();
@@ -80,6 +82,7 @@ public final class NodeSynchronizer {
     latestState = new CoalescedTask<>(this::readLatestState);
     inventory = new CoalescedTask<>(this::startHealthPoll);
     rollbackDetector = new RollbackDetector(consensus, latestState);
+    processVerifier = new ProcessVerifier(consensus, transport);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.getEventLoop().execute(this::pollUntilTrusted);
     transport
@@ -90,6 +93,11 @@ public final class NodeSynchronizer {
   /** Returns whether the nodes have confirmed that the log lacks nothing on which they acted. */
   public boolean isLogTrusted() {
     return rollbackDetector.isLogTrusted();
+  }
+
+  /** Returns the witnesses that have not reported to this process, while the log is unconfirmed. */
+  public Set<Integer> getAbsentWitnessIds() {
+    return rollbackDetector.getAbsentWitnessIds();
   }
 
   /** Records that the local state includes the logs of a majority of verified coordinators. */
@@ -231,8 +239,7 @@ public final class NodeSynchronizer {
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(
             report ->
-                rollbackDetector
-                    .checkVersion(node.id(), report.processId(), report.version())
+                checkVersion(node, report.processId(), report.version(), report.isVerified())
                     .thenApply(
                         latest -> {
                           if (latest.includesVersion(report.storedVersion())) {
@@ -244,6 +251,20 @@ public final class NodeSynchronizer {
                           }
                           return report;
                         }));
+  }
+
+  /** Compares a node's version with the log, and verifies its process if the log is trusted. */
+  private CompletableFuture<MetadataState> checkVersion(
+      NodeInfo node, long processId, MetadataVersion version, boolean isVerified) {
+    return rollbackDetector
+        .checkVersion(node.id(), processId, version, isVerified)
+        .thenApply(
+            state -> {
+              if (!isVerified && isLogTrusted()) {
+                processVerifier.verifyProcess(node, processId);
+              }
+              return state;
+            });
   }
 
   private CompletableFuture<Map<Integer, NodeReport>> collectReports(
@@ -265,6 +286,8 @@ public final class NodeSynchronizer {
   private void pollUntilTrusted() {
     MetadataState state = consensus.getLocalState();
     if (isLogTrusted()) {
+      // The reports have the processes verified, so that they can confirm the next start.
+      pollNodes(state, STARTUP_POLL_TIMEOUT);
       return;
     }
     if (rollbackDetector.needsLatestState()) {
@@ -281,11 +304,12 @@ public final class NodeSynchronizer {
         .thenRun(
             () -> {
               long elapsedNanos = transport.getEventLoop().getTimeNanos() - startNanos;
+              boolean hasWaited = elapsedNanos > REGISTRATION_WAIT.toNanos();
               if (canConfirm
-                  && (elapsedNanos > REGISTRATION_WAIT.toNanos()
+                  && (hasWaited
                       || nodes.stream()
                           .allMatch(node -> rollbackDetector.hasConfirmed(node.id())))) {
-                rollbackDetector.finishPoll(state.membership().nodes().keySet());
+                rollbackDetector.finishPoll(state.membership().nodes().keySet(), hasWaited);
               }
               transport.getEventLoop().scheduleTask(interval, this::pollUntilTrusted);
             });
@@ -297,8 +321,8 @@ public final class NodeSynchronizer {
   }
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {
-    return rollbackDetector
-        .checkVersion(request.node().id(), request.processId(), request.version())
+    return checkVersion(
+            request.node(), request.processId(), request.version(), request.isVerified())
         .thenCompose(state -> updateState(request, state))
         .thenCompose(state -> rollbackDetector.verifyAssignedState(request.version(), state))
         .thenApply(state -> createAssignment(request, state));

@@ -1,5 +1,6 @@
 package dev.cohash.metadata.repair;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -20,8 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Detects that a majority of the coordinators were restored from backups, which Raft cannot: a node
  * has then acted on a version that the log lacks. A coordinator trusts its log only after comparing
- * it with a read quorum of its {@link Witnesses}. Confined to the event loop, except {@link
- * #isLogTrusted} and {@link #confirmLog}.
+ * it with a read quorum of its {@link Witnesses}. A node that has restarted may have been restored
+ * too, so unless verified processes form that quorum, every witness must report. Confined to the
+ * event loop, except {@link #isLogTrusted}, {@link #confirmLog} and {@link #getAbsentWitnessIds}.
  */
 final class RollbackDetector {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
@@ -30,6 +32,9 @@ final class RollbackDetector {
   private final CoalescedTask<MetadataState> latestState;
 
   private final Set<Integer> confirmingNodeIds = new HashSet<>();
+
+  /** The nodes that have confirmed the log from a verified process. */
+  private final Set<Integer> verifiedNodeIds = new HashSet<>();
 
   /** By node id, the processes that have reported a version without a placement. */
   private final Map<Integer, Long> emptyProcessIds = new HashMap<>();
@@ -44,6 +49,7 @@ final class RollbackDetector {
   private long witnessedLoadVersion = Long.MAX_VALUE;
 
   private volatile boolean isConfirmed;
+  private volatile Set<Integer> absentWitnessIds = Set.of();
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
   RollbackDetector(Consensus consensus, CoalescedTask<MetadataState> latestState) {
@@ -54,6 +60,10 @@ final class RollbackDetector {
   boolean isLogTrusted() {
     MetadataState state = consensus.getLocalState();
     return isConfirmed && state.includesVersion(contradictingVersion) && state.rollback() == null;
+  }
+
+  Set<Integer> getAbsentWitnessIds() {
+    return isConfirmed ? Set.of() : absentWitnessIds;
   }
 
   /** Records that the local state includes the logs of a majority of verified coordinators. */
@@ -96,18 +106,23 @@ final class RollbackDetector {
 
   /** Returns a state that includes a node's version, or fails with 55000 if none exists. */
   CompletableFuture<MetadataState> checkVersion(
-      int nodeId, long processId, MetadataVersion version) {
+      int nodeId, long processId, MetadataVersion version, boolean isVerified) {
     MetadataState localState = consensus.getLocalState();
     uncomparedNodeIds.add(nodeId);
     CompletableFuture<MetadataState> state =
         localState.includesVersion(version)
             ? CompletableFuture.completedFuture(localState)
             : latestState.requestRun();
-    return state.thenCompose(latest -> compareVersion(nodeId, processId, version, latest));
+    return state.thenCompose(
+        latest -> compareVersion(nodeId, processId, version, isVerified, latest));
   }
 
   private CompletableFuture<MetadataState> compareVersion(
-      int nodeId, long processId, MetadataVersion version, MetadataState state) {
+      int nodeId,
+      long processId,
+      MetadataVersion version,
+      boolean isVerified,
+      MetadataState state) {
     uncomparedNodeIds.remove(nodeId);
     if (state.getClusterId() == 0) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the cluster is being created");
@@ -130,13 +145,17 @@ final class RollbackDetector {
       } else {
         emptyProcessIds.put(nodeId, processId);
       }
+      if (isVerified) {
+        verifiedNodeIds.add(nodeId);
+      }
       if (isFirstStart) {
-        countConfirmations();
+        countConfirmations(false);
       }
       return CompletableFuture.completedFuture(state);
     }
     contradictingVersion = version;
     confirmingNodeIds.remove(nodeId);
+    verifiedNodeIds.remove(nodeId);
     emptyProcessIds.remove(nodeId);
     LoggerFactory.getLogger(RollbackDetector.class)
         .error("Node {} has seen {}, but the log ends at {}", nodeId, version, state.getVersion());
@@ -148,30 +167,42 @@ final class RollbackDetector {
   /**
    * Records that each of {@code polledNodeIds} has reported or timed out. A read quorum counts only
    * then, so that a running node can contradict nodes that were restored with the coordinators.
+   *
+   * @param hasWaited whether running nodes that the log lacks have had the time to register
    */
-  void finishPoll(Set<Integer> polledNodeIds) {
+  void finishPoll(Set<Integer> polledNodeIds, boolean hasWaited) {
     if (uncomparedNodeIds.isEmpty()
         && polledNodeIds.containsAll(consensus.getLocalState().membership().nodes().keySet())) {
-      countConfirmations();
+      countConfirmations(hasWaited);
     }
     confirmingNodeIds.removeAll(uncomparedNodeIds);
+    verifiedNodeIds.removeAll(uncomparedNodeIds);
     uncomparedNodeIds.clear();
   }
 
   /** Confirms the log if enough nodes have reported versions that the local state includes. */
-  private void countConfirmations() {
+  private void countConfirmations(boolean hasWaited) {
     MetadataState state = consensus.getLocalState();
     if (isConfirmed || !state.placement().isAssigned()) {
       return;
     }
     Witnesses witnesses = state.resolveWitnesses();
-    if (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))) {
+    absentWitnessIds = findAbsentWitnesses(witnesses);
+    if (witnesses.hasReadQuorum(verifiedNodeIds::contains)
+        || (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))
+            && (isFirstStart || (hasWaited && absentWitnessIds.isEmpty())))) {
       // The nodes do not store that a version is visible, so a withheld one may be acknowledged.
       witnessedLoadVersion = Math.min(witnessedLoadVersion, state.getLoadVersion());
       if (state.getVisibleVersion() >= witnessedLoadVersion) {
         isConfirmed = true;
       }
     }
+  }
+
+  private Set<Integer> findAbsentWitnesses(Witnesses witnesses) {
+    return ImmutableSortedSet.copyOf(
+        Sets.difference(
+            witnesses.listAllNodeIds(), Sets.union(confirmingNodeIds, emptyProcessIds.keySet())));
   }
 
   /** Logs the witnesses for which the confirmation is waiting. */
@@ -182,7 +213,7 @@ final class RollbackDetector {
     if (!isConfirmed && !missingIds.isEmpty()) {
       LoggerFactory.getLogger(RollbackDetector.class)
           .warn(
-              "No answer is exact until more than half of the {} nodes confirm the metadata from their disks. Nodes {} have not reported, and nodes {} have empty disks. If their disks are lost, run ACCEPT METADATA; see docs/operations.md",
+              "No answer is exact until more than half of the {} nodes confirm the metadata from their disks, and, unless those have kept running, all nodes report. Nodes {} have not reported, and nodes {} have empty disks. To continue without them, run ACCEPT METADATA; see docs/operations.md",
               witnesses.nodeIds().size(),
               Sets.difference(missingIds, emptyProcessIds.keySet()),
               Sets.intersection(missingIds, emptyProcessIds.keySet()));

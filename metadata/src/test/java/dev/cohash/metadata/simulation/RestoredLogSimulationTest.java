@@ -2,6 +2,7 @@ package dev.cohash.metadata.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.metadata.MemoryReplicaStorage;
 import dev.cohash.metadata.commit.BatchCommit;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,6 +60,40 @@ class RestoredLogSimulationTest {
   void trustedLogHasEveryAcknowledgedSchemaChange(long seed) {
     sendsSchemaChanges = true;
     runRestores(seed);
+  }
+
+  /** One witness with the last change suffices, even while it is down. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void nodesThatAreRestoredWithTheLogDoNotConfirmIt(long seed) {
+    startCluster(seed);
+    cluster.simulation.addInvariant(this::checkTrustedLog);
+    List<Log.Entry> earlierEntries = cluster.log.copyEntries();
+    Map<Integer, MemoryReplicaStorage> earlierDisks =
+        new TreeMap<>(Maps.transformValues(cluster.disks, MemoryReplicaStorage::copyDisk));
+    cluster.runUntil(
+        () ->
+            cluster.coordinators.values().stream()
+                .allMatch(RestoredLogSimulationTest::isLogTrusted),
+        Duration.ofMinutes(1));
+    sendBatch();
+    cluster.runUntil(() -> !acknowledgedIds.isEmpty(), Duration.ofMinutes(1));
+    stopCoordinators();
+    List<Integer> informedIds =
+        cluster.disks.keySet().stream()
+            .filter(id -> cluster.disks.get(id).readVersion().loadVersion() > 0)
+            .toList();
+    int absentId = informedIds.get(random.nextInt(informedIds.size()));
+
+    cluster.stopNode(absentId);
+    earlierDisks.remove(absentId);
+    cluster.disks.putAll(earlierDisks);
+    earlierDisks.keySet().forEach(cluster::startNode);
+    for (int count = 0; count < 2; count++) {
+      startCoordinators(count == 0 ? earlierEntries : cluster.log.copyEntries());
+      cluster.simulation.runFor(Duration.ofSeconds(10));
+      stopCoordinators();
+    }
   }
 
   private void runRestores(long seed) {

@@ -2,11 +2,13 @@ package dev.cohash.metadata.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,68 @@ class WitnessTest {
     cluster.simulation.runFor(AssignmentRequest.MAX_RETRY_DELAY);
     assertThat(isLogTrusted()).isEqualTo(expected);
     assertLogTrusted(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, false", "4, false"})
+  void absentNodeIsAwaitedUnlessMostNodesKeptRunning(int restartedCount, boolean expected) {
+    startCluster(5);
+    stopCoordinators();
+    cluster.stopNode(4);
+    IntStream.range(0, restartedCount).forEach(cluster::startNode);
+    restartCoordinators();
+    assertLogTrusted(expected);
+    assertThat(getSynchronizer().getAbsentWitnessIds()).isEqualTo(expected ? Set.of() : Set.of(4));
+
+    // Following an unconfirmed log verifies no process.
+    restartCoordinators();
+    assertLogTrusted(expected);
+
+    cluster.startNode(4);
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void acceptanceEndsTheWaitForAnAbsentNode() {
+    startCluster(3);
+    stopCoordinators();
+    cluster.stopNode(2);
+    IntStream.range(0, 2).forEach(cluster::startNode);
+    restartCoordinators();
+    assertLogTrusted(false);
+
+    cluster.log.appendCommand(new Command.ReplaceWitnesses(0, null, List.of(0, 1), List.of()));
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void nodeThatRestartedUnderATrustedLogCountsAsRunning() {
+    startCluster(3);
+    IntStream.range(0, 2).forEach(cluster::startNode);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+
+    cluster.stopNode(2);
+    restartCoordinators();
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void nodesThatWerePausedDuringAnAcceptanceDoNotConfirmAnEarlierLog() {
+    startCluster(5);
+    cluster.log.stateListener = _ -> {};
+    var earlierEntries = cluster.log.copyEntries();
+    IntStream.range(0, 3).forEach(id -> cluster.nodes.get(id).pauseProcess());
+    cluster.log.appendCommand(new Command.ReplaceWitnesses(0, null, List.of(3, 4), List.of()));
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    stopCoordinators();
+    IntStream.range(3, 5).forEach(cluster::stopNode);
+
+    cluster.log.restoreEntries(earlierEntries);
+    IntStream.range(0, 3).forEach(id -> cluster.nodes.get(id).resumeProcess());
+    restartCoordinators();
+
+    assertLogTrusted(false);
+    assertThat(cluster.getState().rollback()).isNull();
   }
 
   @Test
@@ -176,6 +240,12 @@ class WitnessTest {
     IntStream.range(0, SimulatedCluster.COORDINATOR_COUNT).forEach(cluster::startCoordinator);
   }
 
+  /** Also waits for their messages. */
+  private void stopCoordinators() {
+    cluster.coordinators.values().forEach(coordinator -> coordinator.transport().close());
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+  }
+
   private void startWipedNode(int nodeId) {
     cluster.disks.remove(nodeId);
     cluster.startNode(nodeId);
@@ -187,6 +257,10 @@ class WitnessTest {
   }
 
   private boolean isLogTrusted() {
-    return cluster.coordinators.get(0).submitter().publisher().getSynchronizer().isLogTrusted();
+    return getSynchronizer().isLogTrusted();
+  }
+
+  private NodeSynchronizer getSynchronizer() {
+    return cluster.coordinators.get(0).submitter().publisher().getSynchronizer();
   }
 }

@@ -138,11 +138,11 @@ final class Reconciler {
         : fetch.thenCompose(_ -> pass.requestRun());
   }
 
-  NodeReport createReport() {
-    return createReport(getHeldVersion());
+  NodeReport createReport(boolean isVerified) {
+    return createReport(getHeldVersion(), isVerified);
   }
 
-  private NodeReport createReport(long heldVersion) {
+  private NodeReport createReport(long heldVersion, boolean isVerified) {
     List<ReplicaProgress> replicas = compareReplicas();
     return new NodeReport(
         processId,
@@ -157,7 +157,8 @@ final class Reconciler {
         context.storage().getDisputedIndexes(),
         context.disk().hasRecentWriteFailure(),
         copier.getCopyVersions(),
-        heldVersion);
+        heldVersion,
+        isVerified);
   }
 
   /** Returns content ids behind which no failed sync can take the stored replicas. */
@@ -189,7 +190,7 @@ final class Reconciler {
   }
 
   FindDeltas.Found findDeltas(FindDeltas request) {
-    NodeReport report = createReport(0);
+    NodeReport report = createReport(0, false);
     return new FindDeltas.Found(
         request.deltas().stream()
             .filter(
@@ -200,7 +201,7 @@ final class Reconciler {
   }
 
   private ListMultimap<Integer, PendingDelta> findMissingHeldDeltas(NodeAssignment heldAssignment) {
-    NodeReport report = createReport(0);
+    NodeReport report = createReport(0, false);
     ListMultimap<Integer, PendingDelta> missing =
         MultimapBuilder.treeKeys().arrayListValues().build();
     heldAssignment

@@ -25,6 +25,7 @@ import dev.cohash.rpc.replication.ReadBacklog;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.rpc.replication.ReadPartition;
 import dev.cohash.rpc.replication.SyncRequest;
+import dev.cohash.rpc.replication.VerifyProcess;
 import dev.cohash.storage.ReplicaStore;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,6 +70,7 @@ public final class ReplicationService implements AutoCloseable {
   private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
   private final Runnable diskCloser;
   private final long processId;
+  private final ProcessVerification verification;
 
   private volatile long processedVersion = -1;
   private volatile boolean isRegistered;
@@ -93,6 +95,7 @@ public final class ReplicationService implements AutoCloseable {
     this.diskCloser = diskCloser;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
+    verification = new ProcessVerification(context.getEventLoop());
     BackupSource backupSource = new BackupSource();
     BacklogIndex backlogIndex = new BacklogIndex(context.storage());
     reconciler =
@@ -106,6 +109,7 @@ public final class ReplicationService implements AutoCloseable {
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
+    transport.registerRequestHandler(VerifyProcess.class, this::handleVerifyProcess);
     transport.registerRequestHandler(FindDeltas.class, this::handleFindDeltas);
     transport.registerRequestHandler(
         ReadDeltas.class, request -> context.disk().runRead(() -> source.readDeltas(request)));
@@ -247,6 +251,17 @@ public final class ReplicationService implements AutoCloseable {
     return refreshAndApply();
   }
 
+  private CompletableFuture<Acknowledgement> handleVerifyProcess(VerifyProcess request) {
+    if (request.processId() == processId) {
+      verification.recordVersion(request.version());
+    }
+    return CompletableFuture.completedFuture(new Acknowledgement());
+  }
+
+  private boolean isVerified() {
+    return verification.isVerified(reconciler.getAssignment().version());
+  }
+
   private CompletableFuture<FindDeltas.Found> handleFindDeltas(FindDeltas request) {
     checkRecipient(request.nodeId());
     return CompletableFuture.completedFuture(reconciler.findDeltas(request));
@@ -292,7 +307,7 @@ public final class ReplicationService implements AutoCloseable {
       synced = refreshAndApply();
     }
     return limitWait(synced, Duration.ofMillis(request.maxWaitMillis()))
-        .thenApply(_ -> reconciler.createReport());
+        .thenApply(_ -> reconciler.createReport(isVerified()));
   }
 
   private CompletableFuture<Void> refreshAndApply() {
@@ -319,7 +334,8 @@ public final class ReplicationService implements AutoCloseable {
             minRevision,
             minLoadVersion,
             reconciler.getDurableContentIds(),
-            reconciler.getHeldVersion());
+            reconciler.getHeldVersion(),
+            isVerified());
     int askedIndex = coordinatorIndex;
     // A registration is a log entry, which is slow while many nodes start.
     int hedgeCount = isRegistered ? coordinatorAddresses.size() - 1 : 0;
