@@ -114,11 +114,14 @@ public final class Rebalancer {
           subtractIds(partition.nodeIds(), partition.targetNodeIds()).stream()
               .filter(id -> !condition.isAbandoned(id))
               .toList();
-      if (domains.keepsSeparation(currentIds, removedIds)) {
+      // Only serving replicas answer queries. A removed one keeps its rows while they are needed.
+      if (domains.keepsSeparation(currentIds, removedIds)
+          || selectCurrentIds(partition.nodeIds(), partitionIndex).isEmpty()) {
         return new PartitionPlacement(partition.targetNodeIds(), List.of());
       }
       // The move waits for a target that lags, unless that one must be replaced too.
-      return partition.targetNodeIds().stream().anyMatch(condition::mustEvacuate)
+      return subtractIds(partition.targetNodeIds(), currentIds).stream()
+              .anyMatch(condition::mustEvacuate)
           ? new PartitionPlacement(partition.nodeIds(), List.of())
           : partition;
     }

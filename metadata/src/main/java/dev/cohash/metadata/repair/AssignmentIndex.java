@@ -220,8 +220,7 @@ final class AssignmentIndex {
     if (!unassignedIndexes.isEmpty()) {
       FailureDomains failureDomains = state.membership().computeFailureDomains();
       servingNodeIds.computeIfPresent(
-          REPLICATED_PARTITION_INDEX,
-          (_, peerIds) -> addLocalPeers(peerIds, nodeId, failureDomains));
+          REPLICATED_PARTITION_INDEX, (_, peerIds) -> addSeparatedPeers(peerIds, failureDomains));
       Stream.concat(Stream.of(nodeId), servingNodeIds.values().stream().flatMap(List::stream))
           .distinct()
           .forEach(
@@ -238,13 +237,13 @@ final class AssignmentIndex {
         domains.isEmpty() ? null : domains);
   }
 
-  /** Adds nodes in the zone or rack of {@code nodeId}, since all peers may be in one other. */
-  private List<Integer> addLocalPeers(List<Integer> peerIds, int nodeId, FailureDomains domains) {
-    Stream<Integer> localIds =
+  /** Adds nodes outside the zone or rack of the first peer, since all peers may be in that one. */
+  private List<Integer> addSeparatedPeers(List<Integer> peerIds, FailureDomains domains) {
+    Stream<Integer> separatedIds =
         placedNodeIds.stream()
-            .filter(id -> !domains.isSeparated(List.of(nodeId, id)))
+            .filter(id -> domains.isSeparated(List.of(peerIds.getFirst(), id)))
             .limit(REMOTE_PEER_COUNT);
-    return Stream.concat(peerIds.stream(), localIds).distinct().toList();
+    return Stream.concat(peerIds.stream(), separatedIds).distinct().toList();
   }
 
   private Map<Integer, BacklogAssignment> assignBacklogs(MetadataState state, int nodeId) {

@@ -37,18 +37,15 @@ final class NodeRemovalPlanner {
     this.synchronizer = synchronizer;
   }
 
-  /**
-   * Returns the removals that are due, and starts the purges that precede the others.
-   *
-   * @param recentReports also those of nodes that have just missed a poll
-   */
-  List<Command> planRemovals(ReplicaInventory inventory, Map<Integer, NodeReport> recentReports) {
+  /** Returns the removals that are due, and starts the purges that precede the others. */
+  List<Command> planRemovals(ReplicaInventory inventory, ReportHistory history) {
     MetadataState state = inventory.state();
     purges.keySet().removeIf(nodeId -> !state.canRemoveNode(nodeId));
     List<Command> commands = new ArrayList<>();
     for (int nodeId : state.membership().decommissionedNodeIds()) {
       if (!state.canRemoveNode(nodeId)
-          || hasNeededReplica(inventory, nodeId, recentReports.get(nodeId))) {
+          || history.isUnknown(nodeId)
+          || hasNeededReplica(inventory, nodeId, history.getRecentReports().get(nodeId))) {
         continue;
       }
       CompletableFuture<Boolean> purge =

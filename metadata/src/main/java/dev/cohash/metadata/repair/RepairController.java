@@ -175,7 +175,7 @@ public final class RepairController {
       commands.add(new Command.EndRestore());
     }
     witnessPlanner.planChange(inventory, condition.lostNodeIds()).ifPresent(commands::add);
-    commands.addAll(removalPlanner.planRemovals(inventory, reportHistory.getRecentReports()));
+    commands.addAll(removalPlanner.planRemovals(inventory, reportHistory));
     return List.copyOf(commands);
   }
 

@@ -1,16 +1,20 @@
 package dev.cohash.metadata.repair;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.replication.NodeReport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** The last report of each node, so that one missed poll does not undo what the node needs. */
 final class ReportHistory {
   /** How long a report stands for a node that is unreachable. */
   private static final Duration MAX_REPORT_AGE = Duration.ofMinutes(1);
+
+  private static final Duration MIN_OUTAGE_DURATION = Duration.ofSeconds(4);
 
   /**
    * With more pending deltas, none is kept for a copy. Less than {@link
@@ -20,6 +24,10 @@ final class ReportHistory {
 
   private final Map<Integer, NodeReport> lastReports = new HashMap<>();
   private final Map<Integer, Long> reportNanos = new HashMap<>();
+
+  /** For each node that the last poll missed, the time of the first such poll. */
+  private final Map<Integer, Long> missNanos = new HashMap<>();
+
   private long lastPollNanos;
 
   void recordPoll(ReplicaInventory inventory, long nowNanos) {
@@ -28,6 +36,18 @@ final class ReportHistory {
     lastReports.keySet().retainAll(inventory.state().membership().nodes().keySet());
     inventory.reports().keySet().forEach(nodeId -> reportNanos.put(nodeId, nowNanos));
     reportNanos.keySet().retainAll(lastReports.keySet());
+    Set<Integer> missedIds =
+        Sets.difference(
+            inventory.state().membership().nodes().keySet(), inventory.reports().keySet());
+    missNanos.keySet().retainAll(missedIds);
+    missedIds.forEach(nodeId -> missNanos.putIfAbsent(nodeId, nowNanos));
+  }
+
+  /** Returns whether a node has no recent report, but is not yet known to be down either. */
+  boolean isUnknown(int nodeId) {
+    return !getRecentReports().containsKey(nodeId)
+        && lastPollNanos - missNanos.getOrDefault(nodeId, lastPollNanos)
+            < MIN_OUTAGE_DURATION.toNanos();
   }
 
   Map<Integer, NodeReport> getLastReports() {

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import dev.cohash.metadata.MemoryReplicaStorage;
+import dev.cohash.metadata.state.Command;
+import dev.cohash.rpc.cluster.PartitionPlacement;
+import dev.cohash.rpc.cluster.Placement;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nine nodes in three zones; node i is in zone i % 3. */
 class ZoneOutageTest {
@@ -73,6 +79,36 @@ class ZoneOutageTest {
         .forEach(SimulatedTransport::pauseProcess);
 
     large.runUntil(() -> largeLoader.getAcknowledgedCount() == 1, Duration.ofSeconds(15));
+  }
+
+  @ParameterizedTest(name = "isDecommissioned={0}")
+  @ValueSource(booleans = {false, true})
+  void partitionMovesBackToItsOnlyCopyWhileItsReplicasAreDown(boolean isDecommissioned) {
+    SimulatedCluster small =
+        new SimulatedCluster(1, new SimulatedCluster.Settings(12, 12, 2, Duration.ofDays(1), 1, 3));
+    new SimulatedLoader(small).loadBatches(1);
+    small.runUntil(small::isConverged, TIMEOUT);
+    Placement placement = small.getState().placement();
+    int formerId = placement.getReplicaNodeIds(0).getFirst();
+    int keptId = placement.getReplicaNodeIds(0).getLast();
+    int thirdZoneId = 3 - formerId % 3 - keptId % 3;
+    List<Integer> downIds = List.of(keptId, thirdZoneId);
+    downIds.forEach(small::stopNode);
+    small.checker.recordDiskLoss();
+
+    small.log.appendCommand(
+        new Command.ChangePlacement(
+            placement.version(),
+            placement.cells(),
+            Map.of(0, new PartitionPlacement(downIds, List.of())),
+            null));
+    if (isDecommissioned) {
+      small.decommissionNode(formerId);
+    }
+
+    small.runUntil(
+        () -> small.getState().placement().getReplicaNodeIds(0).contains(formerId),
+        Duration.ofSeconds(20));
   }
 
   private long countZones(int partitionIndex, PendingDelta delta) {
