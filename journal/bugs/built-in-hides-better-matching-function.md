@@ -7,4 +7,5 @@
   `date_trunc(text, date)` is no longer a signature, since PostgreSQL has none and it would hide the user's. `TRIM`, `EXTRACT` and other special syntax always mean the built-in function,
   and a call that names a user's schema never does.
 - **Tests.** `built_in_hides_better_matching_function`, the scenario `calls_resolve_as_in_postgresql`, and `FunctionResolutionTest`, which compares 1,440 calls with PostgreSQL.
-- **Existing views** keep calling the built-in function, because a view records the functions that it called at its creation.
+- **A regression** that a tester (a model) found: a stored `CHECK` or default chose a function that was created later, which made its table unwritable. Stored expressions now see only built-in functions (`function_captures_stored_check`).
+- **Existing views** keep calling the built-in function, because a view records the functions that it called at its creation. That record is not per call, so a view of 0.4.0 with both `public.sign(x)` and `sign(x)` now calls the user's function in both, as it would in PostgreSQL. The changelog has that step.

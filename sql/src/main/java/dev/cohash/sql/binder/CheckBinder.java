@@ -81,7 +81,10 @@ record CheckBinder(StatementContext context, Table table) {
     String tableName = table.name().localName();
     Set<Variable> readColumns =
         Expressions.getVariables(
-            bindViolation(new CheckConstraint("", condition, tableName, indexes), columns));
+            context.bindDefinition(
+                () ->
+                    bindViolation(
+                        new CheckConstraint("", condition, tableName, indexes), columns)));
     indexes.values().removeIf(index -> !readColumns.contains(columns.get(index)));
     String baseName =
         tableName

@@ -34,7 +34,7 @@ record DefaultBinder(StatementContext context) {
     Column defined =
         column.withDefault(
             new Column.Default(expressionSql, settings.timeZone().getId(), settings.dateOrder()));
-    Expression _ = bindDefault(defined);
+    Expression _ = context.bindDefinition(() -> bindDefault(defined));
     return defined;
   }
 

@@ -144,7 +144,7 @@ final class ExpressionBinder {
         BoundQuery query = bindSingleColumnQuery(subquery.query());
         yield new Subquery.Scalar(context.projectFields(query.plan(), query.fields()));
       }
-      case Exists exists -> new Subquery.Exists(bindQuery(exists.query()).plan());
+      case Exists exists -> bindExists(exists.query());
       case ArraySubquery subquery -> collectArray(bindSingleColumnQuery(subquery.query()));
       case ArrayConstructor array -> bindArray(array.elements());
       case Subscript subscript ->
@@ -271,6 +271,18 @@ final class ExpressionBinder {
         ScalarFunction.COALESCE,
         new Subquery.Scalar(new PlanNode.Aggregate(query.plan(), List.of(), List.of(call))),
         new Literal(array.type(), List.of()));
+  }
+
+  private Expression bindExists(ParsedQuery query) {
+    PlanNode plan =
+        context
+            .bindEvaluatedOnce(() -> new QueryBinder(context).bindQuery(query, scope, true))
+            .plan();
+    // The select list is not evaluated, so a temporary view does not depend on its columns.
+    return new Subquery.Exists(
+        plan instanceof PlanNode.Project project && context.readsChangedColumn(plan)
+            ? project.input()
+            : plan);
   }
 
   private BoundQuery bindSingleColumnQuery(ParsedQuery parsed) {

@@ -54,9 +54,13 @@ record FunctionInliner(StatementContext context, Scope scope) {
 
   /**
    * Returns the SQL function that a call means, or empty if it means a built-in one. A name in a
-   * view or function keeps the meaning that it had at the creation of that object.
+   * view, function, default or check keeps the meaning that it had at the creation of that object.
    */
   Optional<SqlFunction> selectFunction(QualifiedName name, List<Expression> arguments) {
+    if ((scope.clause() == Clause.DEFAULT || scope.clause() == Clause.CHECK)
+        && !context.isDefiningExpression()) {
+      return Optional.empty();
+    }
     SqlFunction caller = context.getInlinedFunctions().peek();
     if (caller != null) {
       return selectFunction(name, arguments, caller.searchPath(), caller.functions()::contains);

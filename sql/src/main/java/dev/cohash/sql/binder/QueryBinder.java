@@ -38,6 +38,14 @@ final class QueryBinder {
   }
 
   BoundQuery bindQuery(ParsedQuery query, Scope outer) {
+    return bindQuery(query, outer, false);
+  }
+
+  /**
+   * @param isSemiJoin whether {@code query} is that of EXISTS, whose FROM clause PostgreSQL also
+   *     evaluates once, with the same random numbers for all outer rows
+   */
+  BoundQuery bindQuery(ParsedQuery query, Scope outer, boolean isSemiJoin) {
     if (outer.clause() == Clause.FUNCTION) {
       throw FunctionInliner.createBodyError();
     }
@@ -47,10 +55,8 @@ final class QueryBinder {
           int randomCallCount = context.getRandomCallCount();
           Scope scope = bindCommonTables(query.commonTables(), outer);
           BoundQuery bound = applyLimit(bindBody(query, scope), query, scope);
-          if (context.getRandomCallCount() > randomCallCount
-              && !Plans.getFreeVariables(bound.plan()).isEmpty()) {
-            // Each outer row would get the same numbers.
-            throw RandomCalls.createPositionError("a correlated subquery");
+          if (!isSemiJoin && context.getRandomCallCount() > randomCallCount) {
+            RandomCalls.checkUncorrelated(bound.plan());
           }
           return bound;
         });

@@ -37,7 +37,7 @@ final class RandomCalls {
   static SqlException createPositionError(String position) {
     return createUnsupportedError(
         "random() in " + position,
-        "Compute it as a column of a subquery in FROM, or of a WITH query.");
+        "Compute it as a column of a WITH query, or of a subquery in the outermost FROM.");
   }
 
   /** Returns whether a node of {@code plan} that passes {@code filter} computes a random number. */
@@ -92,5 +92,12 @@ final class RandomCalls {
   /** Returns {@code input} with every number that no earlier step has. */
   PlanNode appendRemainingNumbers(PlanNode input) {
     return appendNumbers(input, variablesBySeed.values());
+  }
+
+  /** A correlated {@code plan} would repeat its numbers for each outer row. */
+  static void checkUncorrelated(PlanNode plan) {
+    if (!Plans.getFreeVariables(plan).isEmpty()) {
+      throw createPositionError("a correlated subquery");
+    }
   }
 }

@@ -132,7 +132,11 @@ final class SelectBinder {
       distinctOn = List.of();
     }
     plan = randomCalls.appendRemainingNumbers(calls.setFunctionRows().repeatRows(plan, rewrite));
-    return buildOutput(plan, order, distinctOn);
+    BoundQuery query = buildOutput(plan, order, distinctOn);
+    if (!randomCalls.isEmpty()) {
+      RandomCalls.checkUncorrelated(query.plan());
+    }
+    return query;
   }
 
   /** PostgreSQL evaluates set-returning functions after ORDER BY and DISTINCT ON if it can. */

@@ -76,6 +76,7 @@ final class StatementContext {
   private final Map<RelationName, List<? extends List<?>>> systemTableRows = new HashMap<>();
   private int seedRequestCount;
   private int randomCallCount;
+  private boolean isDefiningExpression;
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -148,6 +149,18 @@ final class StatementContext {
     T result = binding.get();
     randomCallCount = savedCount;
     return result;
+  }
+
+  /** Binds a DEFAULT or CHECK expression that the statement defines, as opposed to a stored one. */
+  Expression bindDefinition(Supplier<Expression> binding) {
+    isDefiningExpression = true;
+    Expression result = binding.get();
+    isDefiningExpression = false;
+    return result;
+  }
+
+  boolean isDefiningExpression() {
+    return isDefiningExpression;
   }
 
   /** Returns the same rows for each reference to {@code table}. */
