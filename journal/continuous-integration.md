@@ -77,6 +77,14 @@ With builds of their own, the module tests took at most 491 s. Both runs shared 
 
 In the second, `coordinator_without_snapshot_blocks_writes` failed, because a restarted coordinator accepted no connection within 45 s. Its log was lost. Eight copies that kept their logs all passed, so starvation is suspected but not shown.
 
+### Causes, from the logs that the runner now keeps
+
+- **A restarted coordinator that accepts no connection** is starved. `reused_term_applies_refused_drop` failed again at a load average of 130. The log shows the process running and leading,
+  with its SQL port still closed: it opens only after the warm-up, which took about 20 s at its first start on those three shared cores. That script and `coordinator_without_snapshot_blocks_writes` now get unshared cores, with their limits unchanged.
+- **`long_query_loses_version` was skipped** because it needs 80 commits in 15 s. With unshared cores it had 127. A skipped script now runs again on unshared cores, and fails the run if it is skipped again.
+- **The coordinator that exited once** in `FormatCompatibilityTest` has not recurred, and its cause is unknown.
+- **`FinalPlanDeadlineTest`** failed once at a load average of 150, beside other builds: its first wave ended with the minimum of 2 partitions, where the test requires 3. It is unchanged.
+
 ## Open
 
 - On 2 cores, these CPU times mean about 90 minutes for `bin/test`, and about three hours for `.ci/run`. Neither was run there.
