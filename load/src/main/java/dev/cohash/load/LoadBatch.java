@@ -127,7 +127,8 @@ public final class LoadBatch implements AutoCloseable {
     var _ =
         runKeyCheck(
             () -> {
-              tables.forEach(table -> keyCheck.checkAllRows(table, checksReferences));
+              tables.forEach(
+                  table -> keyCheck.checkAllRows(table, checksReferences, this::getContents));
               return true;
             });
   }

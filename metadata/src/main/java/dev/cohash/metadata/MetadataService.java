@@ -362,6 +362,12 @@ public final class MetadataService implements AutoCloseable {
     return Futures.awaitResult(openBatches.beginBatch(random.nextInt(), WRITE_TIMEOUT));
   }
 
+  /** Like {@link #beginBatch}, for a further staging id of an open batch. */
+  public long beginStep() {
+    checkWritable();
+    return Futures.awaitResult(openBatches.beginStep(random.nextInt(), WRITE_TIMEOUT));
+  }
+
   /** Returns the last known revision, for {@link BatchCommit#stagedRevision}. */
   public long getRevision() {
     return store.getState().revision();

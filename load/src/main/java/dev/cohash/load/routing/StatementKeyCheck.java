@@ -11,6 +11,7 @@ import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.KeyViolations;
 import dev.cohash.common.type.LongEncoding;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.load.batch.BatchContents;
 import dev.cohash.load.batch.BatchRows;
 import dev.cohash.load.batch.DeletedKeys;
 import dev.cohash.load.context.LoadContext;
@@ -212,7 +213,8 @@ public final class StatementKeyCheck implements AutoCloseable {
    * Checks the primary key of each row that the batch has for {@code table}, and its foreign keys
    * if {@code checksReferences}.
    */
-  public void checkAllRows(Table table, boolean checksReferences) {
+  public void checkAllRows(
+      Table table, boolean checksReferences, Supplier<BatchContents> contents) {
     List<ForeignKey> foreignKeys = checksReferences ? table.foreignKeys() : List.of();
     if (isResend
         || batchRows.countRows(table.id()) == 0
@@ -223,6 +225,7 @@ public final class StatementKeyCheck implements AutoCloseable {
     try (var _ = context.metadata().leaseVersion(state);
         ScratchMemory statementMemory = new ScratchMemory(context.spoolDirectory())) {
       KeyFingerprintSet seenKeys = new KeyFingerprintSet(statementMemory);
+      ReadVersionCheck readCheck = new ReadVersionCheck(context, contents.get(), state);
       batchRows
           .readRows(table)
           .forEach(
@@ -231,7 +234,7 @@ public final class StatementKeyCheck implements AutoCloseable {
                 if (!table.primaryKey().isEmpty()) {
                   checkKeys(page, seenKeys, state);
                 }
-                foreignKeys.forEach(key -> checkReferences(page, key, state));
+                foreignKeys.forEach(key -> checkReferences(page, key, readCheck));
               });
     }
   }
@@ -305,7 +308,8 @@ public final class StatementKeyCheck implements AutoCloseable {
     }
   }
 
-  private void checkReferences(RowPage page, ForeignKey foreignKey, ClusterState state) {
+  private void checkReferences(RowPage page, ForeignKey foreignKey, ReadVersionCheck readCheck) {
+    ClusterState state = readCheck.state();
     Table referenced = state.catalog().getTable(foreignKey.referencedTableId());
     Batch keys = page.rows().selectColumns(foreignKey.columnIndexes());
     boolean[] isWritten = getWrittenKeys(referenced).markKeys(keys);
@@ -318,8 +322,12 @@ public final class StatementKeyCheck implements AutoCloseable {
             createLocator(referenced, state).locateKeys(referenced, keys.selectRows(rowIndexes)),
             ABSENT);
     if (position >= 0) {
-      throw KeyViolations.createMissingReference(
-          referenced, page.describeRow(rowIndexes[position], foreignKey.columnIndexes()));
+      throw readCheck.classifyViolation(
+          KeyViolations.createMissingReference(
+              referenced, page.describeRow(rowIndexes[position], foreignKey.columnIndexes())),
+          page.table(),
+          referenced,
+          keys.selectRows(new int[] {rowIndexes[position]}));
     }
   }
 

@@ -7,6 +7,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.load.context.LoadContext;
@@ -56,6 +58,7 @@ public final class DeltaStager {
   private final Map<Integer, List<Integer>> holdersByPartition = new HashMap<>();
   private final Set<DeltaTransfer> transfers = new HashSet<>();
   private final Map<Integer, Long> retryNanosByNode = new HashMap<>();
+  private final Set<Integer> fullNodeIds = new HashSet<>();
   private final BlockingQueue<DeltaTransfer> completions = new LinkedBlockingQueue<>();
   private final StragglerDetector stragglers = new StragglerDetector();
   private long stateRevision;
@@ -251,9 +254,12 @@ public final class DeltaStager {
     Collections.rotate(cell, Long.hashCode(stagingId) % cell.size());
     long nowNanos = System.nanoTime();
     int requiredCount = placement.getRequiredCopyCount();
+    // Substitutes would let a batch commit that no replica can apply.
+    boolean allowsSubstitutes = !fullNodeIds.containsAll(replicas);
     Predicate<Integer> isCandidate =
         nodeId ->
             !slowNodeIds.contains(nodeId)
+                && (allowsSubstitutes || replicas.contains(nodeId))
                 && context.nodes().isUp(nodeId)
                 && nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0
                 && domains.isUsefulCopy(nodeId, holders, requiredCount);
@@ -361,9 +367,14 @@ public final class DeltaStager {
           "node %d: %s"
               .formatted(
                   transfer.getNodeId(), transfer.getCompletion().exceptionNow().getMessage());
+      if (transfer.getCompletion().exceptionNow() instanceof SqlException failure
+          && failure.getSqlState() == SqlState.DISK_FULL) {
+        fullNodeIds.add(transfer.getNodeId());
+      }
       retryNanosByNode.put(transfer.getNodeId(), System.nanoTime() + RETRY_DELAY_NANOS);
       return;
     }
+    fullNodeIds.remove(transfer.getNodeId());
     stragglers.recordResponse(transfer.getElapsedNanos());
     for (int partitionIndex : transfer.getPartitionIndexes()) {
       if (!getHolders(partitionIndex).contains(transfer.getNodeId())) {

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ final class NodeStep implements BatchStep {
   private final Table table;
   private final Set<RowChange.Kind> kinds;
   private final boolean hasDistinctKeys;
+  private final LongSupplier stagingIdSupplier;
   private final long readVersion;
   private final Set<Object> splitParentKeys;
 
@@ -72,7 +74,9 @@ final class NodeStep implements BatchStep {
       Table table,
       Set<RowChange.Kind> kinds,
       boolean hasDistinctKeys,
-      ClusterState readState) {
+      ClusterState readState,
+      LongSupplier stagingIdSupplier) {
+    this.stagingIdSupplier = stagingIdSupplier;
     this.context = context;
     this.table = table;
     this.kinds = kinds;
@@ -85,7 +89,7 @@ final class NodeStep implements BatchStep {
 
   long getStagingId(int attemptIndex) {
     while (stagingIds.size() <= attemptIndex) {
-      stagingIds.add(context.metadata().beginBatch());
+      stagingIds.add(stagingIdSupplier.getAsLong());
     }
     return stagingIds.get(attemptIndex);
   }

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ record NodeWriter(
     NodeWrite write,
     ClusterState state,
     SpoolFile spool,
+    LongSupplier stagingIdSupplier,
     LongConsumer progressListener) {
   /** {@code step} is null if the nodes have staged nothing. */
   record Outcome(@Nullable NodeStep step, SpooledChanges routedChanges, long rowCount) {}
@@ -84,7 +86,8 @@ record NodeWriter(
    */
   private Optional<Outcome> tryWriteRows(Set<RowChange.Kind> localKinds) {
     NodeStep step =
-        new NodeStep(context, write.table(), localKinds, write.hasDistinctKeys(), state);
+        new NodeStep(
+            context, write.table(), localKinds, write.hasDistinctKeys(), state, stagingIdSupplier);
     boolean keepsStep = false;
     try {
       SpooledChanges routed = new SpooledChanges();

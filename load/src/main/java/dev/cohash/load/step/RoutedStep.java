@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ final class RoutedStep implements BatchStep {
 
   private final LoadContext context;
   private final BatchContents contents;
+  private final LongSupplier stagingIdSupplier;
   private final WriteSet writeSet;
   private @Nullable Staging staging;
   private @Nullable Validation validation;
@@ -63,7 +65,12 @@ final class RoutedStep implements BatchStep {
   private boolean hasFixedRoutes;
   private boolean hasChangedBase;
 
-  RoutedStep(LoadContext context, BatchContents contents, Catalog catalog) {
+  RoutedStep(
+      LoadContext context,
+      BatchContents contents,
+      Catalog catalog,
+      LongSupplier stagingIdSupplier) {
+    this.stagingIdSupplier = stagingIdSupplier;
     this.context = context;
     this.contents = contents;
     Set<Integer> tableIds = contents.listTableIds();
@@ -269,7 +276,7 @@ final class RoutedStep implements BatchStep {
       routing = routeRows(state, builder);
       routedNanos = System.nanoTime();
       SortedMap<Integer, DeltaBuilder.PartitionDeltas> deltas = builder.encodeDeltas(spool);
-      long stagingId = context.metadata().beginBatch();
+      long stagingId = stagingIdSupplier.getAsLong();
       staged =
           new Staging(
               stagingId, state, spool, deltas, new DeltaStager(context, stagingId, deltas, spool));

@@ -3,6 +3,8 @@ package dev.cohash.load.step;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
@@ -25,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,9 @@ public final class StepChain implements AutoCloseable {
 
   /** {@code routedChanges} are those rows of a {@link NodeWrite} that the nodes have not staged. */
   public record WriteResult(SpooledChanges routedChanges, long rowCount) {}
+
+  /** Each step is a file, and a run of each partition that it writes. */
+  private static final int MAX_STEP_COUNT = 4_096;
 
   private final LoadContext context;
   private final List<Entry> entries = new ArrayList<>();
@@ -98,16 +104,18 @@ public final class StepChain implements AutoCloseable {
     return ancestorIds;
   }
 
-  /** Appends {@code contents} as a step, which {@link #checkSteps} validates. */
+  /** Appends {@code contents} as the last step, which {@link #checkSteps} validates. */
   public void appendRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    entries.add(new Entry(createStep(contents, overlay, committed), overlay));
+    entries.add(
+        new Entry(
+            createStep(contents, overlay, committed, context.metadata()::beginBatch), overlay));
   }
 
   /**
    * Like {@link #appendRows}, but validates and stages the step at once. A failure appends nothing.
    */
   public void stageRows(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    appendRows(contents, overlay, committed);
+    entries.add(new Entry(createStep(contents, overlay, committed, selectStagingIds()), overlay));
     try (var _ = context.metadata().leaseVersion(committed)) {
       var _ = resumePass(committed).checkStep(entries.size() - 1);
     } catch (RuntimeException | Error e) {
@@ -119,7 +127,7 @@ public final class StepChain implements AutoCloseable {
 
   /** Fails as {@link #stageRows} would on a key violation, and stages nothing more. */
   public void checkKeys(BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    RoutedStep step = createStep(contents, overlay, committed);
+    RoutedStep step = createStep(contents, overlay, committed, context.metadata()::beginBatch);
     step.checkKeys(
         overlay.applyChanges(applyPrerequisites(step.getWriteSet(), overlay, committed)));
   }
@@ -140,7 +148,8 @@ public final class StepChain implements AutoCloseable {
     NodeWriter.Outcome outcome;
     try (var _ = context.metadata().leaseVersion(state)) {
       outcome =
-          new NodeWriter(context, write, state, spool, progressListener).writeRows(allowsStaging);
+          new NodeWriter(context, write, state, spool, selectStagingIds(), progressListener)
+              .writeRows(allowsStaging);
     }
     NodeStep step = outcome.step();
     if (step != null) {
@@ -183,8 +192,26 @@ public final class StepChain implements AutoCloseable {
   }
 
   private RoutedStep createStep(
-      BatchContents contents, CatalogOverlay overlay, ClusterState committed) {
-    return new RoutedStep(context, contents, overlay.applyChanges(committed.catalog()));
+      BatchContents contents,
+      CatalogOverlay overlay,
+      ClusterState committed,
+      LongSupplier stagingIdSupplier) {
+    return new RoutedStep(
+        context, contents, overlay.applyChanges(committed.catalog()), stagingIdSupplier);
+  }
+
+  /**
+   * Returns the source of staging ids for the next step. Only the first counts as an open batch.
+   */
+  private LongSupplier selectStagingIds() {
+    if (entries.size() >= MAX_STEP_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the transaction has staged its writes %d times, which is the limit"
+              .formatted(MAX_STEP_COUNT),
+          "Change more rows with each statement, or commit more often.");
+    }
+    return entries.isEmpty() ? context.metadata()::beginBatch : context.metadata()::beginStep;
   }
 
   /** A step that was staged again may have placed rows, or split keys, differently. */

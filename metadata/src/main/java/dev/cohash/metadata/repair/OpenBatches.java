@@ -55,12 +55,21 @@ public final class OpenBatches {
   }
 
   /** Opens a batch, which this coordinator claims until {@link #releaseClaim}. */
-  @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity.
   public CompletableFuture<Long> beginBatch(int randomBits, Duration timeout) {
+    return claimStagingId(new Command.BeginBatch(randomBits), timeout);
+  }
+
+  /** Like {@link #beginBatch}, for a further staging id of an open batch. */
+  public CompletableFuture<Long> beginStep(int randomBits, Duration timeout) {
+    return claimStagingId(new Command.BeginStep(randomBits), timeout);
+  }
+
+  @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity.
+  private CompletableFuture<Long> claimStagingId(Command command, Duration timeout) {
     CompletableFuture<Void> pendingClaim = new CompletableFuture<>();
     pendingClaims.add(pendingClaim);
     return consensus
-        .submitCommand(new Command.BeginBatch(randomBits), timeout)
+        .submitCommand(command, timeout)
         .thenApply(
             result -> {
               long stagingId = ((CommandResult.BatchOpened) result).stagingId();

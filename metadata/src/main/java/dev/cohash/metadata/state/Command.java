@@ -77,6 +77,9 @@ public sealed interface Command {
   /** Opens a batch. {@code randomBits} keep its id unique even among diverged copies of the log. */
   record BeginBatch(int randomBits) implements Command {}
 
+  /** Like {@link BeginBatch}, for a further staging id of an open batch. */
+  record BeginStep(int randomBits) implements Command {}
+
   /** Has no effect unless the batch of {@code claim} is open. */
   record ClaimPriority(PriorityClaim claim) implements Command {}
 

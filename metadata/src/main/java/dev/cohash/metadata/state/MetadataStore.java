@@ -322,6 +322,10 @@ public final class MetadataStore {
         return new CommandResult.TableIdReserved(editor.reserveTableId());
       }
       case Command.ReleaseTableIds(List<Integer> tableIds) -> editor.releaseTableIds(tableIds);
+      case Command.BeginStep(int randomBits) -> {
+        state.checkNoRollback();
+        return new CommandResult.BatchOpened(editor.openStep(randomBits));
+      }
       case Command.BeginBatch(int randomBits) -> {
         state.checkNoRollback();
         return new CommandResult.BatchOpened(editor.openBatch(randomBits));

@@ -41,7 +41,13 @@ import org.jspecify.annotations.Nullable;
 /** Derives the next {@link MetadataState}. An editor that has thrown is discarded. */
 final class StateEditor {
   static final int MAX_OPEN_BATCH_COUNT = 1_024;
+  static final int MAX_OPEN_STEP_COUNT = 16_384;
   private static final int STAGING_ID_RANDOM_BITS = 24;
+
+  /**
+   * From format version 5, this bit is set in the staging ids of steps, and clear in the others.
+   */
+  private static final long STEP_FLAG = 1L << (STAGING_ID_RANDOM_BITS - 1);
 
   /** Every node may stage the replicated tables; recording this many is enough to find a copy. */
   private static final int MAX_HOLDER_COUNT = 8;
@@ -318,15 +324,39 @@ final class StateEditor {
   }
 
   long openBatch(int randomBits) {
-    if (staging.openStagingIds().size() >= MAX_OPEN_BATCH_COUNT) {
+    long stepCount = formatVersion < 5 ? 0 : countOpenSteps();
+    if (staging.openStagingIds().size() - stepCount >= MAX_OPEN_BATCH_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "%d batches are being loaded, which is the limit".formatted(MAX_OPEN_BATCH_COUNT));
     }
+    long stagingId = createStagingId(randomBits);
+    return openStagingId(formatVersion < 5 ? stagingId : stagingId & ~STEP_FLAG);
+  }
+
+  /** Steps have their own limit, so that long transactions refuse no other load. */
+  long openStep(int randomBits) {
+    if (countOpenSteps() >= MAX_OPEN_STEP_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "open transactions have staged their writes %d times, which is the limit"
+              .formatted(MAX_OPEN_STEP_COUNT),
+          "Change more rows with each statement, or commit more often.");
+    }
+    return openStagingId(createStagingId(randomBits) | STEP_FLAG);
+  }
+
+  private long countOpenSteps() {
+    return staging.openStagingIds().stream().filter(id -> (id & STEP_FLAG) != 0).count();
+  }
+
+  private long createStagingId(int randomBits) {
     long sequenceNumber = (staging.lastStagingId() >>> STAGING_ID_RANDOM_BITS) + 1;
-    long stagingId =
-        sequenceNumber << STAGING_ID_RANDOM_BITS
-            | randomBits >>> (Integer.SIZE - STAGING_ID_RANDOM_BITS);
+    return sequenceNumber << STAGING_ID_RANDOM_BITS
+        | randomBits >>> (Integer.SIZE - STAGING_ID_RANDOM_BITS);
+  }
+
+  private long openStagingId(long stagingId) {
     Set<Long> openStagingIds = new HashSet<>(staging.openStagingIds());
     openStagingIds.add(stagingId);
     staging = new Staging(stagingId, openStagingIds, staging.pendingDeltas(), staging.backlogs());

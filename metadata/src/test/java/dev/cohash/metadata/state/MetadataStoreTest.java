@@ -72,6 +72,21 @@ class MetadataStoreTest {
   }
 
   @Test
+  void stepsDoNotCountAsOpenBatches() {
+    for (int index = 0; index < StateEditor.MAX_OPEN_BATCH_COUNT; index++) {
+      assertThat(store.applyCommand(new Command.BeginStep(0)))
+          .isInstanceOf(CommandResult.BatchOpened.class);
+      assertThat(store.applyCommand(new Command.BeginBatch(-1)))
+          .isInstanceOf(CommandResult.BatchOpened.class);
+    }
+
+    assertThat(store.applyCommand(new Command.BeginBatch(0)))
+        .isInstanceOf(CommandResult.Rejected.class);
+    assertThat(store.applyCommand(new Command.BeginStep(-1)))
+        .isInstanceOf(CommandResult.BatchOpened.class);
+  }
+
+  @Test
   void commitNeedsCopiesInTwoZonesOnceEveryNodeHasOne() {
     registerNode(0, "a");
     registerNode(2, "b");

@@ -70,6 +70,7 @@ final class ReplicatedDeltaWriter implements AutoCloseable {
   /** Makes the deltas durable on this node, and returns the peers on which they are too. */
   synchronized Set<Integer> finishStaging() {
     if (localWriter != null) {
+      localWriter.checkSpaceToApply();
       sendPiece(true, PIECE_TIMEOUT.plusSeconds(byteCount / MIN_BYTES_PER_SECOND));
       localWriter.finishStaging();
       awaitResponses();

@@ -196,6 +196,7 @@ public final class StagingService {
         copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);
       }
       if (piece.last()) {
+        writer.checkSpaceToApply();
         writer.finishStaging();
       }
       closed = false;

@@ -1,5 +1,7 @@
 package dev.cohash.storage.staging;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
@@ -44,6 +46,9 @@ public final class StagingArea {
   /** By staging id, oldest file first; guarded by this. */
   private final Map<Long, List<Entry>> entries = new TreeMap<>();
 
+  /** By staging id; guarded by this. */
+  private final SetMultimap<Long, StagingWriter> openWriters = HashMultimap.create();
+
   private final AtomicLong lossCount = new AtomicLong();
 
   public StagingArea(Disk disk, Path directory) {
@@ -68,14 +73,30 @@ public final class StagingArea {
     String name = "%016x".formatted(lastFileId.incrementAndGet());
     Path temporaryPath = directory.resolve(name + ".tmp");
     Path path = directory.resolve(name + SUFFIX);
-    return new StagingWriter(
-        disk,
-        temporaryPath,
-        stagingId,
-        () -> {
-          disk.publishFile(temporaryPath, path);
-          registerFile(path);
-        });
+    StagingWriter writer =
+        new StagingWriter(
+            disk,
+            temporaryPath,
+            stagingId,
+            this,
+            () -> {
+              disk.publishFile(temporaryPath, path);
+              registerFile(path);
+            });
+    synchronized (this) {
+      openWriters.put(stagingId, writer);
+    }
+    return writer;
+  }
+
+  synchronized void removeWriter(long stagingId, StagingWriter writer) {
+    openWriters.remove(stagingId, writer);
+  }
+
+  /** Includes the unfinished files of the batch. */
+  synchronized long countStagedBytes(long stagingId) {
+    return getByteCount(stagingId)
+        + openWriters.get(stagingId).stream().mapToLong(StagingWriter::getByteCount).sum();
   }
 
   public synchronized List<Long> listStagingIds() {

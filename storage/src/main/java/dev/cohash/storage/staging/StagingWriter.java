@@ -3,6 +3,8 @@ package dev.cohash.storage.staging;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.ImmutableIntArray;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Disk;
@@ -23,6 +25,7 @@ public final class StagingWriter implements AutoCloseable {
   private final Disk disk;
   private final Path temporaryPath;
   private final long stagingId;
+  private final StagingArea area;
   private final Runnable publication;
   private final ByteOutput output;
   private final ImmutableIntArray.Builder index = ImmutableIntArray.builder();
@@ -30,7 +33,11 @@ public final class StagingWriter implements AutoCloseable {
   /** False after a failed write, which may have left part of a delta in the file. */
   private boolean isWritable = true;
 
-  StagingWriter(Disk disk, Path temporaryPath, long stagingId, Runnable publication) {
+  private volatile long byteCount;
+
+  StagingWriter(
+      Disk disk, Path temporaryPath, long stagingId, StagingArea area, Runnable publication) {
+    this.area = area;
     this.disk = disk;
     this.temporaryPath = temporaryPath;
     this.stagingId = stagingId;
@@ -47,7 +54,28 @@ public final class StagingWriter implements AutoCloseable {
         "a delta of batch %d for partition %d".formatted(stagingId, partitionIndex));
     output.writeBytes(delta, 0, delta.length);
     index.add(partitionIndex).add(delta.length);
+    byteCount = output.getPosition();
     isWritable = true;
+  }
+
+  /**
+   * Fails with 53100 unless the disk has room to apply all deltas of the batch, which writes their
+   * rows again. A batch that commits without it makes its partitions unreadable.
+   */
+  public void checkSpaceToApply() {
+    output.flushBuffer();
+    long neededByteCount = area.countStagedBytes(stagingId);
+    long freeByteCount = temporaryPath.toFile().getUsableSpace();
+    if (freeByteCount < neededByteCount) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "applying the batch needs about %d bytes of disk space, and %d are free"
+              .formatted(neededByteCount, freeByteCount));
+    }
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   /** Makes the deltas durable and available to {@code ReplicaStore.applyBatch}. */
@@ -60,12 +88,14 @@ public final class StagingWriter implements AutoCloseable {
     output.flushBuffer();
     output.close();
     publication.run();
+    area.removeWriter(stagingId, this);
   }
 
   /** Discards the deltas unless they were finished. */
   @Override
   public void close() {
     isWritable = false;
+    area.removeWriter(stagingId, this);
     output.close();
     disk.deleteGarbage(temporaryPath);
   }

@@ -1,0 +1,24 @@
+# A batch that fitted the disks only while staged failed every query
+
+Found by a model, testing independently.
+
+## How it showed
+
+With 30 MiB free on both replicas, an insertion of 20 MiB was acknowledged. No replica could apply it, so no query of any table was answered.
+
+## Cause
+
+Applying a batch writes its rows again, and nothing checked that there is room.
+
+## Fix
+
+A node refuses the last piece of a batch unless as many bytes are free as the batch has there. If all replicas of a partition are full, no substitute takes their copies.
+This reserves nothing. Concurrent batches, other programs, and the descendants that an update rewrites can still fill both disks before a batch is applied.
+
+## Test
+
+`unapplied_batch_blocks_all_queries.py`.
+
+## Cost
+
+One query of the free space for each staged file.
