@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The access control list of one object. As in PostgreSQL, the owner's privileges are ordinary
  * grants, and the owner can grant any privilege.
+ *
+ * @param hasAutomaticGrant whether PUBLIC can select a view only by the default of all creators;
+ *     null for other objects, and for a view of formats 1 to 4 until it is granted to PUBLIC
  */
-public record Acl(Securable object, long ownerId, List<Grant> grants) {
+public record Acl(
+    Securable object, long ownerId, List<Grant> grants, @Nullable Boolean hasAutomaticGrant) {
   /** {@code columnIndex} is null for a privilege on the whole object. */
   public record Grant(
       long granteeId,
@@ -26,6 +30,10 @@ public record Acl(Securable object, long ownerId, List<Grant> grants) {
       return privilege == other && (columnIndex == null || columnIndex.equals(otherColumnIndex));
     }
 
+    public boolean allowsPublicSelect() {
+      return granteeId == Role.PUBLIC.id() && coversPrivilege(Privilege.SELECT, null);
+    }
+
     public Grant withOption(boolean hasOption) {
       return new Grant(granteeId, grantorId, privilege, columnIndex, hasOption);
     }
@@ -33,7 +41,7 @@ public record Acl(Securable object, long ownerId, List<Grant> grants) {
 
   /** Returns the list that {@code object} has before any default privileges apply. */
   public static Acl createInitial(Securable object, long ownerId) {
-    Acl empty = new Acl(object, ownerId, List.of());
+    Acl empty = new Acl(object, ownerId, List.of(), null);
     return object instanceof Securable.OfDefaults defaults && defaults.schemaName() != null
         ? empty
         : empty.addOwnerGrants(ownerId, object.listPrivileges());
@@ -73,15 +81,23 @@ public record Acl(Securable object, long ownerId, List<Grant> grants) {
       merged.merge(
           grant.withOption(false), grant, (first, second) -> first.isGrantable() ? first : second);
     }
-    return new Acl(object, ownerId, List.copyOf(merged.values()));
+    return withGrants(List.copyOf(merged.values()));
   }
 
   public Acl removeGrants(Predicate<Grant> isRemoved) {
-    return new Acl(object, ownerId, grants.stream().filter(isRemoved.negate()).toList());
+    return withGrants(grants.stream().filter(isRemoved.negate()).toList());
+  }
+
+  public Acl withGrants(List<Grant> newGrants) {
+    return new Acl(object, ownerId, newGrants, hasAutomaticGrant);
+  }
+
+  public Acl withAutomaticGrant(boolean isAutomatic) {
+    return new Acl(object, ownerId, grants, isAutomatic);
   }
 
   public Acl withObject(Securable newObject) {
-    return new Acl(newObject, ownerId, grants);
+    return new Acl(newObject, ownerId, grants, hasAutomaticGrant);
   }
 
   public boolean mentionsRole(long roleId) {
@@ -100,7 +116,7 @@ public record Acl(Securable object, long ownerId, List<Grant> grants) {
         object instanceof Securable.OfDefaults(long creatorId, var schemaName, var isForSchemas)
             ? new Securable.OfDefaults(newIds.applyAsLong(creatorId), schemaName, isForSchemas)
             : object;
-    return new Acl(newObject, newIds.applyAsLong(ownerId), List.of())
+    return new Acl(newObject, newIds.applyAsLong(ownerId), List.of(), hasAutomaticGrant)
         .addGrants(
             Lists.transform(
                 grants,

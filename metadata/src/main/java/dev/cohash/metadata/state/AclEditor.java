@@ -3,6 +3,7 @@ package dev.cohash.metadata.state;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
 import dev.cohash.common.access.Authorizer;
@@ -15,9 +16,12 @@ import dev.cohash.common.catalog.Permission;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Securable;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,12 +38,14 @@ final class AclEditor {
   private static final int MAX_GRANT_COUNT = 10_000;
 
   private final Catalog catalog;
+  private final int formatVersion;
   private final Authorizer authorizer;
   private final Consumer<String> noticeListener;
   private final Map<Securable, Acl> acls = new LinkedHashMap<>();
 
-  AclEditor(Catalog catalog, Consumer<String> noticeListener) {
+  AclEditor(Catalog catalog, Consumer<String> noticeListener, int formatVersion) {
     this.catalog = catalog;
+    this.formatVersion = formatVersion;
     this.noticeListener = noticeListener;
     authorizer = new Authorizer(catalog);
     catalog.acls().forEach(acl -> acls.put(acl.object(), acl));
@@ -71,17 +77,48 @@ final class AclEditor {
     acls.keySet().removeIf(object -> belongsToSchema(object, name));
   }
 
-  void createRelation(RelationName name, CatalogChange.@Nullable Creator creator) {
+  void createRelation(RelationName name, CatalogChange.@Nullable Creator creator, boolean isView) {
     long ownerId = creator == null ? Role.BOOTSTRAP.id() : creator.ownerId();
     Acl acl =
         getAcl(new Securable.OfDefaults(ownerId, null, false))
             .addGrants(
                 getAcl(new Securable.OfDefaults(ownerId, name.schemaName(), false)).grants());
+    boolean isExplicit = allowsPublicSelect(acl);
     Acl common = acls.get(new Securable.OfDefaults(Role.PUBLIC.id(), name.schemaName(), false));
     if (common != null && (creator == null || !creator.isConfidential())) {
       acl = acl.addGrants(common.withOwner(ownerId).grants());
     }
+    if (isView && formatVersion >= 5) {
+      acl = acl.withAutomaticGrant(!isExplicit && allowsPublicSelect(acl));
+    }
     putAcl(acl.withObject(new Securable.OfRelation(name)));
+  }
+
+  /**
+   * Ends the automatic grant of the view {@code name}, which now reads restricted data, and of the
+   * views over it. Those over a view with an explicit grant to PUBLIC keep theirs.
+   */
+  void revokeAutomaticGrants(RelationName name) {
+    Set<RelationName> visitedNames = Sets.newHashSet(name);
+    Deque<RelationName> pendingNames = new ArrayDeque<>(visitedNames);
+    while (!pendingNames.isEmpty()) {
+      RelationName viewName = pendingNames.remove();
+      Acl acl = getAcl(new Securable.OfRelation(viewName));
+      if (Boolean.TRUE.equals(acl.hasAutomaticGrant())) {
+        putAcl(acl.removeGrants(Acl.Grant::allowsPublicSelect).withAutomaticGrant(false));
+      } else if (allowsPublicSelect(acl)) {
+        continue;
+      }
+      for (View view : catalog.views()) {
+        if (view.listDependencyNames().contains(viewName) && visitedNames.add(view.name())) {
+          pendingNames.add(view.name());
+        }
+      }
+    }
+  }
+
+  private static boolean allowsPublicSelect(Acl acl) {
+    return acl.grants().stream().anyMatch(Acl.Grant::allowsPublicSelect);
   }
 
   void renameRelation(RelationName name, RelationName newName) {
@@ -138,6 +175,13 @@ final class AclEditor {
             (object, permissions) -> {
               Acl acl = getAcl(object);
               List<Acl.Grant> grants = listAuthorizedGrants(acl, permissions, change);
+              if (formatVersion >= 5
+                  && change.action().isGrant()
+                  && grants.stream().anyMatch(Acl.Grant::allowsPublicSelect)
+                  && object instanceof Securable.OfRelation(RelationName name)
+                  && catalog.findView(name).isPresent()) {
+                acl = acl.withAutomaticGrant(false);
+              }
               putAcl(
                   change.action().isGrant()
                       ? acl.addGrants(grants)
@@ -191,7 +235,7 @@ final class AclEditor {
         grants.add(grant.withOption(false));
       }
     }
-    Acl result = removeAbandoned(new Acl(acl.object(), acl.ownerId(), grants));
+    Acl result = removeAbandoned(acl.withGrants(grants));
     if (!change.cascade() && result.grants().size() < grants.size()) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

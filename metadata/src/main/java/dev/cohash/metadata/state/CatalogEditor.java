@@ -57,7 +57,7 @@ public final class CatalogEditor {
     tables = new ArrayList<>(catalog.tables());
     views = new ArrayList<>(catalog.views());
     schemas = new ArrayList<>(catalog.schemas());
-    acls = new AclEditor(catalog, notices::add);
+    acls = new AclEditor(catalog, notices::add, formatVersion);
     comments = new CommentEditor(catalog);
   }
 
@@ -216,7 +216,7 @@ public final class CatalogEditor {
     checkColumnCount(table.columns().size());
     table.foreignKeys().forEach(foreignKey -> getTable(foreignKey.referencedTableId()));
     tables.add(table);
-    acls.createRelation(table.name(), creator);
+    acls.createRelation(table.name(), creator, false);
     return true;
   }
 
@@ -459,7 +459,7 @@ public final class CatalogEditor {
     Optional<View> replacedView = catalog.findView(view.name());
     if (replacedView.isEmpty()) {
       views.add(view);
-      acls.createRelation(view.name(), create.creator());
+      acls.createRelation(view.name(), create.creator(), true);
       return;
     }
     List<String> oldNames = replacedView.get().columnNames();
@@ -470,6 +470,9 @@ public final class CatalogEditor {
           "cannot drop or rename the columns %s of view \"%s\"".formatted(oldNames, view.name()));
     }
     views.set(views.indexOf(replacedView.get()), view.withId(replacedView.get().id()));
+    if (formatVersion >= 5 && create.creator() != null && create.creator().isConfidential()) {
+      acls.revokeAutomaticGrants(view.name());
+    }
   }
 
   private Set<RelationName> resolveNames(String kind, List<RelationName> names, boolean ifExists) {

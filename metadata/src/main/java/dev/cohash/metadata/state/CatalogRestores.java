@@ -35,9 +35,7 @@ final class CatalogRestores {
         catalog.views(),
         catalog.roles(),
         catalog.schemas(),
-        catalog.acls().stream()
-            .map(acl -> new Acl(acl.object(), acl.ownerId(), sortByText(acl.grants())))
-            .toList(),
+        catalog.acls().stream().map(acl -> acl.withGrants(sortByText(acl.grants()))).toList(),
         catalog.comments(),
         catalog.savedQueries());
   }

@@ -19,6 +19,7 @@ import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.sql.context.BindContext;
 import dev.cohash.sql.context.SystemTable;
@@ -132,6 +133,20 @@ final class AccessControl {
     isConfidential = isConfidential || !isPublicFunction(name);
   }
 
+  /**
+   * Records that a query runs during binding. The final plan then lacks its tables, so nothing else
+   * checks that a pinned version of them was public.
+   */
+  void recordEvaluation(PlanNode plan) {
+    boolean isPinned =
+        !session.settings().getOrDefault("cohash.load_version", "latest").equals("latest");
+    isConfidential =
+        isConfidential
+            || (isPinned
+                && !isViewDefinition
+                && Plans.containsNestedMatch(plan, PlanNode.Scan.class::isInstance));
+  }
+
   private boolean isPublicFunction(RelationName name) {
     return getAuthorizer().isSatisfied(Role.PUBLIC, Requirement.createUsage(name.schemaName()));
   }
@@ -190,6 +205,8 @@ final class AccessControl {
    * Returns the {@code plan} of {@code view}, behind a barrier if it may hide rows from the role.
    */
   PlanNode protectView(View view, PlanNode plan) {
+    // A temporary view is part of the statement's own text.
+    isConfidential = isConfidential || (view.name().isTemporary() && isConfidential(view));
     if (!privilegedViews.contains(view.name()) || SecurityBarriers.selectsOnlyColumns(plan)) {
       return plan;
     }

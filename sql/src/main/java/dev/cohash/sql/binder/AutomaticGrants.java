@@ -1,6 +1,8 @@
 package dev.cohash.sql.binder;
 
+import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Requirement;
+import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.GrantAction;
@@ -17,14 +19,14 @@ import java.util.List;
 
 /**
  * Keeps a replaced view from publishing restricted data through the grant to PUBLIC that it got for
- * its earlier definition. The grant on a view whose definition reads such data was explicit.
+ * its earlier definition. The commit also revokes the recorded automatic grants that exist by then.
  */
 record AutomaticGrants(StatementContext context) {
   /** Returns {@code change}, followed by the revocations that its new definition needs. */
   Statement bindViewChange(CatalogChange.CreateView change, CatalogChange.Creator creator) {
     List<RelationName> names =
         change.orReplace() && creator.isConfidential()
-            ? listGrantedViews(change.view().name())
+            ? listGrantedViews(change.view())
             : List.of();
     if (names.isEmpty()) {
       return new Statement.ChangeCatalog("CREATE VIEW", change, List.of());
@@ -44,38 +46,59 @@ record AutomaticGrants(StatementContext context) {
                 .formatted(names)));
   }
 
-  /** Returns {@code name} and the views over it, as far as they have the automatic grant. */
-  private List<RelationName> listGrantedViews(RelationName name) {
+  /** Returns the replaced view and the views over it, as far as they have the automatic grant. */
+  private List<RelationName> listGrantedViews(View replacement) {
+    List<View> pendingViews = new ArrayList<>();
+    context.getCatalog().findView(replacement.name()).ifPresent(pendingViews::add);
     List<RelationName> names = new ArrayList<>();
-    context
-        .getCatalog()
-        .findView(name)
-        .filter(this::hasAutomaticGrant)
-        .ifPresent(_ -> names.add(name));
-    for (int index = 0; index < names.size(); index++) {
-      for (View view : context.getCatalog().views()) {
-        if (view.listDependencyNames().contains(names.get(index))
-            && !names.contains(view.name())
-            && hasAutomaticGrant(view)) {
-          names.add(view.name());
+    for (int index = 0; index < pendingViews.size(); index++) {
+      View view = pendingViews.get(index);
+      if (isPublic(view.name())) {
+        if (!hasAutomaticGrant(view, index == 0 ? replacement : view)) {
+          continue;
+        }
+        names.add(view.name());
+      }
+      for (View other : context.getCatalog().views()) {
+        if (other.listDependencyNames().contains(view.name()) && !pendingViews.contains(other)) {
+          pendingViews.add(other);
         }
       }
     }
     return names;
   }
 
-  private boolean hasAutomaticGrant(View view) {
+  /**
+   * Formats 1 to 4 do not record the origin of a grant. It counts as explicit only if the view
+   * reads restricted data, and its {@code nextDefinition} adds no restricted relation.
+   */
+  private boolean hasAutomaticGrant(View view, View nextDefinition) {
     AccessControl access = context.getAccess();
+    Authorizer authorizer = access.getAuthorizer();
+    Boolean isRecordedAsAutomatic =
+        authorizer
+            .findAcl(new Securable.OfRelation(view.name()))
+            .map(Acl::hasAutomaticGrant)
+            .orElse(null);
+    if (isRecordedAsAutomatic != null) {
+      return isRecordedAsAutomatic;
+    }
     String schemaName = view.name().schemaName();
     Securable defaults = new Securable.OfDefaults(Role.PUBLIC.id(), schemaName, false);
-    if ((!schemaName.equals(Schema.PUBLIC) && access.getAuthorizer().findAcl(defaults).isEmpty())
-        || !access
-            .getAuthorizer()
-            .isSatisfied(Role.PUBLIC, new Requirement.Granted(createPermission(view.name())))) {
+    if (!schemaName.equals(Schema.PUBLIC) && authorizer.findAcl(defaults).isEmpty()) {
       return false;
     }
     BoundQuery _ = FromBinder.bindViewQuery(context, view, FromBinder.parseView(view));
-    return !access.isConfidential(view);
+    return !access.isConfidential(view)
+        || nextDefinition.listDependencyNames().stream()
+            .anyMatch(name -> !view.listDependencyNames().contains(name) && !isPublic(name));
+  }
+
+  private boolean isPublic(RelationName name) {
+    return context
+        .getAccess()
+        .getAuthorizer()
+        .isSatisfied(Role.PUBLIC, new Requirement.Granted(createPermission(name)));
   }
 
   private static Permission createPermission(RelationName name) {
