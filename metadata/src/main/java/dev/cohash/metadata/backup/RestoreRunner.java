@@ -94,7 +94,10 @@ public record RestoreRunner(MaintenanceContext context) {
       throws IOException {
     return (state.lastTableId() > 0 || state.restoredRolesHash() != null)
         && state.getLoadVersion() == index.loadVersion()
-        && context.store().hasRestoredContent(BackupDirectory.readMetadata(indexFile).snapshot());
+        && context
+            .store()
+            .hasRestoredContent(
+                BackupDirectory.readMetadata(indexFile).snapshot(), indexFile.toString());
   }
 
   private static Map<Integer, String> describeColumns(Table table) {

@@ -213,13 +213,14 @@ public final class MetadataStore {
    * Returns whether the catalog and rows are those of another cluster's encoded snapshot. Roles may
    * differ only if the restored backup had its roles, since others may come from that backup.
    */
-  public boolean hasRestoredContent(byte[] encodedSnapshot) {
+  public boolean hasRestoredContent(byte[] encodedSnapshot, String indexFile) {
     MetadataState current = state;
     MetadataState backup = Cbor.decodeValue(encodedSnapshot, MetadataSnapshot.class).restoreState();
     return current.getClusterId() != backup.getClusterId()
         && current.getLoadVersion() == backup.getLoadVersion()
         && CatalogRestores.isRestored(current.catalog(), backup.catalog())
         && (Objects.equals(current.restoredRolesHash(), CatalogRestores.hashRoles(backup.catalog()))
+            || indexFile.equals(current.restoreSource())
             || current.catalog().roles().equals(backup.catalog().roles()))
         && listContentIds(current).equals(listContentIds(backup));
   }

@@ -90,6 +90,26 @@ class CatalogRestoresTest {
         .isTrue();
   }
 
+  @Test
+  void recognizesAnUnfinishedRestoreOfFormat4InAClusterWithOwnRoles() {
+    MetadataStore source = new MetadataStore();
+    source.applyCommand(new Command.CreateCluster(1, 4, 2, 2));
+    source.applyCommand(new Command.ChangeCatalog(1, Fixtures.createRootTable("sales")));
+    byte[] backup = source.encodeSnapshot().bytes();
+    MetadataStore target = new MetadataStore();
+    target.applyCommand(new Command.CreateCluster(2, 4, 2, 2));
+    RoleChange creation = new RoleChange.CreateRole(Role.createGroup(1, "operator"));
+    target.applyCommand(new Command.ChangeCatalog(1, new CatalogChange.ChangeRoles(creation)));
+    var batch = (CommandResult.BatchOpened) target.applyCommand(new Command.BeginBatch(0));
+
+    CommitCodec.splitPayload(
+            batch.stagingId(), backup, chunk -> new Command.RestoreBackup(chunk, "/first.index"))
+        .forEach(command -> target.applyCommand(command, null, StateLimits.LOCAL, 4));
+
+    assertThat(target.hasRestoredContent(backup, "/first.index")).isTrue();
+    assertThat(target.hasRestoredContent(backup, "/second.index")).isFalse();
+  }
+
   private static CatalogChange createPrivilegeChange(GrantAction action) {
     return new CatalogChange.ChangeAcls(
         new AclChange.ChangePrivileges(
