@@ -34,10 +34,14 @@ record BroadcastSource(
 
   @Override
   public Optional<UnseenMatches> describeMatches(PlanNode.Join join) {
-    return result
-        .findCompletePartitions()
-        .filter(_ -> !result.getRows().isCertain())
-        .map(_ -> new UnseenMatchAnalysis(join, result, ranges, scope).describeMatches());
+    return isSample()
+        ? Optional.of(new UnseenMatchAnalysis(join, result, ranges, scope).describeMatches())
+        : Optional.empty();
+  }
+
+  /** Returns whether the rows are certain, and lack those of some sampling units. */
+  boolean isSample() {
+    return result.findCompletePartitions().isPresent() && !result.getRows().isCertain();
   }
 
   @Override
@@ -47,8 +51,7 @@ record BroadcastSource(
 
   /** Returns whether the weights of the rows of {@code join} make up for its unseen matches. */
   boolean hasUnbiasedWeights(PlanNode.Join join) {
-    if (!new FamilyHashes(scope.catalog(), scope.manifest(), scope.variables())
-        .marksDependentPairs(join)) {
+    if (!scope.createFamilyHashes().marksDependentPairs(join)) {
       return false;
     }
     UnseenMatches matches = describeMatches(join).orElse(null);

@@ -1,12 +1,12 @@
 package dev.cohash.estimation.round;
 
-import static dev.cohash.common.plan.Expressions.createBigint;
-import static dev.cohash.common.plan.Expressions.createComparison;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
@@ -26,19 +26,24 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.plan.VariableAllocator;
 import dev.cohash.common.type.DataType;
+import dev.cohash.estimation.bounds.relation.SampleKey;
+import dev.cohash.estimation.bounds.source.UnseenMatches;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Marks the pairs of a broadcast join whose rows are in one family. Both rows of such a pair, such
- * as a row and itself, are missing together, so its estimate must be scaled only once.
+ * Hashes the families of both rows of each pair of a broadcast join. The placement hash includes
+ * neither the table nor the column, so rows with equal keys are missing together, as a row and
+ * itself are. The estimate of such a pair must be scaled only once.
  */
 public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator variables) {
-  /** A hash of 16 bits adds little to the broadcast, and confuses few other pairs. */
-  private static final long HASH_COUNT = 1 << 16;
+  private static final String HASH_NAME = "family_hash";
 
   /** A plan with further outputs, which hold {@code columns} of one table by their indexes. */
   private record KeyedPlan(PlanNode node, Map<Integer, Variable> columns) {}
@@ -46,102 +51,185 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
   /** A plan, and the hash of the family of each of its rows. */
   private record HashedPlan(PlanNode node, Expression hash) {}
 
-  /** Returns {@code query} with a hash of the family as the last output of each such input. */
+  /** Returns {@code query} with a hash in each broadcast whose outputs lack its family's key. */
   public PlanNode addFamilyHashes(PlanNode query) {
     return Plans.transformBottomUp(
-        query, node -> node instanceof PlanNode.Join join ? addHashes(join) : node);
-  }
-
-  /** Returns a predicate over the pairs of {@code join}; FALSE if it has no family hashes. */
-  static Expression createIsSameFamily(PlanNode.Join join) {
-    return join.left() instanceof PlanNode.Project project
-            && !project.assignments().isEmpty()
-            && Expressions.containsMatch(
-                project.assignments().getLast().expression(),
-                item ->
-                    item instanceof Call hash && hash.function() == ScalarFunction.PARTITION_INDEX)
-        ? createComparison(
-            ScalarFunction.EQUAL,
-            project.getOutputs().getLast(),
-            join.right().getOutputs().getLast())
-        : Literal.FALSE;
+        query, node -> node instanceof PlanNode.Join join ? addRightHash(join) : node);
   }
 
   /**
-   * Returns whether {@link #createIsSameFamily} holds for all pairs of {@code join} whose rows are
-   * missing together. It does not for a right row and one that an earlier broadcast has added.
+   * Returns the input of a Gather with a hash in the left input of each join to a broadcast that
+   * {@code isSample}. That hash may take a join, which a complete broadcast is thus spared.
    */
+  PlanNode addLeftHashes(PlanNode plan, Predicate<PlanNode> isSample) {
+    if (plan instanceof PlanNode.Broadcast || plan.getInputs().isEmpty()) {
+      return plan;
+    }
+    PlanNode node =
+        plan.replaceInputs(
+            plan.getInputs().stream().map(input -> addLeftHashes(input, isSample)).toList());
+    if (!(node instanceof PlanNode.Join join)
+        || !isSample.test(join.right())
+        || !hasWeightedPairs(join)) {
+      return node;
+    }
+    return hashRows(join.left())
+        .map(
+            left ->
+                Plans.selectOutputs(
+                    join.replaceInputs(List.of(appendHash(left, join.left()), join.right())),
+                    join.getOutputs()))
+        .orElse(join);
+  }
+
+  /** Returns whether both hashes are available, after {@link #addLeftHashes}. */
   boolean marksDependentPairs(PlanNode.Join join) {
-    return createIsSameFamily(join).equals(Literal.FALSE)
-        ? !mayShareFamilies(join.left(), join.right())
-        : !Plans.containsMatch(
-            join.left(),
-            node -> node instanceof PlanNode.Broadcast && mayShareFamilies(node, join.right()));
-  }
-
-  private boolean mayShareFamilies(PlanNode left, PlanNode right) {
-    return !listRelatedTables(left, right).isEmpty();
-  }
-
-  private List<List<Table>> listRelatedTables(PlanNode left, PlanNode right) {
-    return Lists.cartesianProduct(List.of(listTables(left), listTables(right))).stream()
-        .filter(pair -> areRelated(pair.getFirst(), pair.getLast()))
-        .toList();
+    return hasWeightedPairs(join)
+        && findRightHash(join).isPresent()
+        && hashRows(join.left()).isPresent();
   }
 
   /**
-   * Returns whether two tables have one root, or roots that are hashed on columns of the same
-   * names, other than the generic {@code id}. Any other root keys are equal only by chance.
+   * @param hashKeys the left keys, if they decide the partition of their matches
    */
-  private boolean areRelated(Table first, Table second) {
-    List<String> names = listRootKeyNames(first);
-    return catalog.getRootTable(first).id() == catalog.getRootTable(second).id()
-        || (names.equals(listRootKeyNames(second)) && !names.equals(List.of("id")));
+  UnseenMatches.Families describeFamilies(PlanNode.Join join, Optional<List<JoinKey>> hashKeys) {
+    Expression unknown = Expressions.createNull(DataType.BIGINT);
+    return new UnseenMatches.Families(
+        findAppendedHash(join.left()).orElse(unknown),
+        hashKeys
+            .map(keys -> SampleKey.createHash(Lists.transform(keys, JoinKey::left)))
+            .or(() -> findRightHash(join))
+            .orElse(unknown));
   }
 
-  private List<Table> listTables(PlanNode plan) {
-    return QueryScope.listScannedTables(plan, catalog).stream()
-        .filter(table -> !table.isReplicated())
-        .toList();
+  private boolean hasWeightedPairs(PlanNode.Join join) {
+    return join.right() instanceof PlanNode.Broadcast(PlanNode.Gather(PlanNode rows))
+        && !listTables(rows).isEmpty()
+        && switch (join.type()) {
+          case INNER, LEFT -> true;
+          case SEMI, ANTI ->
+              new PropertyDeriver(catalog, manifest)
+                  .getProperties(join.right())
+                  .isUnique(Lists.transform(join.keys(), JoinKey::right));
+          case FULL -> false;
+        };
   }
 
-  private List<String> listRootKeyNames(Table table) {
-    Table root = catalog.getRootTable(table);
-    return listPlacingColumns(root).stream()
-        .map(index -> root.columns().get(index).name())
-        .toList();
+  private Optional<Expression> findRightHash(PlanNode.Join join) {
+    if (!(join.right() instanceof PlanNode.Broadcast(PlanNode.Gather(PlanNode rows)))) {
+      return Optional.empty();
+    }
+    return findAppendedHash(rows)
+        .or(
+            () ->
+                hashRows(rows)
+                    .map(HashedPlan::hash)
+                    .filter(hash -> rows.getOutputs().containsAll(Expressions.getVariables(hash))));
   }
 
-  private PlanNode addHashes(PlanNode.Join join) {
-    if ((join.type() != JoinType.INNER && join.type() != JoinType.LEFT)
-        || !(join.right() instanceof PlanNode.Broadcast(PlanNode.Gather(PlanNode rows)))) {
+  private static Optional<Expression> findAppendedHash(PlanNode plan) {
+    return plan instanceof PlanNode.Project project
+            && !project.assignments().isEmpty()
+            && project.assignments().getLast().output().name().equals(HASH_NAME)
+            && Plans.containsMatch(project, FamilyHashes::computesHash)
+        ? Optional.of(project.getOutputs().getLast())
+        : Optional.empty();
+  }
+
+  /** No query can call that function, whatever names it gives its columns. */
+  private static boolean computesHash(PlanNode node) {
+    return node instanceof PlanNode.Project project
+        && project.assignments().stream()
+            .anyMatch(
+                item ->
+                    Expressions.containsMatch(
+                        item.expression(),
+                        operand ->
+                            operand instanceof Call call
+                                && call.function() == ScalarFunction.PARTITION_INDEX));
+  }
+
+  private PlanNode addRightHash(PlanNode.Join join) {
+    if (!hasWeightedPairs(join) || findRightHash(join).isPresent()) {
       return join;
     }
-    for (List<Table> tables : listRelatedTables(join.left(), rows)) {
-      Optional<PlanNode> right = appendHash(rows, tables.getLast());
-      Optional<PlanNode> left = right.flatMap(_ -> appendHash(join.left(), tables.getFirst()));
-      if (left.isPresent()) {
-        PlanNode broadcast = new PlanNode.Broadcast(new PlanNode.Gather(right.orElseThrow()));
-        return Plans.selectOutputs(
-            join.replaceInputs(List.of(left.get(), broadcast)), join.getOutputs());
-      }
-    }
-    return join;
+    PlanNode rows = join.right().getInputs().getFirst().getInputs().getFirst();
+    return hashRows(rows)
+        .map(right -> new PlanNode.Broadcast(new PlanNode.Gather(appendHash(right, rows))))
+        .map(
+            broadcast ->
+                Plans.selectOutputs(
+                    join.replaceInputs(List.of(join.left(), broadcast)), join.getOutputs()))
+        .orElse(join);
   }
 
-  /** Returns empty unless each row of {@code plan} comes from one family of {@code table}. */
-  private Optional<PlanNode> appendHash(PlanNode plan, Table table) {
-    return readColumns(plan, table)
-        .map(keyed -> hashFamily(keyed, table))
-        .map(
-            hashed -> {
-              List<Assignment> assignments =
-                  new ArrayList<>(Plans.createIdentityAssignments(plan.getOutputs()));
-              assignments.add(
-                  new Assignment(
-                      variables.createVariable("family_hash", DataType.BIGINT), hashed.hash()));
-              return new PlanNode.Project(hashed.node(), assignments);
-            });
+  /** Returns the outputs of {@code original}, followed by the hash. */
+  private PlanNode appendHash(HashedPlan hashed, PlanNode original) {
+    List<Assignment> assignments =
+        new ArrayList<>(Plans.createIdentityAssignments(original.getOutputs()));
+    assignments.add(
+        new Assignment(variables.createVariable(HASH_NAME, DataType.BIGINT), hashed.hash()));
+    return new PlanNode.Project(hashed.node(), assignments);
+  }
+
+  /** Returns empty unless each row of {@code plan} comes from one family, or from none. */
+  private Optional<HashedPlan> hashRows(PlanNode plan) {
+    List<Table> tables = listTables(plan);
+    if (tables.isEmpty()) {
+      return Optional.of(new HashedPlan(plan, Expressions.createNull(DataType.BIGINT)));
+    }
+    return tables.stream()
+        // The rows of such a table may be in other partitions than the ancestors that they join.
+        .sorted(
+            Comparator.comparing(
+                table -> table.findParentKey().filter(key -> mayStartFamily(table, key)).isEmpty()))
+        .flatMap(
+            table ->
+                readColumns(plan, node -> readScan(node, table))
+                    .map(keyed -> hashFamily(keyed, table))
+                    .stream())
+        .findFirst()
+        .or(
+            () ->
+                readColumns(plan, this::hashBranches)
+                    .map(
+                        keyed ->
+                            new HashedPlan(
+                                keyed.node(), Iterables.getOnlyElement(keyed.columns().values()))));
+  }
+
+  /** Returns empty unless {@code node} is a union whose branches can be hashed. */
+  private Optional<KeyedPlan> hashBranches(PlanNode node) {
+    if (!(node instanceof PlanNode.UnionAll union) || listTables(union).isEmpty()) {
+      return Optional.empty();
+    }
+    List<PlanNode> branches =
+        union.inputs().stream()
+            .flatMap(branch -> hashRows(branch).map(hashed -> appendHash(hashed, branch)).stream())
+            .toList();
+    List<Variable> outputs = new ArrayList<>(union.outputs());
+    outputs.add(variables.createVariable("key", DataType.BIGINT));
+    return branches.size() < union.inputs().size()
+        ? Optional.empty()
+        : Optional.of(
+            new KeyedPlan(new PlanNode.UnionAll(branches, outputs), Map.of(0, outputs.getLast())));
+  }
+
+  /** Returns the partitioned tables that {@code plan} reads, other than through a broadcast. */
+  private List<Table> listTables(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Broadcast _ -> List.of();
+      case PlanNode.Scan scan ->
+          Stream.of(catalog.getTable(scan.tableId()))
+              .filter(table -> !table.isReplicated())
+              .toList();
+      default ->
+          plan.getInputs().stream()
+              .flatMap(input -> listTables(input).stream())
+              .distinct()
+              .sorted(Comparator.comparingInt(Table::id))
+              .toList();
+    };
   }
 
   /** Returns the columns that decide where a row is stored, given where its parent is. */
@@ -170,7 +258,8 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
   private HashedPlan hashFamily(KeyedPlan plan, Table table) {
     ForeignKey parentKey = table.findParentKey().orElse(null);
     if (parentKey == null) {
-      return new HashedPlan(plan.node(), createHash(getKeys(plan, listPlacingColumns(table))));
+      return new HashedPlan(
+          plan.node(), SampleKey.createHash(getKeys(plan, listPlacingColumns(table))));
     }
     Table parent = catalog.getTable(parentKey.referencedTableId());
     List<Variable> keys = getKeys(plan, parentKey.columnIndexes());
@@ -186,7 +275,7 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
         inherited.node(),
         Expressions.createCase(
             Expressions.createOr(conditions),
-            createHash(getKeys(plan, table.primaryKey())),
+            SampleKey.createHash(getKeys(plan, table.primaryKey())),
             inherited.hash()));
   }
 
@@ -216,18 +305,26 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
     return columnIndexes.stream().map(index -> requireNonNull(plan.columns().get(index))).toList();
   }
 
-  private static Expression createHash(List<Variable> keys) {
-    List<Expression> arguments = new ArrayList<>(List.of(createBigint(HASH_COUNT)));
-    arguments.addAll(keys);
-    return new Call(DataType.BIGINT, ScalarFunction.PARTITION_INDEX, arguments);
+  /**
+   * Returns empty unless {@code node} is a scan that can output the placing columns of {@code
+   * table}.
+   */
+  private Optional<KeyedPlan> readScan(PlanNode node, Table table) {
+    return node instanceof PlanNode.Scan scan
+            && scan.tableId() == table.id()
+            && !table.hasDroppedHashColumn()
+        ? Optional.of(extendScan(scan, listPlacingColumns(table)))
+        : Optional.empty();
   }
 
-  /** Returns empty unless {@code node} can output the placing columns of {@code table}. */
-  private Optional<KeyedPlan> readColumns(PlanNode node, Table table) {
-    if (node instanceof PlanNode.Scan scan) {
-      return scan.tableId() == table.id() && !table.hasDroppedHashColumn()
-          ? Optional.of(extendScan(scan, listPlacingColumns(table)))
-          : Optional.empty();
+  /**
+   * Returns empty unless {@code node} can output the columns that {@code reader} adds to an input.
+   */
+  private Optional<KeyedPlan> readColumns(
+      PlanNode node, Function<PlanNode, Optional<KeyedPlan>> reader) {
+    Optional<KeyedPlan> keyed = reader.apply(node);
+    if (keyed.isPresent()) {
+      return keyed;
     }
     int inputCount =
         switch (node) {
@@ -238,7 +335,7 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
         };
     for (int index = 0; index < inputCount; index++) {
       List<PlanNode> inputs = new ArrayList<>(node.getInputs());
-      Optional<KeyedPlan> input = readColumns(inputs.get(index), table);
+      Optional<KeyedPlan> input = readColumns(inputs.get(index), reader);
       if (input.isPresent()
           && (!(node instanceof PlanNode.Aggregate aggregate)
               || aggregate.keys().containsAll(input.get().columns().values()))) {

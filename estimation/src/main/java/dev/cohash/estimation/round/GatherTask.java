@@ -5,9 +5,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
-import dev.cohash.engine.GroupSampler;
 import dev.cohash.estimation.bounds.source.Source;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
@@ -44,22 +42,4 @@ public sealed interface GatherTask permits RowGather, GroupGather {
       FragmentResult result,
       PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries);
-
-  /** Returns a sample of {@code results}, which were sent to the coordinator. */
-  default SampledRows sampleResults(GroupSampler sampler, List<Batch> results) {
-    return SampledRows.fromSample(sampler.sampleResults(results));
-  }
-
-  /**
-   * As {@link #interpretResult}, given the result of {@link #sampleResults}, or the sample of held
-   * rows.
-   */
-  default Source interpretSample(FragmentResult result, SampledRows sample) {
-    Source sampled =
-        interpretResult(
-            result,
-            new PlanNode.Values(getFragment().plan().getOutputs(), sample.rows()),
-            _ -> Optional.empty());
-    return sampled.addUnsampledRows(sample.groupDivisor());
-  }
 }

@@ -162,7 +162,7 @@ public record GroupFilter(int groupDivisor, List<AggregateCall> distinctCounts, 
         createBigint(0));
   }
 
-  private static List<Variable> listHashedKeys(PlanNode.Aggregate aggregate) {
+  static List<Variable> listHashedKeys(PlanNode.Aggregate aggregate) {
     return aggregate.keys().stream().filter(GroupFilter::isDense).toList();
   }
 

@@ -326,7 +326,7 @@ public final class GroupGather implements GatherTask {
         : adjusted;
   }
 
-  @Override
+  /** Returns a sample of {@code results}, which were sent to the coordinator. */
   public SampledRows sampleResults(GroupSampler sampler, List<Batch> results) {
     return decomposition.hasValueSets()
         ? SampledRows.sampleValueSets(
@@ -334,34 +334,43 @@ public final class GroupGather implements GatherTask {
             results,
             aggregate.keys().size(),
             bounder == null && SampledValueSets.hasOnlyDistinctCounts(decomposition))
-        : GatherTask.super.sampleResults(sampler, results);
+        : SampledRows.fromSample(sampler.sampleResults(results));
   }
 
-  @Override
+  /**
+   * As {@link #interpretResult}, given the result of {@link #sampleResults}, or the sample of held
+   * rows.
+   */
   public Source interpretSample(FragmentResult result, SampledRows sample) {
-    Source filtered = addUnsampledGroups(interpretGroups(result, sample), filter.groupDivisor());
+    Source filtered =
+        interpretGroups(result, sample)
+            .addUnsampledRows(GroupFilter.listHashedKeys(aggregate), filter.groupDivisor());
     long valueDivisor = (long) filter.valueDivisor() * sample.valueDivisor();
     return valueDivisor == 1
         ? filtered
         : filtered.mapRows(
-            (rows, _) ->
-                SampledValueSets.scaleDistinctCounts(rows, decomposition, valueDivisor, source),
+            (rows, context) ->
+                SampledValueSets.requireSampledRows(
+                    SampledValueSets.scaleDistinctCounts(rows, decomposition, valueDivisor, source),
+                    decomposition,
+                    new PlanNode.Values(fragment.plan().getOutputs(), sample.rows()),
+                    sample.valueDivisor(),
+                    context),
             type -> SampledValueSets.deriveType(type, decomposition));
-  }
-
-  private static Source addUnsampledGroups(Source groups, int divisor) {
-    return divisor == 1 ? groups : groups.addUnsampledRows(divisor);
   }
 
   private Source interpretGroups(FragmentResult result, SampledRows sample) {
     PlanNode rows = new PlanNode.Values(fragment.plan().getOutputs(), sample.rows());
-    if (result.heldRows() == null) {
-      return addUnsampledGroups(
-          interpretResult(result, rows, _ -> Optional.empty()), sample.groupDivisor());
-    }
-    if (!decomposition.hasValueSets()
+    if (result.heldRows() == null
+        || !decomposition.hasValueSets()
         || Collections.max(fragment.rangeKeyIndexes()) < aggregate.keys().size()) {
-      return GatherTask.super.interpretSample(result, sample);
+      List<Variable> rangeKeys =
+          fragment.rangeKeyIndexes().stream()
+              .filter(index -> index < aggregate.keys().size())
+              .map(aggregate.keys()::get)
+              .toList();
+      return interpretResult(result, rows, _ -> Optional.empty())
+          .addUnsampledRows(rangeKeys, sample.groupDivisor());
     }
     // These distinct counts are not extrapolated to the missing partitions.
     RowType scannedRows =

@@ -56,7 +56,15 @@ public record NodePlan(
         new PlanBounder(
             scope.createContext(null, BoundingContext.ERROR_RATE),
             node -> node instanceof PlanNode.Broadcast ? sources.get(node) : null);
-    return new NodePlan(bounder.boundPlan(site.gather().input()), inputs, ranges, sources);
+    PlanNode hashed =
+        scope
+            .createFamilyHashes()
+            .addLeftHashes(
+                site.gather().input(),
+                node ->
+                    node instanceof PlanNode.Broadcast
+                        && requireNonNull(sources.get(node)).isSample());
+    return new NodePlan(bounder.boundPlan(hashed), inputs, ranges, sources);
   }
 
   /**

@@ -39,6 +39,10 @@ public record QueryScope(
     return new PropertyDeriver(catalog, manifest);
   }
 
+  FamilyHashes createFamilyHashes() {
+    return new FamilyHashes(catalog, manifest, variables);
+  }
+
   /** See the constructor of {@link BoundingContext}. */
   public BoundingContext createContext(
       @Nullable Function<PlanNode, Batch> executor, double errorRate) {
@@ -79,7 +83,7 @@ public record QueryScope(
         inputs);
   }
 
-  static List<Table> listScannedTables(PlanNode plan, Catalog catalog) {
+  private static List<Table> listScannedTables(PlanNode plan, Catalog catalog) {
     return catalog.tables().stream()
         .filter(
             table ->

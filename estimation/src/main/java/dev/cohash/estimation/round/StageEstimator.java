@@ -39,7 +39,7 @@ public final class StageEstimator {
       QueryScope scope,
       Function<PlanNode, Batch> executor) {
     this.plan = plan;
-    this.sources = sources;
+    this.sources = new GroupSampleHoister(scope).hoistSamples(plan, sources);
     this.isExact = isExact;
     this.scope = scope;
     this.executor = executor;
@@ -116,7 +116,9 @@ public final class StageEstimator {
   private BoundedPlan boundPlan(BoundingContext context) {
     Function<PlanNode, @Nullable Source> findSource =
         node ->
-            node instanceof PlanNode.Gather || node instanceof PlanNode.Aggregate
+            node instanceof PlanNode.Gather
+                    || node instanceof PlanNode.Aggregate
+                    || node instanceof PlanNode.Window
                 ? sources.get(node)
                 : null;
     return new PlanBounder(context, findSource).boundPlan(plan);

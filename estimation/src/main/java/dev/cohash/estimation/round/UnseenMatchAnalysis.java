@@ -91,7 +91,7 @@ final class UnseenMatchAnalysis {
                 : new CountedKeys(createNot(mayBeMissing), countedShare);
         return new UnseenMatches.WholeKeys(
             weight,
-            FamilyHashes.createIsSameFamily(join),
+            scope.createFamilyHashes().describeFamilies(join, hashKeys),
             mayBeMissing,
             counted.predicate(),
             1 / counted.share(),
@@ -100,7 +100,9 @@ final class UnseenMatchAnalysis {
       }
     }
     return new UnseenMatches.Scattered(
-        weight, FamilyHashes.createIsSameFamily(join), describePairs());
+        weight,
+        scope.createFamilyHashes().describeFamilies(join, Optional.empty()),
+        describePairs());
   }
 
   /** Returns join keys whose left values hash to the partition of their matches. */

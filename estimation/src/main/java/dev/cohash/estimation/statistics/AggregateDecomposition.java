@@ -141,9 +141,7 @@ public final class AggregateDecomposition {
             .map(
                 call ->
                     AggregateCall.createCall(
-                        copyVariable(call.output()),
-                        getMergeFunction(call.function()),
-                        call.output()))
+                        copyVariable(call.output()), getMergeFunction(call), call.output()))
             .toList();
     return new PlanNode.Aggregate(
         new PlanNode.Input(0, partial.getOutputs()), partial.keys(), calls);
@@ -393,7 +391,7 @@ public final class AggregateDecomposition {
       Variable value = copyVariable(call.output());
       partitionValues.put(call.output(), value);
       localCalls.add(call.replaceOutput(value));
-      addColumn(calls, call.output(), getMergeFunction(call.function()), value, null);
+      addColumn(calls, call.output(), getMergeFunction(call), value, null);
     }
     if (design == null && partitionCalls.stream().noneMatch(AggregateCall::distinct)) {
       // One Aggregate over the rows of all partitions gives the same columns.
@@ -566,12 +564,20 @@ public final class AggregateDecomposition {
     columns.add(new MergedColumn(output, partial, getMergeFunction(function)));
   }
 
+  /** The bits of packed values are merged as counters of the units that have each value. */
+  private AggregateFunction getMergeFunction(AggregateCall call) {
+    boolean hasPackedValues =
+        call.output().equals(valueCounters)
+            || columns.stream()
+                .anyMatch(
+                    column ->
+                        column.output().equals(valueCounters)
+                            && column.partial().equals(call.output()));
+    return hasPackedValues ? AggregateFunction.COUNTER_SUM : getMergeFunction(call.function());
+  }
+
   private static AggregateFunction getMergeFunction(AggregateFunction function) {
-    return switch (function) {
-      case COUNT -> AggregateFunction.SUM;
-      case BIT_OR -> AggregateFunction.COUNTER_SUM;
-      default -> function;
-    };
+    return function == AggregateFunction.COUNT ? AggregateFunction.SUM : function;
   }
 
   private Variable copyVariable(Variable variable) {

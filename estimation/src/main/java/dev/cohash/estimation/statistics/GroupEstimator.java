@@ -3,7 +3,6 @@ package dev.cohash.estimation.statistics;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.format.TypeLimits;
 import dev.cohash.common.plan.AggregateCall;
@@ -38,7 +37,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +76,7 @@ public final class GroupEstimator {
 
   private final boolean isUnseen;
   private final EstimateColumns columns;
-  private final Supplier<Expression> groupSupport;
+
   private final boolean isSummedAgain;
   private final Set<AggregateFunction> selectedExtremes;
 
@@ -116,13 +114,36 @@ public final class GroupEstimator {
     isUnseen = decomposition.getAggregate().keys().isEmpty() && supports[0] == 0;
     columns = new EstimateColumns(context, groups.getGroupCount());
     findLocalGroups();
-    groupSupport = Suppliers.memoize(() -> addSupport(supports));
   }
 
-  private Expression addSupport(double[] unitCounts) {
-    double[] values = new ContributorCounts(sample).computeSupports(unitCounts);
+  private Expression addSupport(AggregateCall call) {
+    double[] unitCounts =
+        decomposition
+            .findMeasure(call.output())
+            .map(Measure::contributingUnitCount)
+            .map(groups::readSums)
+            .orElse(supports);
+    double[] values =
+        new ContributorCounts(sample).computeSupports(unitCounts, findProvenContributors(call));
     localGroups.stream().forEach(group -> values[group] = 1);
     return columns.addSupport(values);
+  }
+
+  /** The estimators of percentiles and of other distinct counts check their own row counts. */
+  private IntToDoubleFunction findProvenContributors(AggregateCall call) {
+    Total total = totals.get(call.output());
+    if (total != null) {
+      return group ->
+          total
+              .sampled()
+              .getBounds()
+              .computeMinContributorCount(total.sampled().getSeenTotal(group));
+    }
+    if (ValueSetEstimator.countsSplitKeys(call, sample)) {
+      double[] counts = groups.readValues(call.output());
+      return group -> counts[group];
+    }
+    return _ -> Double.POSITIVE_INFINITY;
   }
 
   /** Returns the number of groups that were seen in exactly one unit. */
@@ -142,7 +163,8 @@ public final class GroupEstimator {
     for (AggregateCall call : aggregate.calls()) {
       Optional<Measure> measure = decomposition.findMeasure(call.output());
       if (localGroups.cardinality() == groups.getGroupCount()
-          || call.function() == AggregateFunction.ANY_VALUE) {
+          || call.function() == AggregateFunction.ANY_VALUE
+          || call.function() == AggregateFunction.BIT_OR) {
         columns.addCertainColumn(call.output(), groups.getVector(call.output()));
       } else if (measure.isPresent()) {
         estimateTotal(call, measure.get());
@@ -397,12 +419,7 @@ public final class GroupEstimator {
           }
           return seenVector.isNull(group) ? Range.EMPTY : new Range(seen[group], seen[group]);
         };
-    Expression support =
-        decomposition
-            .findMeasure(call.output())
-            .map(Measure::contributingUnitCount)
-            .map(unitCount -> addSupport(groups.readSums(unitCount)))
-            .orElseGet(groupSupport);
+    Expression support = addSupport(call);
     columns.addBoundedColumn(
         call.output(),
         type,

@@ -9,6 +9,8 @@ import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.ScalarFunction;
@@ -20,9 +22,11 @@ import dev.cohash.estimation.bounds.relation.RowState;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.types.RelationType;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +36,6 @@ import java.util.Map;
  * part of the values of each group.
  */
 public final class SampledValueSets {
-  /** A group with fewer sampled rows was probably lucky to be seen, so it is not scaled up. */
-  private static final long MIN_ROW_COUNT = 10;
 
   private SampledValueSets() {}
 
@@ -64,17 +66,73 @@ public final class SampledValueSets {
       values.put(
           call.output(),
           new BoundedValue(
-              DoubleExpressions.keepWhere(isSeen, scaled),
-              subset.low(),
-              PLUS_INFINITY,
-              Literal.FALSE,
-              Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen)),
-              subset.unvalidated(),
-              subset.support()));
+                  DoubleExpressions.keepWhere(isSeen, scaled),
+                  subset.low(),
+                  PLUS_INFINITY,
+                  Literal.FALSE,
+                  Expressions.createOr(subset.unseen(), Expressions.createNot(isSeen)),
+                  subset.unvalidated(),
+                  subset.support())
+              .limitSupport(computeSupport(subset.low(), divisor, Double.POSITIVE_INFINITY)));
     }
     List<UnseenRows> unseenRows =
         groups.unseenRows().isEmpty() ? List.of() : List.of(UnseenRows.UNKNOWN);
     return new BoundedPlan(groups.node(), values, groups.state(), unseenRows, groups.order());
+  }
+
+  /**
+   * Limits the support of the distinct counts of {@code groups} by their rows in {@code
+   * sampledRows}, which are one in {@code divisor}. The values that one row packs are sampled
+   * together.
+   */
+  public static BoundedPlan requireSampledRows(
+      BoundedPlan groups,
+      AggregateDecomposition decomposition,
+      PlanNode sampledRows,
+      int divisor,
+      BoundingContext context) {
+    if (divisor == 1) {
+      return groups;
+    }
+    List<Variable> keys = decomposition.getAggregate().keys();
+    Variable rowCount = context.createVariable("sampled_rows", DataType.BIGINT);
+    List<JoinKey> joinKeys =
+        keys.stream()
+            .map(key -> new JoinKey(key, context.createVariable(key.name(), key.type()), true))
+            .toList();
+    List<Variable> countColumns = new ArrayList<>(Lists.transform(joinKeys, JoinKey::right));
+    countColumns.add(rowCount);
+    PlanNode counts =
+        new PlanNode.Values(
+            countColumns,
+            context.executePlan(
+                new PlanNode.Aggregate(
+                    decomposition.readRows(sampledRows),
+                    keys,
+                    List.of(AggregateCall.createCall(rowCount, AggregateFunction.COUNT)))));
+    Expression support =
+        computeSupport(rowCount, divisor, (double) context.countRows(sampledRows, Literal.TRUE));
+    Map<Expression, BoundedValue> values = new LinkedHashMap<>(groups.values());
+    for (AggregateCall call : listValueCalls(decomposition)) {
+      values.put(call.output(), groups.getValue(call.output()).limitSupport(support));
+    }
+    return new BoundedPlan(
+        new PlanNode.Join(JoinType.LEFT, groups.node(), counts, joinKeys, Literal.TRUE),
+        values,
+        groups.state(),
+        groups.unseenRows(),
+        List.of());
+  }
+
+  /**
+   * Returns the support of a total of {@code count} of the {@code sampledCount} items, which are
+   * one in {@code divisor}.
+   */
+  private static Expression computeSupport(Expression count, long divisor, double sampledCount) {
+    return DoubleExpressions.createQuotient(
+        ValueEncoding.encodeExpression(count),
+        Expressions.createDouble(
+            new SupportThresholds(1 - 1.0 / divisor).getMinSelectedCount(sampledCount)));
   }
 
   /** Returns the type of {@code groups} after their distinct counts are scaled. */
@@ -99,27 +157,27 @@ public final class SampledValueSets {
       int divisor,
       BoundingContext context) {
     Variable rowCount = context.createVariable("sampled_rows", DataType.BIGINT);
+    double sampledCount = (double) context.countRows(sampledRows, Literal.TRUE);
     Map<Expression, BoundedValue> values = new LinkedHashMap<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
       Variable seen = call.output();
       BoundedValue unknown = BoundedValue.createUnbounded(Expressions.createNull(seen.type()));
       if (call.function() == AggregateFunction.COUNT
           && decomposition.findValueSet(call).isPresent()) {
-        Expression isUnseen =
-            Expressions.createOr(
-                isLess(rowCount, Expressions.createBigint(MIN_ROW_COUNT)),
-                isLess(seen, Expressions.createBigint(1)));
+        Expression isUnseen = isLess(seen, Expressions.createBigint(1));
         Expression scaled =
             Expressions.createArithmetic(
                 ScalarFunction.MULTIPLY, seen, Expressions.createBigint(divisor));
         values.put(
             seen,
             new BoundedValue(
-                DoubleExpressions.keepWhere(Expressions.createNot(isUnseen), scaled),
-                ValueEncoding.encodeExpression(seen),
-                PLUS_INFINITY,
-                Literal.FALSE,
-                isUnseen));
+                    DoubleExpressions.keepWhere(Expressions.createNot(isUnseen), scaled),
+                    ValueEncoding.encodeExpression(seen),
+                    PLUS_INFINITY,
+                    Literal.FALSE,
+                    isUnseen)
+                .limitSupport(computeSupport(rowCount, divisor, sampledCount))
+                .limitSupport(computeSupport(seen, divisor, sampledCount)));
       } else {
         values.put(
             seen,

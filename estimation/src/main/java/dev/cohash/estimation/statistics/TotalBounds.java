@@ -2,6 +2,7 @@ package dev.cohash.estimation.statistics;
 
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 
+import com.google.common.base.Suppliers;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * What the manifest says about one total in the missing partitions. A <em>contribution</em> is the
@@ -28,6 +30,7 @@ final class TotalBounds {
   private final BiFunction<PartitionSummary, Extent, Range> rangeOfRows;
   private final Range hardRange;
   private final Range cutOffRange;
+  private final Supplier<Double> maxSeenContribution;
   private final Range unrepresentedRange;
 
   /** In descending order of magnitude. */
@@ -43,6 +46,9 @@ final class TotalBounds {
     this.sample = sample;
     this.rangeOfRows = rangeOfRows;
     hardRange = sample.getHardRange(rangeOfRows);
+    maxSeenContribution =
+        Suppliers.memoize(
+            () -> rangeOfRows.apply(sample.getIncludedSummary(), Extent.ROOT_KEY).getMagnitude());
     cutOffRange =
         sample.getCutOffCount() > 0
             ? rangeOfRows.apply(sample.getCutOffSummary(), Extent.TOTAL)
@@ -87,6 +93,12 @@ final class TotalBounds {
   /** Returns what any one missing root key, also an outlier, may add. */
   Range getRootKeyRange() {
     return rangeOfRows.apply(sample.getMissingSummary(), Extent.ROOT_KEY);
+  }
+
+  /** Returns the fewest counted root keys whose contributions can add up to {@code seenTotal}. */
+  double computeMinContributorCount(double seenTotal) {
+    double count = Math.abs(seenTotal) / maxSeenContribution.get();
+    return Double.isFinite(count) ? count : 0;
   }
 
   /** Returns what the cut-off partitions may add. */

@@ -141,9 +141,10 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
     CompletableFuture<FragmentResult> firstResult = runner.runFragment(fragment, deadlineNanos);
     if (maxSampleBytes.isPresent()
         && exchange.isPartitioned()
+        && task instanceof GroupGather groups
         && !fragment.rangeKeyIndexes().isEmpty()) {
       Optional<Output> sampled =
-          sampleGroups(exchange, task, fragment, awaitResult(firstResult), GroupFilter.NONE);
+          sampleGroups(exchange, groups, fragment, awaitResult(firstResult), GroupFilter.NONE);
       if (sampled.isPresent()) {
         return hasExactInputs ? sampled.get() : sampled.get().dropProofs();
       }
@@ -216,7 +217,7 @@ final class GatherRunner implements ExchangeRunner<GatherExchange> {
    */
   private Optional<Output> sampleGroups(
       GatherExchange exchange,
-      GatherTask task,
+      GroupGather task,
       Fragment fragment,
       FragmentResult result,
       GroupFilter filter) {

@@ -127,7 +127,7 @@ public final class AggregateBounder {
       values.put(
           call.output(),
           boundCall(call, isPlainSample(call) ? reduction.dropWeights() : reduction)
-              .replaceSupport(reduceSupport(call)));
+              .limitSupport(reduceSupport(call)));
     }
     for (Variable key : unseenGroups.listBoundedKeys()) {
       currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
@@ -277,7 +277,7 @@ public final class AggregateBounder {
         .map(item -> plain.getValue(item.output()))
         .filter(operand -> !operand.hasFullSupport())
         .findFirst()
-        .map(operand -> value.replaceSupport(operand.support()))
+        .map(operand -> value.limitSupport(operand.support()))
         .orElse(value);
   }
 

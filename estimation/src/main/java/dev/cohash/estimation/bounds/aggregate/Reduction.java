@@ -26,12 +26,14 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.separateEnds;
 
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
@@ -58,6 +60,21 @@ public final class Reduction {
   public interface Reducer {
     /** Returns an expression, valid after the reduction, for {@code function(term)}. */
     Expression reduceTerm(AggregateFunction function, Expression term, DataType type, Side side);
+
+    /**
+     * Returns whether the rows that satisfy {@code predicate} have enough values of {@code key}.
+     */
+    default Expression hasMinKeyCount(SampleKey key, Expression predicate) {
+      Expression bits =
+          reduceTerm(
+              AggregateFunction.BIT_OR,
+              keepWhere(predicate, key.createBit()),
+              DataType.BIGINT,
+              Side.ESTIMATE);
+      Expression bitCount =
+          Call.createCall(DataType.BIGINT, ScalarFunction.COUNT_COMMON_BITS, bits, bits);
+      return isLess(createDouble(key.getMinBitCount()), ValueEncoding.encodeExpression(bitCount));
+    }
   }
 
   private static final Literal ANY_ROW = createBigint(1);
@@ -92,7 +109,8 @@ public final class Reduction {
             state.certain(),
             state.expansionRatio(),
             state.deviationLimit(),
-            ONE);
+            ONE,
+            List.of());
     return new Reduction(reducer, unweighted, unseenRows, exclusions);
   }
 
@@ -156,11 +174,12 @@ public final class Reduction {
     Expression isSeen =
         createAnd(negatePredicate(value.unseen()), createOr(state.certain(), contributes));
     return new BoundedValue(
-        bounds.estimate(),
-        bounds.low(),
-        bounds.high(),
-        mayBeNull,
-        negatePredicate(holdsForAnyRow(isSeen, Side.ESTIMATE)));
+            bounds.estimate(),
+            bounds.low(),
+            bounds.high(),
+            mayBeNull,
+            negatePredicate(holdsForAnyRow(isSeen, Side.ESTIMATE)))
+        .replaceSupport(bounds.support());
   }
 
   /** Marks {@code result} as unseen if a total is, and no seen one is other than 0 or NULL. */
@@ -171,11 +190,12 @@ public final class Reduction {
             holdsForAnyRow(totals.unseen(), Side.ESTIMATE),
             negatePredicate(holdsForAnyRow(isSeen, Side.ESTIMATE)));
     return new BoundedValue(
-        result.estimate(),
-        result.low(),
-        result.high(),
-        result.mayBeNull(),
-        createOr(result.unseen(), isUnseen));
+            result.estimate(),
+            result.low(),
+            result.high(),
+            result.mayBeNull(),
+            createOr(result.unseen(), isUnseen))
+        .replaceSupport(result.support());
   }
 
   private static Expression isNonzero(Expression value) {
@@ -284,11 +304,13 @@ public final class Reduction {
       sum = sum.replaceEstimate(ValueEncoding.encodeExpression(estimate));
     }
     WeightedSum weighted = new WeightedSum(reducer, terms);
+    Expression support = ONE;
     if (state.isWeighted()) {
       terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
-      sum =
-          sum.replaceEstimate(
-              weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows));
+      Expression unweighted = sum.estimate();
+      sum = sum.replaceEstimate(weighted.computeEstimate(unweighted, terms.estimate(), unseenRows));
+      support =
+          weighted.computeSupport(unweighted, sum.estimate(), terms.estimate(), state.sampleKeys());
     }
     if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);
@@ -319,6 +341,7 @@ public final class Reduction {
     if (state.isWeighted() || !sampleRange.isEmpty()) {
       sum = confineEstimate(sum);
     }
+    sum = sum.replaceSupport(support);
     return mayGrow && !isCount
         ? sum.replaceBounds(sum.low(), separateEnds(sum.low(), sum.high()))
         : sum;

@@ -5,12 +5,15 @@ import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 
 import dev.cohash.common.plan.AggregateFunction;
@@ -19,9 +22,11 @@ import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.estimation.bounds.aggregate.Reduction.Side;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.List;
 
@@ -50,6 +55,39 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
         Expressions.createAnd(applies, ValueEncoding.isDecodable(estimate, unweighted.type())),
         ValueEncoding.decodeExpression(estimate, unweighted.type()),
         unweighted);
+  }
+
+  /**
+   * Returns the {@link BoundedValue#support} of {@code weighted}, the sum of {@code weightedTerm}.
+   * A weight is unbiased only together with the samples that lack its key, so a total of few keys
+   * is too high wherever it is seen. The result is 0 or 1, since sums that share their keys cannot
+   * pool them.
+   */
+  Expression computeSupport(
+      Expression unweighted, Expression weighted, Expression weightedTerm, List<SampleKey> keys) {
+    Expression contributes = isTrue(Expressions.createNot(isEqual(weightedTerm, ZERO)));
+    List<Expression> conditions =
+        keys.stream()
+            .filter(key -> key.minKeyCount() > 1)
+            .map(key -> reducer.hasMinKeyCount(key, contributes))
+            .toList();
+    if (conditions.isEmpty()) {
+      return ONE;
+    }
+    Expression seen = ValueEncoding.encodeExpression(unweighted);
+    Expression isScaled =
+        isLess(
+            createProduct(
+                applyFunction(ScalarFunction.ABS, seen),
+                createDouble(SupportThresholds.MAX_RELATIVE_BIAS)),
+            applyFunction(
+                ScalarFunction.ABS,
+                createDifference(ValueEncoding.encodeExpression(weighted), seen)));
+    return selectCase(
+        Expressions.createAnd(
+            isScaled, Expressions.createNot(isTrue(Expressions.createAnd(conditions)))),
+        ZERO,
+        ONE);
   }
 
   /**

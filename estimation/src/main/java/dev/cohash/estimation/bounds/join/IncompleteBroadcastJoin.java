@@ -2,6 +2,7 @@ package dev.cohash.estimation.bounds.join;
 
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createCast;
+import static dev.cohash.common.plan.Expressions.createComparison;
 import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createIsNotNull;
 import static dev.cohash.common.plan.Expressions.createOr;
@@ -18,6 +19,7 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
@@ -25,15 +27,18 @@ import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
 import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.source.UnseenMatches;
 import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Bounds a join on the nodes whose right rows are certain, but lack sampling units. Seen matches
@@ -58,7 +63,7 @@ public record IncompleteBroadcastJoin(
           case UnseenMatches.WholeKeys keys -> addPlaceholders(keys);
           case UnseenMatches.Scattered(
                   double weight,
-                  Expression isSameFamily,
+                  UnseenMatches.Families families,
                   UnseenRows pairs) -> {
             unseenRows.add(pairs);
             yield join.type() == JoinType.INNER
@@ -66,7 +71,7 @@ public record IncompleteBroadcastJoin(
                 : addPlaceholders(
                     new UnseenMatches.WholeKeys(
                         weight,
-                        isSameFamily,
+                        families,
                         Literal.TRUE,
                         Literal.FALSE,
                         Double.POSITIVE_INFINITY,
@@ -79,7 +84,8 @@ public record IncompleteBroadcastJoin(
 
   private BoundedPlan weighPairs(UnseenMatches matches) {
     ProjectionBuilder columns = new ProjectionBuilder(context);
-    RowState state = left.state().multiplyWeight(columns.bindExpression(getMatchWeight(matches)));
+    RowState state =
+        columns.bindState(weighRows(left.state(), matches, createDouble(matches.matchWeight())));
     return new BoundedPlan(
         columns.buildPlan(join.replaceInputs(List.of(left.node(), right.node()))),
         left.values(),
@@ -88,8 +94,26 @@ public record IncompleteBroadcastJoin(
         List.of());
   }
 
-  private static Expression getMatchWeight(UnseenMatches matches) {
-    return selectCase(matches.isSameFamily(), ONE, createDouble(matches.matchWeight()));
+  /**
+   * Multiplies the weight of each row by {@code weight}, unless its right family is also that of
+   * the left row or of an earlier broadcast's row, whose absence already has a weight.
+   */
+  private static RowState weighRows(RowState state, UnseenMatches matches, Expression weight) {
+    Expression rightHash = matches.families().rightHash();
+    Expression isSameFamily =
+        createOr(
+            Stream.concat(
+                    Stream.of(matches.families().leftHash()),
+                    state.sampleKeys().stream().map(SampleKey::hash))
+                .map(hash -> isTrue(createComparison(ScalarFunction.EQUAL, hash, rightHash)))
+                .toList());
+    return state
+        .multiplyWeight(selectCase(isSameFamily, ONE, weight))
+        .addSampleKeys(
+            List.of(
+                new SampleKey(
+                    rightHash,
+                    SupportThresholds.fromRatio(matches.matchWeight() - 1).getMinSelectedCount())));
   }
 
   /** Gives a left row whose matches may be missing one placeholder row for each possible match. */
@@ -145,7 +169,7 @@ public record IncompleteBroadcastJoin(
     Expression weight =
         selectCase(
             join.type() == JoinType.INNER ? Literal.TRUE : isJoined,
-            getMatchWeight(matches),
+            createDouble(matches.matchWeight()),
             unmatchedWeight);
 
     ProjectionBuilder columns = new ProjectionBuilder(context);
@@ -161,7 +185,7 @@ public record IncompleteBroadcastJoin(
                     .replaceEstimate(estimate)));
       }
     }
-    RowState weighted = columns.bindState(state.multiplyWeight(weight));
+    RowState weighted = columns.bindState(weighRows(state, matches, weight));
     return new BoundedPlan(columns.buildPlan(node), values, weighted, List.of(), List.of());
   }
 

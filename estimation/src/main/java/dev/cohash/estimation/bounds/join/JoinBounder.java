@@ -36,6 +36,7 @@ import dev.cohash.estimation.bounds.relation.ExpressionBounder;
 import dev.cohash.estimation.bounds.relation.FilterBounder;
 import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
 import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.relation.WindowFrames;
 import dev.cohash.estimation.bounds.value.BoundedValue;
@@ -168,7 +169,28 @@ public final class JoinBounder {
     return new RowState(state.estimated(), state.certain(), ratio)
         .multiplyWeight(state.weight())
         .multiplyWeight(right.state().weight())
+        .addSampleKeys(combineSampleKeys())
         .limitDeviations(limit);
+  }
+
+  /**
+   * The weights of two samples multiply only if they are independent, and that of an optional input
+   * does not hold for the other. The result then counts as one key, which supports no estimate.
+   */
+  private List<SampleKey> combineSampleKeys() {
+    List<SampleKey> leftKeys = left.state().sampleKeys();
+    List<SampleKey> rightKeys = right.state().sampleKeys();
+    boolean hasValidWeights =
+        !context.canExecute() || (leftKeys.isEmpty() && join.type() == JoinType.INNER);
+    return Stream.concat(
+            leftKeys.stream(),
+            rightKeys.stream()
+                .map(
+                    key ->
+                        hasValidWeights
+                            ? key
+                            : new SampleKey(Expressions.createBigint(0), key.minKeyCount())))
+        .toList();
   }
 
   /** The limit of one input still holds if the other is certain, and repeats none of its rows. */

@@ -95,6 +95,7 @@ public record BoundedPlan(
         frequency.isSample()
             ? new RowState(state.estimated(), state.certain(), createDouble(frequency.ratio()))
                 .multiplyWeight(state.weight())
+                .addSampleKeys(state.sampleKeys())
             : state;
     return new BoundedPlan(
         node,

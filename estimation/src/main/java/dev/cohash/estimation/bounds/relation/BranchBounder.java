@@ -11,6 +11,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +40,28 @@ public final class BranchBounder {
     for (int index = 0; index < outputs.size(); index++) {
       addOutput(index);
     }
+    List<RowState> states = branches.stream().map(branch -> branch.input().state()).toList();
+    int keyCount = states.stream().mapToInt(item -> item.sampleKeys().size()).max().orElse(0);
+    SampleKey absentKey =
+        new SampleKey(
+            Expressions.createNull(DataType.BIGINT),
+            states.stream()
+                .flatMap(item -> item.sampleKeys().stream())
+                .mapToDouble(SampleKey::minKeyCount)
+                .max()
+                .orElse(0));
+    List<List<Expression>> parts =
+        states.stream()
+            .map(
+                item ->
+                    item.addSampleKeys(
+                            Collections.nCopies(keyCount - item.sampleKeys().size(), absentKey))
+                        .getParts())
+            .toList();
     state =
-        RowState.fromParts(
-            addParts(branches.stream().map(branch -> branch.input().state().getParts()).toList()));
+        RowState.CERTAIN
+            .addSampleKeys(Collections.nCopies(keyCount, absentKey))
+            .replaceParts(addParts(parts));
   }
 
   public static BoundedPlan boundUnion(

@@ -62,7 +62,7 @@ public final class ProjectionBuilder {
   }
 
   public RowState bindState(RowState state) {
-    return RowState.fromParts(state.getParts().stream().map(this::bindExpression).toList());
+    return state.replaceParts(state.getParts().stream().map(this::bindExpression).toList());
   }
 
   /** Returns {@code input} with every variable bound so far. */

@@ -7,9 +7,11 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 
+import com.google.common.collect.Streams;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The expressions that describe whether each row belongs in the true relation. Every row may. None
@@ -23,17 +25,19 @@ import java.util.List;
  *     row, which at most this many rows do
  * @param weight the number of true rows that the row represents in the estimate of a total, after a
  *     join with an incomplete broadcast or in a sample of groups; it has no effect on bounds
+ * @param sampleKeys one for each sampling step that contributes a factor to {@code weight}
  */
 public record RowState(
     Expression estimated,
     Expression certain,
     Expression expansionRatio,
     Expression deviationLimit,
-    Expression weight) {
+    Expression weight,
+    List<SampleKey> sampleKeys) {
   public static final RowState CERTAIN = new RowState(Literal.TRUE, Literal.TRUE, ZERO);
 
   public RowState(Expression estimated, Expression certain, Expression expansionRatio) {
-    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE);
+    this(estimated, certain, expansionRatio, PLUS_INFINITY, ONE, List.of());
   }
 
   public boolean isCertain() {
@@ -46,7 +50,8 @@ public record RowState(
         createAnd(certain, alsoCertain),
         expansionRatio,
         deviationLimit,
-        weight);
+        weight,
+        sampleKeys);
   }
 
   public RowState multiplyWeight(Expression factor) {
@@ -56,7 +61,18 @@ public record RowState(
         certain,
         expansionRatio,
         deviationLimit,
-        factor.equals(ONE) ? weight : computeWeight(factor));
+        factor.equals(ONE) ? weight : computeWeight(factor),
+        sampleKeys);
+  }
+
+  public RowState addSampleKeys(List<SampleKey> keys) {
+    return new RowState(
+        estimated,
+        certain,
+        expansionRatio,
+        deviationLimit,
+        weight,
+        Stream.concat(sampleKeys.stream(), keys.stream()).toList());
   }
 
   /**
@@ -73,15 +89,24 @@ public record RowState(
   }
 
   public RowState limitDeviations(Expression limit) {
-    return new RowState(estimated, certain, expansionRatio, limit, weight);
+    return new RowState(estimated, certain, expansionRatio, limit, weight, sampleKeys);
   }
 
   List<Expression> getParts() {
-    return List.of(estimated, certain, expansionRatio, deviationLimit, weight);
+    return Stream.concat(
+            Stream.of(estimated, certain, expansionRatio, deviationLimit, weight),
+            sampleKeys.stream().map(SampleKey::hash))
+        .toList();
   }
 
   /** The inverse of {@link #getParts}. */
-  static RowState fromParts(List<? extends Expression> parts) {
-    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4));
+  RowState replaceParts(List<? extends Expression> parts) {
+    List<SampleKey> keys =
+        Streams.zip(
+                parts.stream().skip(parts.size() - sampleKeys.size()),
+                sampleKeys.stream(),
+                (hash, key) -> new SampleKey(hash, key.minKeyCount()))
+            .toList();
+    return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), keys);
   }
 }

@@ -1,12 +1,13 @@
 package dev.cohash.estimation.bounds.source;
 
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
-import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -48,14 +49,9 @@ public interface Source {
         context -> typeMapper.apply(deriveType(context)));
   }
 
-  /**
-   * Returns the relation of which this one has one in {@code divisor} rows. Estimates of totals are
-   * scaled up, but nothing bounds the other rows.
-   */
-  default Source addUnsampledRows(int divisor) {
-    return mapRows(
-        (rows, _) -> rows.multiplyWeight(divisor).addUnseenRows(UnseenRows.UNKNOWN),
-        RelationType::sampleRows);
+  /** See {@link GroupSampleSource}. */
+  default Source addUnsampledRows(List<Variable> keys, int divisor) {
+    return divisor == 1 ? this : new GroupSampleSource(this, keys, divisor);
   }
 
   /** Returns empty unless the rows are certain, and lack only those of some sampling units. */

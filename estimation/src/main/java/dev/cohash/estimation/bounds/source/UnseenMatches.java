@@ -11,10 +11,15 @@ public sealed interface UnseenMatches {
   /** Returns the number of true matches that each seen match represents. */
   double matchWeight();
 
+  Families families();
+
   /**
-   * Returns a predicate for the pairs whose rows are missing together, and so have the weight 1.
+   * The hashes of the families of a pair, or NULL where they are unknown. Rows with equal ones are
+   * missing together, so their pair has the weight 1.
+   *
+   * @param rightHash holds in an unmatched row too, if the left keys decide it
    */
-  Expression isSameFamily();
+  record Families(Expression leftHash, Expression rightHash) {}
 
   /**
    * The right rows of one join key are in one unit, so a left row has all its matches or none.
@@ -29,7 +34,7 @@ public sealed interface UnseenMatches {
    */
   record WholeKeys(
       double matchWeight,
-      Expression isSameFamily,
+      Families families,
       Expression mayBeMissing,
       Expression isCounted,
       double countedWeight,
@@ -38,6 +43,6 @@ public sealed interface UnseenMatches {
       implements UnseenMatches {}
 
   /** Any left row may have further matches, which are {@code pairs} over all left partitions. */
-  record Scattered(double matchWeight, Expression isSameFamily, UnseenRows pairs)
+  record Scattered(double matchWeight, Families families, UnseenRows pairs)
       implements UnseenMatches {}
 }

@@ -94,6 +94,10 @@ public record BoundedValue(
     return new BoundedValue(estimate, low, high, mayBeNull, unseen, unvalidated, newSupport);
   }
 
+  public BoundedValue limitSupport(Expression maxSupport) {
+    return replaceSupport(findLeastSupport(Stream.of(support, maxSupport)));
+  }
+
   public static Expression findLeastSupport(Stream<Expression> supports) {
     return supports
         .filter(support -> !support.equals(ONE))

@@ -37,4 +37,12 @@ public record SupportThresholds(double missingShare) {
   public double getMinSelectedCount() {
     return 2 / Math.PI * missingShare / (MAX_SELECTION_BIAS * MAX_SELECTION_BIAS);
   }
+
+  /**
+   * The same in a sample of {@code sampledCount} keys. A count that nearly all of them make up
+   * hardly varies.
+   */
+  public double getMinSelectedCount(double sampledCount) {
+    return Math.max(getMinContributorCount(), 1 / (1 / getMinSelectedCount() + 1 / sampledCount));
+  }
 }

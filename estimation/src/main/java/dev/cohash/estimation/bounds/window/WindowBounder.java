@@ -14,7 +14,9 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotien
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.toLiteral;
@@ -37,6 +39,7 @@ import dev.cohash.estimation.bounds.relation.ExpressionBounder;
 import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
 import dev.cohash.estimation.bounds.relation.RangeEvaluator;
 import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.SortBounder;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.relation.WindowFrames;
@@ -74,6 +77,9 @@ public final class WindowBounder {
 
   /** Calls over whole partitions that read the results of the other calls. */
   private final List<WindowCall> dependentCalls = new ArrayList<>();
+
+  /** By the hash of a {@link SampleKey}, calls over the rows of one key in a window partition. */
+  private final Map<Variable, List<WindowCall>> keyRowCounts = new LinkedHashMap<>();
 
   private final PrecedingRows precedingRows;
   private final PrecedingRows precedingPeers;
@@ -126,6 +132,11 @@ public final class WindowBounder {
       estimatedPartition.add(before.bindVariable(input.state().estimated()));
     }
     PlanNode node = before.buildPlan(input.node());
+    for (Map.Entry<Variable, List<WindowCall>> entry : keyRowCounts.entrySet()) {
+      List<Variable> keys = new ArrayList<>(estimatedPartition);
+      keys.add(entry.getKey());
+      node = WindowFrames.appendCalls(node, keys, List.of(), entry.getValue());
+    }
     if (estimatedPartition.equals(window.partitionBy())) {
       allRowCalls.addAll(estimatedRowCalls);
     } else {
@@ -457,7 +468,9 @@ public final class WindowBounder {
     RowState state = input.state();
     List<UnseenRows> addedRows = input.unseenRows();
     Reduction.Reducer reducer =
-        (function, term, type, side) -> reduceFrame(call, function, term, type, side);
+        createReducer(
+            call.frame(),
+            (function, term, type, side) -> reduceFrame(call, function, term, type, side));
     Reduction reduction = new Reduction(reducer, state, addedRows);
     if (WindowFrames.countsNeighbors(call.frame())) {
       double span = WindowSpans.getSpan(call);
@@ -487,13 +500,48 @@ public final class WindowBounder {
             hasUncertainFrame ? RoundingErrors.widenBounds(value) : value);
     return value.hasFullSupport()
         ? result
-        : result.replaceSupport(
+        : result.limitSupport(
             addCall(
                 estimatedRowCalls,
                 WindowCall.Function.SUM,
                 DataType.DOUBLE,
                 List.of(value.getAddedSupport()),
                 call.frame()));
+  }
+
+  /**
+   * Returns {@code terms} with a lower bound of the count of keys in {@code frame}: the rows of one
+   * key in a window partition add up to 1.
+   */
+  private Reduction.Reducer createReducer(WindowCall.Frame frame, Reduction.Reducer terms) {
+    return new Reduction.Reducer() {
+      @Override
+      public Expression reduceTerm(
+          AggregateFunction function, Expression term, DataType type, Reduction.Side side) {
+        return terms.reduceTerm(function, term, type, side);
+      }
+
+      @Override
+      public Expression hasMinKeyCount(SampleKey key, Expression predicate) {
+        Variable rowCount = context.createVariable("key_row_count", DataType.DOUBLE);
+        keyRowCounts
+            .computeIfAbsent(before.bindVariable(key.hash()), _ -> new ArrayList<>())
+            .add(
+                new WindowCall(
+                    rowCount,
+                    WindowCall.Function.SUM,
+                    List.of(keepWhere(predicate, ONE)),
+                    WindowFrames.WHOLE_PARTITION));
+        return isLess(
+            createDouble(key.minKeyCount()),
+            addCall(
+                estimatedRowCalls,
+                WindowCall.Function.SUM,
+                DataType.DOUBLE,
+                List.of(keepWhere(predicate, createQuotient(ONE, rowCount))),
+                frame));
+      }
+    };
   }
 
   private boolean canShrinkFrame(WindowCall.Frame frame) {
@@ -524,12 +572,14 @@ public final class WindowBounder {
             UnseenRows.Frequency.createLimited(WindowSpans.countShiftedRows(frame, shift)),
             null));
     return new Reduction(
-        (aggregate, term, type, side) -> {
-          WindowCall.Function function = WindowCall.Function.valueOf(aggregate.name());
-          return side == Reduction.Side.ESTIMATE
-              ? addCall(estimatedRowCalls, function, type, List.of(term), frame)
-              : addCall(allRowCalls, function, type, List.of(term), retained);
-        },
+        createReducer(
+            frame,
+            (aggregate, term, type, side) -> {
+              WindowCall.Function function = WindowCall.Function.valueOf(aggregate.name());
+              return side == Reduction.Side.ESTIMATE
+                  ? addCall(estimatedRowCalls, function, type, List.of(term), frame)
+                  : addCall(allRowCalls, function, type, List.of(term), retained);
+            }),
         state,
         addedRows);
   }
