@@ -14,7 +14,7 @@ Functions of a time zone were taken for monotonic, and a day for 24 hours. Month
 ## Fix
 
 The argument of a function with a zone is widened by the span of that zone's offsets. Any interval whose bounds reach 30 days may have months: a shift allows 2 days for each, and `extract` allows for its years.
-Still open: months that days of the opposite sign cancel, as in `1 month -29 days`, are detected only in a literal or in the estimate.
+For months that days of the opposite sign cancel, see [cancelled-months-escape-bounds.md](cancelled-months-escape-bounds.md).
 
 ## Test
 

@@ -129,7 +129,10 @@ final class SnapshotAssertions {
                 && parentKey != null
                 && parentKey.referencedTableId() == TestSchema.CUSTOMERS
                 && model.hasSpreadChildren(row.get(parentKey.columnIndexes().getFirst()));
-        family = family == null || isSpread ? new Object() : family;
+        if (family == null || isSpread) {
+          // Equal rows without a primary key have one hash.
+          family = parentKey != null && table.primaryKey().isEmpty() ? row : new Object();
+        }
         familiesByKey.get(table.id()).put(selectValues(row, table.primaryKey()), family);
         families.computeIfAbsent(family, _ -> new ArrayList<>()).add(row);
       }

@@ -35,6 +35,12 @@ public record PartitionStatistics(Map<Integer, TableStatistics> tables) {
         ImmutableMap.copyOf(Maps.transformValues(tables, TableStatistics::markSumsUnverified)));
   }
 
+  /** See {@link TableStatistics#hasVerifiedFamilies}. */
+  public PartitionStatistics markFamiliesUnverified() {
+    return new PartitionStatistics(
+        ImmutableMap.copyOf(Maps.transformValues(tables, TableStatistics::markFamiliesUnverified)));
+  }
+
   /** Returns the row count of all tables together. */
   public long countRows() {
     return tables.values().stream().mapToLong(TableStatistics::rowCount).sum();

@@ -47,7 +47,8 @@ public final class PurgedStatistics {
                     ? ColumnStatistics.describeNulls(table.rowCount())
                     : table.getColumn(index)),
         table.removedRowCount(),
-        table.hasVerifiedSums());
+        table.hasVerifiedSums(),
+        table.hasVerifiedFamilies());
   }
 
   /** Returns the least number of four significant bits that is at least {@code bound}. */
@@ -70,7 +71,8 @@ public final class PurgedStatistics {
         recorded.maxFamilyRowCount(),
         mapColumns(recorded, index -> purgeColumn(recorded, index, live.getColumn(index))),
         live.removedRowCount(),
-        live.hasVerifiedSums());
+        live.hasVerifiedSums(),
+        recorded.hasVerifiedFamilies());
   }
 
   /** Formats 1 and 2 did not count their removed rows. */

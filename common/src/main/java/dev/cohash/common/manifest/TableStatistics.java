@@ -2,13 +2,15 @@ package dev.cohash.common.manifest;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Describes one table in one partition. A <em>family</em> is the rows that one hash placed there:
  * those under a regular root key, those that a split key had before its split, or those of one
- * later child of a split key.
+ * later child of a split key. Equal rows without a primary key have one hash, and so are one
+ * family.
  *
  * @param maxFamilyRowCount an upper bound of the row count of one family
  * @param columns by column index; columns added later, which hold only NULL, may be absent
@@ -16,13 +18,16 @@ import java.util.stream.IntStream;
  *     keep
  * @param hasVerifiedSums whether {@code removedRowCount} accounts for the error of the sums; format
  *     versions 1 and 2 did not count removed rows
+ * @param hasVerifiedFamilies false if the family bounds may count equal rows as separate families,
+ *     as before format version 5; see {@link UnverifiedFamilies}
  */
 public record TableStatistics(
     long rowCount,
     long maxFamilyRowCount,
     List<ColumnStatistics> columns,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long removedRowCount,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean hasVerifiedSums) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean hasVerifiedSums,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean hasVerifiedFamilies) {
   public static final TableStatistics EMPTY = new TableStatistics(0, 0, List.of());
 
   /** Covers millions of additions of doubles, relative to the largest possible partial sum. */
@@ -34,7 +39,7 @@ public record TableStatistics(
 
   public TableStatistics(
       long rowCount, long maxFamilyRowCount, List<ColumnStatistics> columns, long removedRowCount) {
-    this(rowCount, maxFamilyRowCount, columns, removedRowCount, true);
+    this(rowCount, maxFamilyRowCount, columns, removedRowCount, true, true);
   }
 
   public ColumnStatistics getColumn(int columnIndex) {
@@ -78,11 +83,46 @@ public record TableStatistics(
   }
 
   TableStatistics markSumsUnverified() {
-    return new TableStatistics(rowCount, maxFamilyRowCount, columns, removedRowCount, false);
+    return new TableStatistics(
+        rowCount, maxFamilyRowCount, columns, removedRowCount, false, hasVerifiedFamilies);
+  }
+
+  TableStatistics markFamiliesUnverified() {
+    return new TableStatistics(
+        rowCount, maxFamilyRowCount, columns, removedRowCount, hasVerifiedSums, false);
+  }
+
+  /**
+   * Returns verified family bounds, which exceed these by the arguments. {@code addedSums} is by
+   * column index.
+   */
+  public TableStatistics raiseFamilyBounds(long addedRowCount, double[] addedSums) {
+    List<ColumnStatistics> raised = new ArrayList<>(columns);
+    for (int index = 0; index < addedSums.length; index++) {
+      ColumnStatistics column = columns.get(index);
+      if (addedSums[index] > 0) {
+        raised.set(
+            index,
+            new ColumnStatistics(
+                column.nullCount(),
+                column.min(),
+                column.max(),
+                column.sum(),
+                Math.nextUp(column.maxFamilyAbsoluteSum() + addedSums[index])));
+      }
+    }
+    return new TableStatistics(
+        rowCount,
+        maxFamilyRowCount + addedRowCount,
+        List.copyOf(raised),
+        removedRowCount,
+        hasVerifiedSums,
+        true);
   }
 
   private TableStatistics replaceRemovedRowCount(long count) {
-    return new TableStatistics(rowCount, maxFamilyRowCount, columns, count);
+    return new TableStatistics(
+        rowCount, maxFamilyRowCount, columns, count, true, hasVerifiedFamilies);
   }
 
   /** See {@link PartitionStatistics#merge}. One family may be the largest on both sides. */
@@ -99,6 +139,7 @@ public record TableStatistics(
                     + Math.abs(change.rowCount)
                     - Math.abs(rowCount + change.rowCount))
                 / 2,
-        hasVerifiedSums && change.hasVerifiedSums);
+        hasVerifiedSums && change.hasVerifiedSums,
+        hasVerifiedFamilies && change.hasVerifiedFamilies);
   }
 }

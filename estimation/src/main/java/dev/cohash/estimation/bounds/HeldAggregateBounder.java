@@ -14,6 +14,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
@@ -21,6 +22,8 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.plan.SortKey;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.query.QueryThreads;
@@ -49,7 +52,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,22 +125,12 @@ record HeldAggregateBounder(
         || PlanBounder.findHeldGroups(aggregate.input(), sources).size() > 1) {
       return List.of();
     }
-    RandomGenerator random = new SplittableRandom(0);
-    Source sample = groups.subsets().apply(groups.sample());
-    ReplicatePlan plan =
-        ReplicatePlan.createPlan(
-                aggregate,
-                node -> node.equals(site) ? sample : sources.apply(node),
-                context,
-                random)
-            .orElse(null);
+    ReplicatePlan plan = createPlan(site, groups, groups.sample()).orElse(null);
     if (plan == null || !plan.ignoreExtremes().isSeparable()) {
       return List.of();
     }
     ReplicateEnvelope envelope =
-        ReplicateBounder.runVariants(
-                () -> new ReplicateEnvelope(plan.ignoreExtremes(), groups.sampledShare(), context))
-            .orElse(null);
+        ReplicateBounder.runVariants(() -> createEnvelope(site, groups, plan)).orElse(null);
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (int rowIndex = 0;
         envelope != null && rowIndex < envelope.getEstimates().rowCount();
@@ -163,6 +155,52 @@ record HeldAggregateBounder(
       }
     }
     return List.copyOf(rows);
+  }
+
+  private Optional<ReplicatePlan> createPlan(PlanNode site, HeldGroups groups, Batch rows) {
+    Source subset = groups.subsets().apply(rows);
+    return ReplicatePlan.createPlan(
+        aggregate,
+        node -> node.equals(site) ? subset : sources.apply(node),
+        context,
+        new SplittableRandom(0));
+  }
+
+  /** {@code sampled} reads the random sample, which mostly lacks the largest groups. */
+  private ReplicateEnvelope createEnvelope(
+      PlanNode site, HeldGroups groups, ReplicatePlan sampled) {
+    double share = groups.sampledShare();
+    Batch rows = groups.addSample(selectLargestGroups(sampled, groups), context);
+    return createPlan(site, groups, rows)
+        .map(ReplicatePlan::ignoreExtremes)
+        .filter(plan -> ReplicateEnvelope.hasConcentratedErrors(plan, share, context))
+        .map(plan -> new ReplicateEnvelope(plan, share, true, context))
+        .orElseGet(() -> new ReplicateEnvelope(sampled.ignoreExtremes(), share, context));
+  }
+
+  /**
+   * Orders the groups by their largest estimate, relative to the sum of its column's magnitudes in
+   * the sample.
+   */
+  private PlanNode selectLargestGroups(ReplicatePlan sampled, HeldGroups groups) {
+    Expression size = ZERO;
+    for (Map.Entry<Variable, Double> total : sampled.measureTotals().entrySet()) {
+      Expression magnitude =
+          DoubleExpressions.applyFunction(
+              ScalarFunction.ABS, ValueEncoding.encodeExpression(total.getKey()));
+      size =
+          createGreatest(
+              size,
+              DoubleExpressions.createQuotient(
+                  magnitude, Expressions.createDouble(Math.max(1, total.getValue()))));
+    }
+    Variable sortKey = context.createVariable("size", DataType.DOUBLE);
+    return new PlanNode.Limit(
+        new PlanNode.Sort(
+            Plans.appendAssignments(groups.estimates(), List.of(new Assignment(sortKey, size))),
+            List.of(new SortKey(sortKey, true, false))),
+        0,
+        (long) ReplicateEnvelope.countLargestGroups(groups.sampledShare()));
   }
 
   private BoundedPlan addMargins(

@@ -4,14 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import dev.cohash.common.analysis.RankLimit;
-import dev.cohash.common.plan.AggregateCall;
-import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
-import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
@@ -53,7 +50,8 @@ final class HeldSelectionBounder {
     return createCandidatePlan(selection)
         .map(
             candidates -> {
-              Batch rows = context.executePlan(addSample(candidates));
+              // The sample shows the ordinary groups, and whether those could be selected too.
+              Batch rows = groups.addSample(candidates, context);
               if (context.measuresSelection()) {
                 context.recordSelection(
                     rows.rowCount(), (long) (groups.sample().rowCount() / groups.sampledShare()));
@@ -132,28 +130,6 @@ final class HeldSelectionBounder {
 
   private boolean readsSite(PlanNode node) {
     return Plans.containsMatch(node, site::equals);
-  }
-
-  /**
-   * The sample shows the estimator the ordinary groups, and whether those could be selected too.
-   */
-  private PlanNode addSample(PlanNode candidates) {
-    List<Variable> columns = groups.mergedColumns();
-    Batch selected = context.executePlan(Plans.selectOutputs(candidates, columns));
-    return new PlanNode.Aggregate(
-        new PlanNode.Values(
-            columns,
-            Batch.concatenateBatches(selected.types(), List.of(selected, groups.sample()))),
-        columns.subList(0, groups.keyCount()),
-        columns.stream()
-            .skip(groups.keyCount())
-            .map(
-                column ->
-                    AggregateCall.createCall(
-                        context.createVariable(column.name(), column.type()),
-                        AggregateFunction.ANY_VALUE,
-                        column))
-            .toList());
   }
 
   /** The number of unseen groups was estimated from the rare groups of the sample alone. */

@@ -1,20 +1,21 @@
 package dev.cohash.estimation.manifest;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import com.google.common.collect.MapMaker;
 import com.google.common.math.Quantiles;
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.manifest.UnverifiedFamilies;
 import dev.cohash.estimation.bounds.value.Range;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.ToDoubleFunction;
 
 /** The distribution of a manifest's statistics over the partitions, computed once per manifest. */
@@ -32,8 +33,8 @@ public final class ManifestProfile {
   private static final double MAX_RELATIVE_SUM_ERROR = 1e-3;
 
   // Weak keys compare by identity. A value must not refer to its key, so the partitions are copied.
-  private static final LoadingCache<Manifest, ManifestProfile> CACHE =
-      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(ManifestProfile::new));
+  private static final ConcurrentMap<Manifest, ManifestProfile> CACHE =
+      new MapMaker().weakKeys().makeMap();
 
   /**
    * The values of one covariate, by partition index.
@@ -47,12 +48,14 @@ public final class ManifestProfile {
       double[] values, BitSet outliers, double[] outlierCounts, double[] familySizes) {}
 
   private final List<PartitionEntry> partitions;
+  private final UnverifiedFamilies unverified;
   private final Map<Integer, TableStatistics[]> tables = new ConcurrentHashMap<>();
   private final PartitionSummary overallSummary;
   private final PartitionRanking overallRanking;
   private final Map<Covariate, Distribution> distributions = new ConcurrentHashMap<>();
 
-  private ManifestProfile(Manifest manifest) {
+  private ManifestProfile(Manifest manifest, Catalog catalog) {
+    unverified = new UnverifiedFamilies(catalog, manifest);
     partitions = List.copyOf(manifest.partitions());
     BitSet all = new BitSet();
     all.set(0, partitions.size());
@@ -60,8 +63,8 @@ public final class ManifestProfile {
     overallRanking = rankPartitions(all);
   }
 
-  public static ManifestProfile getProfile(Manifest manifest) {
-    return CACHE.getUnchecked(manifest);
+  public static ManifestProfile getProfile(Manifest manifest, Catalog catalog) {
+    return CACHE.computeIfAbsent(manifest, _ -> new ManifestProfile(manifest, catalog));
   }
 
   /** Returns the combined statistics of the partitions in {@code indexes}. */
@@ -74,8 +77,7 @@ public final class ManifestProfile {
   }
 
   public PartitionSummary getSummary(int partitionIndex) {
-    return PartitionSummary.describePartition(
-        partitions.get(partitionIndex).statistics()::getTable);
+    return PartitionSummary.describePartition(tableId -> getTables(tableId)[partitionIndex]);
   }
 
   public PartitionSummary getOverallSummary() {
@@ -189,7 +191,7 @@ public final class ManifestProfile {
         tableId,
         _ ->
             partitions.stream()
-                .map(entry -> entry.statistics().getTable(tableId))
+                .map(entry -> unverified.widenBounds(tableId, entry.statistics().getTable(tableId)))
                 .toArray(TableStatistics[]::new));
   }
 }

@@ -74,7 +74,7 @@ public final class RowSource {
     this.plan = plan;
     this.catalog = rowCounts.catalog();
     this.manifest = rowCounts.manifest();
-    this.profile = ManifestProfile.getProfile(manifest);
+    this.profile = ManifestProfile.getProfile(manifest, catalog);
     this.facts = facts;
     this.rowCounts = rowCounts;
     this.broadcastRanges = broadcastRanges;

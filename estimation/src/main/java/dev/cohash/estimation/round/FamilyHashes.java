@@ -2,7 +2,6 @@ package dev.cohash.estimation.round;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -13,6 +12,7 @@ import dev.cohash.common.catalog.ForeignKey;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.ManifestTotals;
+import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -194,8 +194,7 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
                 readColumns(plan, this::hashBranches)
                     .map(
                         keyed ->
-                            new HashedPlan(
-                                keyed.node(), Iterables.getOnlyElement(keyed.columns().values()))));
+                            new HashedPlan(keyed.node(), getKeys(keyed, List.of(0)).getFirst())));
   }
 
   /** Returns empty unless {@code node} is a union whose branches can be hashed. */
@@ -338,7 +337,10 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
       Optional<KeyedPlan> input = readColumns(inputs.get(index), reader);
       if (input.isPresent()
           && (!(node instanceof PlanNode.Aggregate aggregate)
-              || aggregate.keys().containsAll(input.get().columns().values()))) {
+              || new PropertyDeriver(catalog, manifest)
+                  .getProperties(input.get().node())
+                  .getDependentVariables(aggregate.keys())
+                  .containsAll(input.get().columns().values()))) {
         inputs.set(index, input.get().node());
         return Optional.of(passKeys(node.replaceInputs(inputs), input.get().columns()));
       }
@@ -363,11 +365,19 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
 
   /** The keys come first, so that the family hash of an earlier join stays the last output. */
   private static KeyedPlan passKeys(PlanNode node, Map<Integer, Variable> columns) {
+    List<Variable> added =
+        columns.values().stream().filter(key -> !node.getOutputs().contains(key)).toList();
+    if (node
+        instanceof
+        PlanNode.Aggregate(PlanNode input, List<Variable> keys, List<AggregateCall> calls)) {
+      return new KeyedPlan(
+          new PlanNode.Aggregate(
+              input, Stream.concat(keys.stream(), added.stream()).toList(), calls),
+          columns);
+    }
     if (!(node instanceof PlanNode.Project project)) {
       return new KeyedPlan(node, columns);
     }
-    List<Variable> added =
-        columns.values().stream().filter(key -> !node.getOutputs().contains(key)).toList();
     return new KeyedPlan(
         new PlanNode.Project(
             project.input(),

@@ -133,6 +133,6 @@ record GroupSampleHoister(QueryScope scope) {
           new Step(
               site, inner.remainder.addUnsampledRows(keys, divisor), inner.aliases, inner.divisor));
     }
-    return steps;
+    return List.copyOf(steps);
   }
 }

@@ -81,7 +81,10 @@ public final class UnseenRowEstimator {
     double ratio = (1 + unitRatio) / share - 1;
     double clusterSize =
         1 + share * (boundClusterSize(seenCount / share) - 1) * unitRatio / (1 + unitRatio);
-    double outlierCount = describeRows(outputs, seenCount).frequency().outlierCount();
+    // The largest rows are skipped as often as any, and no sampled row need resemble them.
+    double outlierCount =
+        describeRows(outputs, seenCount).frequency().outlierCount()
+            + interval.countJointlyMissing(ratio / (1 + ratio));
     double maxCount = interval.computeCountLimit(seenCount, ratio, clusterSize) + outlierCount;
     return new UnseenRows(
         ranges,

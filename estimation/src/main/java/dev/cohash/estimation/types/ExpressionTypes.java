@@ -111,13 +111,22 @@ record ExpressionTypes(RelationType input) {
                   && !Collections.disjoint(
                       listDifferences(call.arguments().getFirst()),
                       listDifferences(call.arguments().getLast())));
-      case SUBTRACT -> isInherited && !areDifferences;
+      case ADD -> isInherited || isExpandedSquare(call);
+      case SUBTRACT -> (isInherited && !areDifferences) || isExpandedSquare(call);
       case DIVIDE ->
           isInherited
               && !Expressions.containsMatch(
                   call.arguments().getLast(), this::multipliesDifferences);
       default -> isInherited;
     };
+  }
+
+  private boolean isExpandedSquare(Call sum) {
+    return new ExpandedSquares(
+            operand ->
+                Expressions.getVariables(operand).stream()
+                    .allMatch(variable -> input.getValueType(variable).isExact()))
+        .containsSquare(sum);
   }
 
   private boolean multipliesDifferences(Expression expression) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.manifest.UnverifiedFamilies;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.FamilyRefresh;
@@ -26,9 +27,9 @@ import java.util.stream.IntStream;
 
 /**
  * Has replicas measure the partitions whose {@link FamilyRefresh family bounds} have drifted or
- * whose sums are not verified, and commits the corrections. It pauses between rounds, so that nodes
- * spend at most a tenth of one core on it, or half while a partition is overdue. Confined to the
- * event loop.
+ * whose sums or families are not verified, and commits the corrections. It pauses between rounds,
+ * so that nodes spend at most a tenth of one core on it, or half while a partition is overdue.
+ * Confined to the event loop.
  */
 final class StatisticsRefresher {
   private static final Duration MIN_PAUSE = Duration.ofSeconds(2);
@@ -95,10 +96,12 @@ final class StatisticsRefresher {
   }
 
   private static boolean hasOverduePartition(MetadataState state) {
+    UnverifiedFamilies unverified = new UnverifiedFamilies(state.catalog(), state.manifest());
     return IntStream.range(0, state.catalog().partitionCount())
         .anyMatch(
             index ->
-                state.familyRefresh().isRefreshOverdue(index, state.manifest().getEntry(index)));
+                state.familyRefresh().isRefreshOverdue(index, state.manifest().getEntry(index))
+                    || unverified.affectsPartition(state.manifest().getEntry(index).statistics()));
   }
 
   /** Starts at a different partition in each round, so that the limits starve none. */
@@ -107,12 +110,14 @@ final class StatisticsRefresher {
     Map<Integer, Map<Integer, Long>> contentIdsByNode = new TreeMap<>();
     Map<Integer, Long> rowCounts = new HashMap<>();
     int partitionCount = state.catalog().partitionCount();
+    UnverifiedFamilies unverified = new UnverifiedFamilies(state.catalog(), state.manifest());
     long byteCount = 0;
     for (int offset = 0; offset < partitionCount; offset++) {
       int partitionIndex =
           Math.floorMod(state.familyRefresh().version() * 2_654_435_761L + offset, partitionCount);
       PartitionEntry entry = state.manifest().getEntry(partitionIndex);
-      if (!state.familyRefresh().isRefreshDue(partitionIndex, entry)) {
+      if (!state.familyRefresh().isRefreshDue(partitionIndex, entry)
+          && !unverified.affectsPartition(entry.statistics())) {
         continue;
       }
       for (int nodeId : state.placement().getReplicaNodeIds(partitionIndex).reversed()) {
@@ -137,7 +142,7 @@ final class StatisticsRefresher {
     return entry.statistics().tables().values().stream()
         .mapToLong(
             table ->
-                (table.hasVerifiedSums() ? 1 : 2)
+                ((table.hasVerifiedSums() ? 1 : 2) + (table.hasVerifiedFamilies() ? 0 : 1))
                     * (TABLE_BYTES + (long) COLUMN_BYTES * table.columns().size()))
         .sum();
   }
@@ -158,6 +163,7 @@ final class StatisticsRefresher {
   private static Command createCommand(
       MetadataState state, Collection<MeasureFamilies.Measurement> measurements) {
     Set<Integer> tableIds = FamilyRefresh.findMeasurableTables(state.catalog());
+    UnverifiedFamilies unverified = new UnverifiedFamilies(state.catalog(), state.manifest());
     Map<Integer, Long> sizes = new TreeMap<>();
     List<FamilyBounds> excesses = new ArrayList<>();
     for (MeasureFamilies.Measurement measurement : measurements) {
@@ -165,9 +171,13 @@ final class StatisticsRefresher {
         sizes.put(index, FamilyRefresh.computeSize(state.manifest().getEntry(index)));
       }
       for (FamilyBounds measured : measurement.bounds()) {
+        PartitionEntry entry = state.manifest().getEntry(measured.partitionIndex());
+        TableStatistics table = entry.statistics().getTable(measured.tableId());
+        if (unverified.countRows(measured.tableId(), table) > 0) {
+          excesses.add(FamilyRefresh.computeDeficit(table, measured));
+          sizes.merge(measured.partitionIndex(), excesses.getLast().rowCount(), Long::sum);
+        }
         if (tableIds.contains(measured.tableId())) {
-          PartitionEntry entry = state.manifest().getEntry(measured.partitionIndex());
-          TableStatistics table = entry.statistics().getTable(measured.tableId());
           excesses.add(FamilyRefresh.computeExcess(table, measured));
           sizes.merge(measured.partitionIndex(), -excesses.getLast().rowCount(), Long::sum);
         }

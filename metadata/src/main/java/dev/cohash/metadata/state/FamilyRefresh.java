@@ -8,6 +8,7 @@ import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
+import dev.cohash.common.manifest.UnverifiedFamilies;
 import dev.cohash.rpc.replication.FamilyBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +24,8 @@ import java.util.TreeMap;
  * family to the bound, because the same family may have been the largest before; after many batches
  * that is far too high. A replica can measure the true value, and since commits only add to a
  * bound, the excess at one version may be subtracted at any later one. The same scan finds the
- * error of sums that are not {@link TableStatistics#hasVerifiedSums verified}.
+ * error of sums that are not {@link TableStatistics#hasVerifiedSums verified}, and the deficit of
+ * {@link UnverifiedFamilies}, which may likewise be added later.
  *
  * @param version the number of refreshes; an excess is valid only until the next
  * @param measuredSizes by partition index, {@link #computeSize} as of its last refresh
@@ -85,6 +87,19 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
         null);
   }
 
+  /** Returns by how much {@code table} is below what a replica measured at the same content id. */
+  public static FamilyBounds computeDeficit(TableStatistics table, FamilyBounds measured) {
+    double[] sums = new double[Math.min(table.columns().size(), measured.absoluteSums().length)];
+    Arrays.setAll(
+        sums,
+        index -> measured.absoluteSums()[index] - table.getColumn(index).maxFamilyAbsoluteSum());
+    return FamilyBounds.createDeficit(
+        measured.partitionIndex(),
+        measured.tableId(),
+        Math.max(0, measured.rowCount() - table.maxFamilyRowCount()),
+        Arrays.stream(sums).map(sum -> sum > 0 ? sum : 0).toArray());
+  }
+
   /**
    * Returns an excess that only verifies the sums of {@code table}. {@code measuredSums} are those
    * of a replica at the same content id, which lacks the columns that hold no value.
@@ -111,8 +126,14 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
   }
 
   static PartitionEntry subtractExcess(PartitionEntry entry, FamilyBounds excess) {
+
     Map<Integer, TableStatistics> tables = new TreeMap<>(entry.statistics().tables());
-    tables.computeIfPresent(excess.tableId(), (_, table) -> subtractExcess(table, excess));
+    tables.computeIfPresent(
+        excess.tableId(),
+        (_, table) ->
+            excess.isDeficit()
+                ? table.raiseFamilyBounds(excess.rowCount(), excess.absoluteSums())
+                : subtractExcess(table, excess));
     return new PartitionEntry(
         entry.contentId(), new PartitionStatistics(ImmutableMap.copyOf(tables)));
   }
@@ -141,7 +162,8 @@ public record FamilyRefresh(long version, Map<Integer, Long> measuredSizes) {
             table.maxFamilyRowCount() - excess.rowCount(),
             List.copyOf(columns),
             table.removedRowCount(),
-            table.hasVerifiedSums());
+            table.hasVerifiedSums(),
+            table.hasVerifiedFamilies());
     return excess.sums() == null ? reduced : reduced.verifySums(excess.sums());
   }
 }

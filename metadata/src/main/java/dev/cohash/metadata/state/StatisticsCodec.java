@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  * numbers: per column: min, max, sum, max family absolute sum
  * removed: per table: removed row count; absent if all are 0, and before format version 3
  * unverified: the ids of the tables without verified sums; absent before format version 3, for all
+ * unmeasured: the same for verified families; absent before format version 5, for all
  * </pre>
  */
 final class StatisticsCodec {
   record FlatStatistics(
-      long[] counts, double[] numbers, long @Nullable [] removed, int @Nullable [] unverified) {}
+      long[] counts,
+      double[] numbers,
+      long @Nullable [] removed,
+      int @Nullable [] unverified,
+      int @Nullable [] unmeasured) {}
 
   private static final int COUNTS_PER_TABLE = 4;
   private static final int NUMBERS_PER_COLUMN = 4;
@@ -63,11 +69,17 @@ final class StatisticsCodec {
         counts,
         numbers,
         Arrays.stream(removed).anyMatch(count -> count > 0) ? removed : null,
-        statistics.tables().keySet().stream()
-            .filter(tableId -> !statistics.getTable(tableId).hasVerifiedSums())
-            .mapToInt(Integer::intValue)
-            .sorted()
-            .toArray());
+        listUnverifiedTables(statistics, TableStatistics::hasVerifiedSums),
+        listUnverifiedTables(statistics, TableStatistics::hasVerifiedFamilies));
+  }
+
+  private static int[] listUnverifiedTables(
+      PartitionStatistics statistics, Predicate<TableStatistics> isVerified) {
+    return statistics.tables().keySet().stream()
+        .filter(tableId -> !isVerified.test(statistics.getTable(tableId)))
+        .mapToInt(Integer::intValue)
+        .sorted()
+        .toArray();
   }
 
   static PartitionStatistics restoreStatistics(FlatStatistics flat) {
@@ -75,6 +87,7 @@ final class StatisticsCodec {
     double[] numbers = flat.numbers();
     long[] removed = flat.removed();
     int[] unverified = flat.unverified();
+    int[] unmeasured = flat.unmeasured();
     Map<Integer, TableStatistics> tables = new TreeMap<>();
     int countIndex = 0;
     int numberIndex = 0;
@@ -101,7 +114,8 @@ final class StatisticsCodec {
               maxFamilyRowCount,
               List.copyOf(columns),
               removed == null ? 0 : removed[tables.size()],
-              unverified != null && Arrays.binarySearch(unverified, tableId) < 0));
+              unverified != null && Arrays.binarySearch(unverified, tableId) < 0,
+              unmeasured != null && Arrays.binarySearch(unmeasured, tableId) < 0));
     }
     return new PartitionStatistics(ImmutableMap.copyOf(tables));
   }

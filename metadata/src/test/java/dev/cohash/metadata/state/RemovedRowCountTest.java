@@ -49,7 +49,7 @@ final class RemovedRowCountTest {
         Cbor.encodeValue(Map.of("rowCount", 4, "maxFamilyRowCount", 1, "columns", List.of()));
 
     assertThat(Cbor.decodeValue(stored, TableStatistics.class))
-        .isEqualTo(new TableStatistics(4, 1, List.of(), 0, false));
+        .isEqualTo(new TableStatistics(4, 1, List.of(), 0, false, false));
   }
 
   @Test
@@ -78,7 +78,7 @@ final class RemovedRowCountTest {
   void allowsForTheErrorThatAScanFinds() {
     TableStatistics merged =
         describeRows(200_000).merge(describeRows(200_000)).merge(describeRows(-399_990));
-    TableStatistics stored = new TableStatistics(10, 1, merged.columns(), 0, false);
+    TableStatistics stored = new TableStatistics(10, 1, merged.columns(), 0, false, true);
     FamilyBounds errors = FamilyRefresh.computeSumErrors(0, 3, stored, new double[] {10 * PRICE});
     PartitionEntry entry =
         new PartitionEntry(1, new PartitionStatistics(Map.of(3, stored.merge(describeRows(5)))));
@@ -91,9 +91,36 @@ final class RemovedRowCountTest {
 
   @Test
   void keepsTheAllowanceOfSumsWithoutAnError() {
-    TableStatistics stored = new TableStatistics(10, 1, describeRows(10).columns(), 0, false);
+    TableStatistics stored = new TableStatistics(10, 1, describeRows(10).columns(), 0, false, true);
 
     assertThat(stored.verifySums(new double[] {0})).isEqualTo(describeRows(10));
+  }
+
+  /** A batch commits between the scan and its result. */
+  @Test
+  void raisesTheFamilyBoundsOfAnOlderFormatToThoseOfAScan() {
+    StatisticsCodec.FlatStatistics flat =
+        StatisticsCodec.flattenStatistics(new PartitionStatistics(Map.of(3, describeRows(10))));
+    TableStatistics stored =
+        StatisticsCodec.restoreStatistics(
+                new StatisticsCodec.FlatStatistics(
+                    flat.counts(), flat.numbers(), null, new int[0], null))
+            .getTable(3);
+    FamilyBounds deficit =
+        FamilyRefresh.computeDeficit(
+            stored, new FamilyBounds(0, 3, 8, new double[] {8 * PRICE}, null));
+    TableStatistics merged = stored.merge(describeRows(5));
+
+    TableStatistics table =
+        FamilyRefresh.subtractExcess(
+                new PartitionEntry(1, new PartitionStatistics(Map.of(3, merged))), deficit)
+            .statistics()
+            .getTable(3);
+
+    assertThat(merged.hasVerifiedFamilies()).isFalse();
+    assertThat(table.hasVerifiedFamilies()).isTrue();
+    assertThat(table.maxFamilyRowCount()).isEqualTo(9);
+    assertThat(table.getColumn(0).maxFamilyAbsoluteSum()).isBetween(8.999 * PRICE, 9.001 * PRICE);
   }
 
   /** A negative {@code rowCount} describes removed rows. */

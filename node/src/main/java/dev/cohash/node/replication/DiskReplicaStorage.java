@@ -196,9 +196,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
             .map(
                 snapshot ->
                     new DescribeReplica.Description(
-                        // Only the manifest records which sums of older formats were verified.
+                        // Only the manifest records which statistics of older formats were
+                        // verified.
                         new PartitionEntry(
-                            state.contentId(), snapshot.getStatistics().markSumsUnverified()),
+                            state.contentId(),
+                            snapshot.getStatistics().markSumsUnverified().markFamiliesUnverified()),
                         state.loadVersion()))
             .orElse(DescribeReplica.Description.ABSENT);
   }

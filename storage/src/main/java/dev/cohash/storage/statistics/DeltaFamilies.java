@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableMap;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Computes the statistics of one delta. A row's family follows from its own columns if they include
@@ -73,7 +75,7 @@ public final class DeltaFamilies {
       families =
           rootKey.isEmpty()
                   && table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
-              ? inheritFamilies(rows, parentKey)
+              ? inheritFamilies(table, rows, parentKey)
               : groupRows(table, rows, rootKey);
       familiesByTableId.put(table.id(), families);
     }
@@ -116,16 +118,36 @@ public final class DeltaFamilies {
     }
     spreadRowsByTableId.getOrDefault(table.id(), new BitSet()).stream()
         .forEach(rowIndex -> families[rowIndex] = KeySet.NULL_KEY);
-    // Root rows with a NULL key share a hash; any other row with one is a family of its own.
+    // Root rows with a NULL key share a hash; any other row with one starts a family.
     boolean isRoot = table.distribution() instanceof Distribution.Hashed;
     for (int rowIndex = 0; rowIndex < families.length; rowIndex++) {
       int keyId = families[rowIndex];
-      families[rowIndex] = keyId >= 0 ? keyId + 1 : isRoot ? UNKNOWN_FAMILY : familyCount++;
+      families[rowIndex] = keyId >= 0 ? keyId + 1 : isRoot ? UNKNOWN_FAMILY : KeySet.NULL_KEY;
     }
-    return new Families(families, familyCount);
+    return startFamilies(table, rows, families, familyCount);
   }
 
-  private Families inheritFamilies(Batch rows, ForeignKey parentKey) {
+  /**
+   * Replaces each {@link KeySet#NULL_KEY} in {@code families} by a number from {@code familyCount}.
+   */
+  private static Families startFamilies(Table table, Batch rows, int[] families, int familyCount) {
+    int[] rowIndexes =
+        IntStream.range(0, families.length)
+            .filter(index -> families[index] == KeySet.NULL_KEY)
+            .toArray();
+    // The rows of a replicated table are never missing.
+    int[] started =
+        table.primaryKey().isEmpty() && !table.isReplicated()
+            ? new EqualRowFamilies(familyCount)
+                .assignFamilies(PartitionHash.hashKeys(rows.selectRows(rowIndexes)))
+            : IntStream.range(familyCount, familyCount + rowIndexes.length).toArray();
+    for (int index = 0; index < rowIndexes.length; index++) {
+      families[rowIndexes[index]] = started[index];
+    }
+    return new Families(families, Arrays.stream(started).max().orElse(familyCount - 1) + 1);
+  }
+
+  private Families inheritFamilies(Table table, Batch rows, ForeignKey parentKey) {
     Table parent = catalog.getTable(parentKey.referencedTableId());
     Batch parentRows = rowsByTableId.get(parent.id());
     KeySet parentKeys =
@@ -154,10 +176,10 @@ public final class DeltaFamilies {
         families[start + index] =
             keyId >= 0
                 ? familiesByKeyId[keyId]
-                : keyId == KeySet.ABSENT ? UNKNOWN_FAMILY : familyCount++;
+                : keyId == KeySet.ABSENT ? UNKNOWN_FAMILY : KeySet.NULL_KEY;
       }
     }
-    return new Families(families, familyCount);
+    return startFamilies(table, rows, families, familyCount);
   }
 
   private static List<DataType> selectTypes(Batch rows, List<Integer> columnIndexes) {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the statistics of a whole replica. A family is a row whose own key selected the
  * partition, with its descendants: a root row, a row without a parent, or a child that arrived
- * after its parent was split. The join index assigns every row to one.
+ * after its parent was split. The join index assigns every row to one. See also {@link
+ * EqualRowFamilies}.
  */
 public final class ReplicaFamilies {
   /**
@@ -79,31 +80,43 @@ public final class ReplicaFamilies {
             layout.primaryKey().isEmpty()
                 ? IntStream.range(0, layout.types().size()).boxed().toList()
                 : layout.primaryKey());
-    int[] splitChildren = new int[Math.min(BLOCK_ROW_COUNT, families.getLength())];
+    EqualRowFamilies equalRows =
+        layout.hasParent() && layout.primaryKey().isEmpty()
+            ? new EqualRowFamilies(familyCount)
+            : null;
+    int[] hashedRows = new int[Math.min(BLOCK_ROW_COUNT, families.getLength())];
     for (int start = 0; start < families.getLength(); start += BLOCK_ROW_COUNT) {
       int count = Math.min(BLOCK_ROW_COUNT, families.getLength() - start);
       int[] parentOrdinals = parent == null ? null : reader.readRange(table, start, count);
-      int splitChildCount = 0;
+      int hashedCount = 0;
       for (int index = 0; index < count; index++) {
-        if (parent == null || parentOrdinals == null || parentOrdinals[index] < 0) {
-          families.setValue(start + index, familyCount++);
-        } else {
+        if (parent != null && parentOrdinals != null && parentOrdinals[index] >= 0) {
           families.setValue(start + index, parent.rowFamilies.getValue(parentOrdinals[index]));
           if (parent.splitOrdinals.get(parentOrdinals[index])) {
-            splitChildren[splitChildCount++] = start + index;
+            hashedRows[hashedCount++] = start + index;
           }
+        } else if (equalRows == null) {
+          families.setValue(start + index, familyCount++);
+        } else {
+          hashedRows[hashedCount++] = start + index;
         }
       }
-      long[] hashes = ownKeyReader.readHashes(splitChildren, splitChildCount);
-      for (int index = 0; index < splitChildCount; index++) {
-        if (PartitionHash.getPartition(hashes[index], partitionCount)
-            == snapshot.getPartitionIndex()) {
-          families.setValue(splitChildren[index], familyCount++);
+      long[] hashes = ownKeyReader.readHashes(hashedRows, hashedCount);
+      int[] equalFamilies = equalRows == null ? null : equalRows.assignFamilies(hashes);
+      for (int index = 0; index < hashedCount; index++) {
+        int ordinal = hashedRows[index];
+        if (parentOrdinals == null
+            || parentOrdinals[ordinal - start] < 0
+            || PartitionHash.getPartition(hashes[index], partitionCount)
+                == snapshot.getPartitionIndex()) {
+          families.setValue(ordinal, equalFamilies == null ? familyCount++ : equalFamilies[index]);
         }
       }
     }
     return new Families(
-        families, familyCount, findSplitOrdinals(snapshot, layout.tableId(), rootKeys));
+        families,
+        equalRows == null ? familyCount : equalRows.getFamilyCount(),
+        findSplitOrdinals(snapshot, layout.tableId(), rootKeys));
   }
 
   /** Returns none until the store has the distribution keys, and so the partition count. */

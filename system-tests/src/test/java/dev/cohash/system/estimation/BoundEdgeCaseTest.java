@@ -89,6 +89,14 @@ final class BoundEdgeCaseTest {
         FROM terms WHERE id < (SELECT max(id) FROM events)
         """,
         """
+        SELECT extract(epoch FROM timestamp '2023-01-01' + least(greatest(
+          max(make_interval(0, id / 100, 0, id / 100 * -29)), interval '0'), interval '25 hours')) AS value FROM events
+        """,
+        """
+        SELECT max(extract(epoch FROM timestamp '2023-01-01' + least(greatest(
+          make_interval(0, id / 100, 0, id / 100 * -29), interval '0'), interval '25 hours'))) AS value FROM events
+        """,
+        """
         SELECT max(extract(epoch FROM timestamp '2023-01-01' + span)) AS value FROM sales
         LEFT JOIN (SELECT id, make_interval(0, months, 0, days) AS span FROM terms ORDER BY id LIMIT 5) t USING (id)
         """

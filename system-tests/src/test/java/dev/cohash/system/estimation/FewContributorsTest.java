@@ -48,6 +48,8 @@ final class FewContributorsTest {
         "SELECT sum(amount) FILTER (WHERE id % 100 = 0), brand FROM sales GROUP BY brand",
         "SELECT percentile_cont(0.75) WITHIN GROUP (ORDER BY amount) - percentile_cont(0.25) WITHIN GROUP (ORDER BY amount) FROM sales WHERE id % 10 = 0 GROUP BY brand",
         "SELECT regr_r2(amount, id), store FROM sales GROUP BY store",
+        "SELECT power(a, 2) + power(b, 2) - a * b * 2 FROM (SELECT avg(amount) AS a FROM sales WHERE store = 0) AS x, (SELECT avg(amount) AS b FROM sales WHERE store = 1) AS y",
+        "SELECT a / b + b / a - 2 FROM (SELECT avg(amount) FILTER (WHERE store = 0) AS a, avg(amount) FILTER (WHERE store = 1) AS b FROM sales) AS t",
         "SELECT avg(amount), tile FROM (SELECT amount, ntile(4) OVER (ORDER BY amount) AS tile FROM sales WHERE id % 200 = 0) AS t GROUP BY tile",
         "SELECT count(*) FROM (SELECT 1 FROM payments GROUP BY account_id HAVING count(*) >= 100) AS a",
         "SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY n) FROM (SELECT count(*) AS n FROM payments GROUP BY account_id HAVING count(*) >= 10) AS a"
@@ -65,6 +67,8 @@ final class FewContributorsTest {
       value = {
         "10 | SELECT sum(amount), brand FROM sales GROUP BY brand",
         "10 | SELECT avg(amount), item FROM sales GROUP BY item",
+        "10 | SELECT a * a + 2 * a * b + b * b FROM (SELECT avg(amount) FILTER (WHERE store = 0) AS a, avg(amount) FILTER (WHERE store = 1) AS b FROM sales) AS t",
+        "10 | SELECT a / b - 1 FROM (SELECT avg(amount) FILTER (WHERE store = 0) AS a, avg(amount) FILTER (WHERE store = 1) AS b FROM sales) AS t",
         "10 | SELECT sum(sum(amount)) OVER (PARTITION BY store), item FROM sales GROUP BY item, store",
         "10 | SELECT sum(total) FROM (SELECT brand, sum(amount) AS total FROM sales GROUP BY brand, item) AS t GROUP BY brand / 4",
         "10 | SELECT regr_r2(amount, amount + id % 50), store FROM sales GROUP BY store",

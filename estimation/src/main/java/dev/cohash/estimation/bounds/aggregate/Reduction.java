@@ -26,7 +26,6 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.separateEnds;
 
 import dev.cohash.common.plan.AggregateFunction;
-import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
@@ -65,15 +64,13 @@ public final class Reduction {
      * Returns whether the rows that satisfy {@code predicate} have enough values of {@code key}.
      */
     default Expression hasMinKeyCount(SampleKey key, Expression predicate) {
-      Expression bits =
-          reduceTerm(
-              AggregateFunction.BIT_OR,
-              keepWhere(predicate, key.createBit()),
-              DataType.BIGINT,
-              Side.ESTIMATE);
-      Expression bitCount =
-          Call.createCall(DataType.BIGINT, ScalarFunction.COUNT_COMMON_BITS, bits, bits);
-      return isLess(createDouble(key.getMinBitCount()), ValueEncoding.encodeExpression(bitCount));
+      return key.hasMinKeyCount(
+          bit ->
+              reduceTerm(
+                  AggregateFunction.BIT_OR,
+                  keepWhere(predicate, bit),
+                  DataType.BIGINT,
+                  Side.ESTIMATE));
     }
   }
 
@@ -307,10 +304,11 @@ public final class Reduction {
     Expression support = ONE;
     if (state.isWeighted()) {
       terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
-      Expression unweighted = sum.estimate();
-      sum = sum.replaceEstimate(weighted.computeEstimate(unweighted, terms.estimate(), unseenRows));
-      support =
-          weighted.computeSupport(unweighted, sum.estimate(), terms.estimate(), state.sampleKeys());
+
+      sum =
+          sum.replaceEstimate(
+              weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows));
+      support = weighted.computeSupport(terms.estimate(), state.sampleKeys(), unseenRows);
     }
     if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);

@@ -5,7 +5,6 @@ import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
@@ -19,6 +18,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.estimation.bounds.aggregate.Reduction.Side;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
@@ -26,7 +26,6 @@ import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.List;
 
@@ -45,7 +44,7 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
       Expression unweighted, Expression weightedTerm, List<UnseenRows> unseenRows) {
     Expression estimate = sumTerm(weightedTerm, Side.ESTIMATE);
     Expression applies = Expressions.createNot(isAbsent(unweighted));
-    if (unseenRows.stream().allMatch(rows -> rows.frequency().isSample())) {
+    if (hasOnlyPlaceholders(unseenRows)) {
       Expression low = sumTerm(terms.low(), Side.ESTIMATE);
       Expression high = sumTerm(terms.high(), Side.ESTIMATE);
       estimate = createLeast(createGreatest(createCoalesce(estimate, ZERO), low), high);
@@ -58,13 +57,12 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
   }
 
   /**
-   * Returns the {@link BoundedValue#support} of {@code weighted}, the sum of {@code weightedTerm}.
-   * A weight is unbiased only together with the samples that lack its key, so a total of few keys
-   * is too high wherever it is seen. The result is 0 or 1, since sums that share their keys cannot
-   * pool them.
+   * Returns the {@link BoundedValue#support} of the sum of {@code weightedTerm}. A weight is
+   * unbiased only together with the samples that lack its key, so a total of few keys is too high
+   * wherever it is seen. The result is 0 or 1, since sums that share their keys cannot pool them.
    */
   Expression computeSupport(
-      Expression unweighted, Expression weighted, Expression weightedTerm, List<SampleKey> keys) {
+      Expression weightedTerm, List<SampleKey> keys, List<UnseenRows> unseenRows) {
     Expression contributes = isTrue(Expressions.createNot(isEqual(weightedTerm, ZERO)));
     List<Expression> conditions =
         keys.stream()
@@ -74,15 +72,11 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
     if (conditions.isEmpty()) {
       return ONE;
     }
-    Expression seen = ValueEncoding.encodeExpression(unweighted);
+    // Without a placeholder row, the sum keeps its unweighted value.
     Expression isScaled =
-        isLess(
-            createProduct(
-                applyFunction(ScalarFunction.ABS, seen),
-                createDouble(SupportThresholds.MAX_RELATIVE_BIAS)),
-            applyFunction(
-                ScalarFunction.ABS,
-                createDifference(ValueEncoding.encodeExpression(weighted), seen)));
+        hasOnlyPlaceholders(unseenRows)
+            ? isLess(sumTerm(terms.low(), Side.ESTIMATE), sumTerm(terms.high(), Side.ESTIMATE))
+            : Literal.TRUE;
     return selectCase(
         Expressions.createAnd(
             isScaled, Expressions.createNot(isTrue(Expressions.createAnd(conditions)))),
@@ -135,6 +129,10 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
     return createSum(
         createSum(createProduct(total, createDouble(ratio)), deviation),
         createDouble(step * Reduction.getStepFactor(ratio) + frequency.outlierCount() * maxValue));
+  }
+
+  private static boolean hasOnlyPlaceholders(List<UnseenRows> unseenRows) {
+    return unseenRows.stream().allMatch(rows -> rows.frequency().isSample());
   }
 
   private static Expression negateValue(Expression value) {

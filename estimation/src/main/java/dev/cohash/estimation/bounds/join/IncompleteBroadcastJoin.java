@@ -113,6 +113,7 @@ public record IncompleteBroadcastJoin(
             List.of(
                 new SampleKey(
                     rightHash,
+                    matches.families().leftHash(),
                     SupportThresholds.fromRatio(matches.matchWeight() - 1).getMinSelectedCount())));
   }
 

@@ -118,15 +118,12 @@ public final class ExpressionBounder {
                     .toList()));
   }
 
-  /** Opens {@code result} where it is an uncertain interval, and an operand has months. */
+  /** Opens {@code result} where it is an uncertain interval, and an operand may have months. */
   private BoundedValue openForMonths(BoundedValue result, List<BoundedValue> operands) {
     return result.estimate().type().kind() == TypeKind.INTERVAL
         ? openBounds(
             bindValue(result),
-            createOr(
-                operands.stream()
-                    .map(operand -> MonthIntervals.hasMonths(operand.estimate()))
-                    .toList()))
+            createOr(operands.stream().map(MonthIntervals::mayHaveMonths).toList()))
         : result;
   }
 

@@ -7,9 +7,9 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 
-import com.google.common.collect.Streams;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -95,17 +95,17 @@ public record RowState(
   List<Expression> getParts() {
     return Stream.concat(
             Stream.of(estimated, certain, expansionRatio, deviationLimit, weight),
-            sampleKeys.stream().map(SampleKey::hash))
+            sampleKeys.stream().flatMap(key -> Stream.of(key.hash(), key.familyHash())))
         .toList();
   }
 
   /** The inverse of {@link #getParts}. */
   RowState replaceParts(List<? extends Expression> parts) {
+    Iterator<? extends Expression> hashes =
+        parts.listIterator(parts.size() - 2 * sampleKeys.size());
     List<SampleKey> keys =
-        Streams.zip(
-                parts.stream().skip(parts.size() - sampleKeys.size()),
-                sampleKeys.stream(),
-                (hash, key) -> new SampleKey(hash, key.minKeyCount()))
+        sampleKeys.stream()
+            .map(key -> new SampleKey(hashes.next(), hashes.next(), key.minKeyCount()))
             .toList();
     return new RowState(parts.get(0), parts.get(1), parts.get(2), parts.get(3), parts.get(4), keys);
   }

@@ -3,7 +3,10 @@ package dev.cohash.estimation.bounds.replicate;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ScoreInterval;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +42,40 @@ record InfluentialGroups(ReplicatePlan plan, BoundingContext context) {
       }
     }
     return groups;
+  }
+
+  /**
+   * Returns whether the groups that a random {@code share} of all may entirely omit hold a
+   * noticeable part of the variance of a term.
+   *
+   * @param givenShare the share of the other groups that the plan, which must be separable, has
+   *     beside those
+   */
+  boolean hasConcentratedErrors(double share, double givenShare) {
+    GroupReplicator input = plan.inputs().getFirst();
+    double[][] before = sumTerms(input, GroupReplicator::getEstimates);
+    double[][] after = sumTerms(input, changed -> changed.shiftValues(1));
+    for (int term = 0; term < before.length; term++) {
+      double[] oldValues = before[term];
+      double[] newValues = after[term];
+      double[] variances =
+          IntStream.range(0, oldValues.length)
+              .mapToDouble(group -> Math.pow(newValues[group] - oldValues[group], 2))
+              .sorted()
+              .toArray();
+      int otherCount = Math.max(0, variances.length - countOmittedGroups(share));
+      double largest = Arrays.stream(variances, otherCount, variances.length).sum();
+      double others = Arrays.stream(variances, 0, otherCount).sum() / givenShare;
+      if (!(largest <= SupportThresholds.MAX_RELATIVE_BIAS * (largest + others))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the most given groups that a random {@code share} too often omits altogether. */
+  static int countOmittedGroups(double share) {
+    return Math.max(1, ScoreInterval.countJointlyMissing(1 - share, BoundingContext.ERROR_RATE));
   }
 
   /** Returns the aggregated values of a variant of {@code input}, by term and then by group. */

@@ -65,6 +65,9 @@ public final class ReplicateEnvelope {
 
   private final double sampledShare;
 
+  /** The variance of a result for all groups per that for the sampled ones, at equal scales. */
+  private final double varianceRatio;
+
   private final List<double[][]> replicates = new ArrayList<>();
   private final List<double[][]> commonShifts = new ArrayList<>();
   private final List<double[][]> unseenShifts = new ArrayList<>();
@@ -85,6 +88,19 @@ public final class ReplicateEnvelope {
 
   /** {@code fullPlan} reads a random {@code givenShare} of the groups; the margins are for all. */
   public ReplicateEnvelope(ReplicatePlan fullPlan, double givenShare, BoundingContext context) {
+    this(
+        fullPlan,
+        givenShare,
+        givenShare == 1 && hasConcentratedErrors(fullPlan, 1, context),
+        context);
+  }
+
+  /**
+   * @param isConcentrated whether {@code fullPlan} also has all the largest groups, on which the
+   *     errors depend, so that no subsample may replace it
+   */
+  public ReplicateEnvelope(
+      ReplicatePlan fullPlan, double givenShare, boolean isConcentrated, BoundingContext context) {
     this.context = context;
     // The same sample gets the same answer. A constant seed would repeat the error of the
     // replicates' own deviation in every sample, which Student's quantile does not allow for.
@@ -95,10 +111,9 @@ public final class ReplicateEnvelope {
                 .mapToLong(column -> Arrays.hashCode(column.estimates()))
                 .sum());
     double groupCount = fullPlan.countGroups();
-    sampledShare =
-        fullPlan.isSeparable()
-            ? givenShare * Math.min(1, BlockDeletions.MAX_GROUP_COUNT / groupCount)
-            : 1;
+    sampledShare = isConcentrated ? givenShare : chooseShare(fullPlan, givenShare);
+    // The errors of the largest groups do not average out over further groups.
+    varianceRatio = isConcentrated ? 1 : sampledShare;
     plan = fullPlan.selectGroups(sampledShare, givenShare, random);
     boolean hasBlocks = givenShare == 1 && BlockJackknife.isApplicable(plan);
     int replicateCount =
@@ -174,6 +189,31 @@ public final class ReplicateEnvelope {
             () -> plan.isSeparable() && !comparesGroups() && !plan.repeatsGroups(context));
     noiseShares =
         Suppliers.memoize(() -> ReplicateBounder.runVariants(() -> measureNoiseShares(seed)));
+  }
+
+  private static double chooseShare(ReplicatePlan plan, double givenShare) {
+    return plan.isSeparable()
+        ? givenShare * Math.min(1, (double) BlockDeletions.MAX_GROUP_COUNT / plan.countGroups())
+        : 1;
+  }
+
+  /**
+   * Returns how many of the largest groups {@link #hasConcentratedErrors} needs beside a random
+   * {@code givenShare}.
+   */
+  public static int countLargestGroups(double givenShare) {
+    return InfluentialGroups.countOmittedGroups(givenShare);
+  }
+
+  /**
+   * Returns whether a uniform subsample would understate the errors, because a few groups hold
+   * them.
+   */
+  public static boolean hasConcentratedErrors(
+      ReplicatePlan plan, double givenShare, BoundingContext context) {
+    double share = chooseShare(plan, givenShare);
+    return share < 1
+        && new InfluentialGroups(plan, context).hasConcentratedErrors(share, givenShare);
   }
 
   private void addReplicate(boolean isMirrored, RandomGenerator random) {
@@ -389,7 +429,7 @@ public final class ReplicateEnvelope {
     double meanChange = sumChanges(result, row, change -> change) / replicates.size();
     double meanSquare = sumChanges(result, row, change -> change * change) / replicates.size();
     double variance = Math.max(0, meanSquare - meanChange * meanChange);
-    double deviation = Math.sqrt(variance * sampledShare);
+    double deviation = Math.sqrt(variance * varianceRatio);
     // The noise that only the sampling of groups adds to the mean change is no bias.
     double bias =
         Math.copySign(
@@ -400,7 +440,7 @@ public final class ReplicateEnvelope {
             meanChange);
     double independentMargin =
         Math.max(
-            findLargestChange(replicates, result, row) * Math.sqrt(sampledShare),
+            findLargestChange(replicates, result, row) * Math.sqrt(varianceRatio),
             studentQuantile * deviation + Math.abs(bias));
     double randomMargin = independentMargin - Math.abs(bias);
     double margin = boundCorrelatedErrors(result, row, randomMargin, Math.abs(bias));

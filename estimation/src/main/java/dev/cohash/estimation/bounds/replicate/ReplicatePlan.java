@@ -41,6 +41,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -176,6 +177,27 @@ public record ReplicatePlan(
               ValueEncoding.encodeExpression(result)));
     }
     return assignments;
+  }
+
+  /** Returns the sum of the magnitudes of each total of the first input. */
+  public Map<Variable, Double> measureTotals() {
+    Map<Variable, Double> sums = new LinkedHashMap<>();
+    inputs
+        .getFirst()
+        .getErrors()
+        .columns()
+        .forEach(
+            (value, column) -> {
+              if (value instanceof Variable total) {
+                sums.put(
+                    total,
+                    Arrays.stream(column.estimates())
+                        .filter(Double::isFinite)
+                        .map(Math::abs)
+                        .sum());
+              }
+            });
+    return sums;
   }
 
   int countGroups() {

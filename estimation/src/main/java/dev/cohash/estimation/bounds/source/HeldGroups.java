@@ -1,11 +1,14 @@
 package dev.cohash.estimation.bounds.source;
 
+import dev.cohash.common.plan.AggregateCall;
+import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.estimation.bounds.relation.BoundingContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,29 @@ public record HeldGroups(
         Stream.concat(
                 project.assignments().stream(), Plans.createIdentityAssignments(passed).stream())
             .toList());
+  }
+
+  /**
+   * Returns the merged columns of the groups of {@code selection}, a plan over {@link #estimates},
+   * and of {@link #sample}, each once.
+   */
+  public Batch addSample(PlanNode selection, BoundingContext context) {
+    Batch selected = context.executePlan(Plans.selectOutputs(selection, mergedColumns));
+    return context.executePlan(
+        new PlanNode.Aggregate(
+            new PlanNode.Values(
+                mergedColumns,
+                Batch.concatenateBatches(selected.types(), List.of(selected, sample))),
+            mergedColumns.subList(0, keyCount),
+            mergedColumns.stream()
+                .skip(keyCount)
+                .map(
+                    column ->
+                        AggregateCall.createCall(
+                            context.createVariable(column.name(), column.type()),
+                            AggregateFunction.ANY_VALUE,
+                            column))
+                .toList()));
   }
 
   /** Where a column is NULL, the guards in its expression decide. */

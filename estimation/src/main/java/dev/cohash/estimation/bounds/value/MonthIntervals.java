@@ -80,6 +80,20 @@ public final class MonthIntervals {
   }
 
   /**
+   * Returns a predicate, never NULL, for whether {@code value} is an interval whose months, if it
+   * has any, may be cancelled by days. The bounds of such a value are open, even if its estimate
+   * has no months.
+   */
+  public static Expression mayHaveMonths(BoundedValue value) {
+    return value.estimate().type().kind() == TypeKind.INTERVAL
+        ? createOr(
+            hasMonths(value.estimate()),
+            isTrue(isEqual(value.low(), MINUS_INFINITY)),
+            isTrue(isEqual(value.high(), PLUS_INFINITY)))
+        : Literal.FALSE;
+  }
+
+  /**
    * Opens the bounds of {@code value} where it has months. Days may cancel them in the encoding, so
    * bounds that merge such a value with others would not show that the result may have months.
    */
