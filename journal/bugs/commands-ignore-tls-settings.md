@@ -6,3 +6,4 @@
 - **Fix.** `TlsParameters` translates them, and refuses the checks that the driver lacks. The variables do not apply to the connections by which `cluster` and `demo` manage their own processes.
 - **Cost.** With a root certificate, `prefer` no longer reaches a server without TLS, where libpq would fall back. That takes `sslmode=disable`.
 - **Test.** `TlsParametersTest`.
+- **The first fix** let `PGSSLMODE` override `ssl=true`, as a testing model showed in `environment_overrides_ssl_parameter.py`. It also ignored `requiressl` and `PGREQUIRESSL`.

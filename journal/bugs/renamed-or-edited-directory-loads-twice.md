@@ -9,3 +9,5 @@
 - **Cost.** A job that overwrites a directory, or deletes each loaded directory and then delivers an equal one, needs `--duplicates load`.
 - **What remains.** A directory with both another path and another largest file shares nothing with its id. With a single file, no stored hash could tell it from new data.
 - **Tests.** `ResumePlannerTest`. Three of its cases expected replaced files to load without an option, and now expect the stop.
+- **The first fix** missed `month=1` becoming `month=01`, as a testing model showed in `renamed_partition_loads_twice.py`: an id has a hash of the values' text. The loader now also tries the values
+  with and without leading zeros. Another spelling, such as `20240105` for `2024-01-05`, still counts as another partition.

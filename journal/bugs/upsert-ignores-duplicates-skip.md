@@ -8,3 +8,5 @@
 - **Rejected.** Applying the later directories again would revert what SQL has changed since. Stopping at every change would break each job that overwrites one directory.
 - **Cost.** Directories with disjoint keys, such as regions, stop too, since the ids do not show keys. They need `--duplicates load`.
 - **Tests.** The script `upsert_ignores_duplicates_skip.py`, and `ResumePlannerTest`.
+- **The first fix** counted only unchanged directories at their own path. A testing model reverted a moved one, and one that had gained a file. The check now plans every directory, and counts each
+  that omits a file, so an upsert reads all its files before it sends the first. The scripts are `upsert_reverts_moved_directory.py` and `upsert_reverts_grown_directory.py`.

@@ -10,7 +10,7 @@ from dbt.adapters.base.meta import available
 from dbt.adapters.base.relation import BaseRelation
 from dbt.adapters.cohash.column import CohashColumn
 from dbt.adapters.cohash.connections import CohashConnectionManager
-from dbt.adapters.cohash.seeds import check_decimal_commas, convert_value
+from dbt.adapters.cohash.seeds import check_numbers, convert_value
 from dbt.adapters.contracts.relation import RelationConfig, RelationType
 from dbt.adapters.sql.impl import SQLAdapter
 from dbt_common.contracts.constraints import ConstraintType
@@ -108,7 +108,7 @@ class CohashAdapter(SQLAdapter):
     @available
     def copy_rows(self, sql: str, table: agate.Table, columns: list[CohashColumn], delimiter: str) -> None:
         """Sends the seed `table`, whose file has `delimiter`, to `sql`, a COPY FROM STDIN into `columns`."""
-        check_decimal_commas(table, delimiter)
+        check_numbers(table, delimiter)
         rows = [list(map(convert_value, columns, row)) for row in table.rows]
         connection = self.connections.get_thread_connection()
         with self.connections.exception_handler(sql), connection.handle.cursor().copy(sql) as stream:

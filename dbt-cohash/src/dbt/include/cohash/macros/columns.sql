@@ -22,6 +22,7 @@
   {% set views = adapter.list_dependent_views(relation) %}
   {% set scripts = [] %}
   {% for view in views %}
+    {% do check_view_model(view, relation) %}
     {% do scripts.append(get_restore_view_sql(view)) %}
   {% endfor %}
   {% for view in views | reverse %}
@@ -35,6 +36,14 @@
       {% do exceptions.warn('The view ' ~ view ~ ' was dropped, because it does not fit the new columns of ' ~ relation ~ ': ' ~ error) %}
     {% endif %}
   {% endfor %}
+{% endmacro %}
+
+{# The text of any other view omits its column names, search path and time zone, so it may mean something else. #}
+{% macro check_view_model(view, relation) %}
+  {% if not graph.nodes.values() | selectattr('schema', 'eq', view.schema) | selectattr('alias', 'eq', view.identifier) | list %}
+    {{ exceptions.raise_compiler_error('The view ' ~ view ~ ' is not a model of this project, and prevents the change of columns in '
+      ~ relation ~ '. Drop it, and create it again after the run.') }}
+  {% endif %}
 {% endmacro %}
 
 {% macro get_restore_view_sql(view) %}

@@ -18,7 +18,7 @@ public final class TlsParameters {
           "sslrootcert", "PGSSLROOTCERT",
           "channel_binding", "PGCHANNELBINDING");
   private static final List<String> UNSUPPORTED_PARAMETERS =
-      List.of("sslcrl", "sslcrldir", "ssl_min_protocol_version", "require_auth");
+      List.of("sslcrl", "sslcrldir", "ssl_min_protocol_version", "require_auth", "requiressl");
   private static final Set<String> UNVERIFIED_MODES = Set.of("allow", "prefer", "require");
 
   private TlsParameters() {}
@@ -29,10 +29,15 @@ public final class TlsParameters {
     VARIABLES_BY_PARAMETER.forEach(
         (name, variable) -> {
           String value = environment.getOrDefault(variable, "");
-          if (!value.isEmpty()) {
+          // The driver would prefer an sslmode to the URL's "ssl".
+          if (!value.isEmpty() && !(name.equals("sslmode") && parameters.containsKey("ssl"))) {
             parameters.putIfAbsent(name, SqlUrl.encodePercents(value));
           }
         });
+    if (environment.getOrDefault("PGREQUIRESSL", "").startsWith("1")
+        && !parameters.containsKey("ssl")) {
+      parameters.putIfAbsent("sslmode", "require");
+    }
     return replaceParameters(url, parameters);
   }
 

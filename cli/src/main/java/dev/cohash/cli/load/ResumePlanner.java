@@ -33,6 +33,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,13 @@ final class ResumePlanner {
       int index,
       BatchFiles batch,
       Supplier<DirectoryBatchId> id,
-      Supplier<String> partitionPrefix) {
+      Supplier<String> partitionPrefix,
+      Supplier<List<String>> respelledPrefixes) {
+    boolean mayHaveValuesOf(CommittedId committed) {
+      return committed.mayHavePartitionValues(partitionPrefix.get())
+          || respelledPrefixes.get().contains(committed.getPartitionPrefix());
+    }
+
     String formatName() {
       return partitionPrefix.get() + batch.name();
     }
@@ -139,6 +146,10 @@ final class ResumePlanner {
 
   /** Only a fingerprint proves the content, so the server compares the rows of any other id. */
   Plan planBatch(BatchFiles batch) {
+    return planBatch(batch, upsert);
+  }
+
+  private Plan planBatch(BatchFiles batch, boolean checksOrder) {
     Directory directory = directories.get(batch);
     if (directory == null) {
       return new Plan(batch.name(), batch);
@@ -196,7 +207,7 @@ final class ResumePlanner {
     if (duplicateAction == null && !loadedFiles.isEmpty()) {
       throw createAdditionError(batch, loadedFiles.size());
     }
-    if (upsert && loadedFiles.isEmpty()) {
+    if (checksOrder && loadedFiles.isEmpty()) {
       checkUpsertOrder(directory);
     }
     return new Plan(
@@ -262,7 +273,7 @@ final class ResumePlanner {
     return Stream.<Predicate<CommittedId>>of(
             committed -> committed.id().location().equals(id.location()),
             committed -> committed.getPartitionPrefix().equals(directory.partitionPrefix().get()),
-            committed -> committed.mayHavePartitionValues(directory.partitionPrefix().get()))
+            committed -> directory.mayHaveValuesOf(committed))
         .map(filter -> matchingIds.stream().filter(filter).toList())
         .filter(ids -> !ids.isEmpty())
         .findFirst()
@@ -361,7 +372,7 @@ final class ResumePlanner {
                     !duplicateIds.contains(committed)
                         && committed.hasName(batch.name())
                         && sharesTable(committed.id(), directory.id().get())
-                        && committed.mayHavePartitionValues(directory.partitionPrefix().get()))
+                        && directory.mayHaveValuesOf(committed))
             .map(CommittedId::id)
             .filter(id -> !isAtOriginalPath(id))
             .toList();
@@ -391,7 +402,7 @@ final class ResumePlanner {
                         && sharesTable(committed.id(), id)
                         && !committed.hasName(batch.name())
                         && getBatchIdPrefix(committed.getName()).equals(batchIdPrefix)
-                        && committed.mayHavePartitionValues(directory.partitionPrefix().get()))
+                        && directory.mayHaveValuesOf(committed))
             .toList();
     Map<String, Set<BatchFiles.TableFile>> loads = new HashMap<>();
     if (legacyNames.contains(batch.name())) {
@@ -464,25 +475,29 @@ final class ResumePlanner {
     }
   }
 
-  /** Returns, for each table's OID, the index of its last batch that has committed unchanged. */
+  /** Returns, for each table's OID, the index of its last batch that omits committed files. */
   private Map<Integer, Integer> findLastSkippedIndexes() {
     Map<Integer, Integer> indexes = new HashMap<>();
-    for (Directory directory : directories.values()) {
-      BatchFiles batch = directory.batch();
-      if (!idsByLocation.containsKey(DirectoryBatchId.hashText(getRawPath(batch)))) {
-        continue;
-      }
-      List<CommittedId> loadedIds = listLoadedIds(batch, directory.id().get());
-      if (!loadedIds.isEmpty()
-          && listMatchingIds(directory.id().get()).contains(loadedIds.getLast())) {
-        Optional<Set<Integer>> loadedOids = loadedIds.getLast().id().decodeTableOids();
-        batch.files().stream()
-            .map(file -> catalog.getTable(file).id())
-            .filter(oid -> loadedOids.map(oids -> oids.contains(oid)).orElse(true))
-            .forEach(oid -> indexes.merge(oid, directory.index(), Math::max));
+    if (idsByLocation.isEmpty() && legacyNames.isEmpty()) {
+      return indexes;
+    }
+    for (int index = 0; index < batches.size(); index++) {
+      for (BatchFiles.TableFile file : listSkippedFiles(batches.get(index))) {
+        indexes.put(catalog.getTable(file).id(), index);
       }
     }
     return indexes;
+  }
+
+  /** A directory that asks for {@code --duplicates} may have committed any of its files. */
+  private Collection<BatchFiles.TableFile> listSkippedFiles(BatchFiles batch) {
+    try {
+      return Sets.difference(
+          Set.copyOf(batch.files()), Set.copyOf(planBatch(batch, false).remainingFiles().files()));
+    } catch (SqlException e) {
+      // The batch reports any other error in its turn.
+      return e.getSqlState() == SqlState.UNIQUE_VIOLATION ? batch.files() : List.of();
+    }
   }
 
   /**
@@ -578,22 +593,35 @@ final class ResumePlanner {
             index,
             batch,
             Suppliers.memoize(() -> computeId(batch)),
-            Suppliers.memoize(() -> computePartitionPrefix(batch)));
+            Suppliers.memoize(() -> computePartitionPrefix(listPathValues(batch), value -> value)),
+            Suppliers.memoize(() -> computeRespelledPrefixes(listPathValues(batch))));
     directories.put(batch, directory);
     directoriesByLocation.put(DirectoryBatchId.hashText(getRawPath(batch)), directory);
     return directory;
   }
 
+  private List<List<@Nullable String>> listPathValues(BatchFiles batch) {
+    return batch.files().stream().map(pathValueReader).toList();
+  }
+
+  /** Returns the prefixes without and with leading zeros, since month=1 may become month=01. */
+  private static List<String> computeRespelledPrefixes(List<List<@Nullable String>> pathValues) {
+    return List.of(
+        computePartitionPrefix(pathValues, value -> value.replaceAll("(?<![\\d.])0+(?=\\d)", "")),
+        computePartitionPrefix(
+            pathValues, value -> value.replaceAll("(?<![\\d.])\\d(?!\\d)", "0$0")));
+  }
+
   /** Returns an empty string if no path supplies a value. */
-  private String computePartitionPrefix(BatchFiles batch) {
+  private static String computePartitionPrefix(
+      List<List<@Nullable String>> pathValues, UnaryOperator<String> speller) {
     // Distinct lists, so that a further file of the same table leaves the prefix unchanged.
     List<String> values =
-        batch.files().stream()
-            .map(pathValueReader)
+        pathValues.stream()
             .distinct()
             .sorted(Comparator.comparing(List::toString))
             .flatMap(List::stream)
-            .map(value -> value == null ? "" : "=" + value)
+            .map(value -> value == null ? "" : "=" + speller.apply(value))
             .toList();
     if (values.isEmpty()) {
       return "";
