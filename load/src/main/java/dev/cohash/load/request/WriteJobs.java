@@ -18,6 +18,7 @@ import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.load.RunWriteJob;
 import dev.cohash.rpc.load.WriteTask;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -258,17 +259,22 @@ public final class WriteJobs {
     for (RunningJob stalled : runningJobs.stream().filter(this::hasStalled).toList()) {
       Assignment first = stalled.client().getAssignment();
       List<Target> jobTargets = listTargets(first);
+      // A replica may have returned since the job was assigned.
+      List<Integer> peerNodeIds =
+          new ArrayList<>(listLiveReplicas(first.partitionIndexes().getFirst()));
+      first.partitionIndexes().forEach(index -> peerNodeIds.retainAll(listLiveReplicas(index)));
+      peerNodeIds.removeIf(nodeId -> nodeId == first.nodeId());
       Optional<Integer> idleNodeId =
           rivalJobs.containsKey(stalled)
               ? Optional.empty()
-              : first.peerNodeIds().stream().filter(id -> canHedge(id, jobTargets)).findFirst();
+              : peerNodeIds.stream().filter(id -> canHedge(id, jobTargets)).findFirst();
       idleNodeId.ifPresent(
           nodeId -> {
             jobTargets.forEach(target -> target.attemptIndex++);
             Assignment second =
                 new Assignment(
                     nodeId,
-                    first.peerNodeIds().stream().filter(id -> !id.equals(nodeId)).toList(),
+                    peerNodeIds.stream().filter(id -> !id.equals(nodeId)).toList(),
                     jobTargets.getFirst().attemptIndex,
                     first.partitionIndexes());
             RunningJob hedge = startJob(second, jobFactory.apply(second));
@@ -376,6 +382,8 @@ public final class WriteJobs {
           suspectNode(rival);
         }
         cancelJob(rival);
+        // A skipped partition must not reuse the staging id under which the rival has written it.
+        listTargets(client.getAssignment()).forEach(target -> target.attemptIndex++);
         rival = null;
       }
       recordJobTime(client);
