@@ -78,7 +78,7 @@ class ZoneOutageTest {
         .values()
         .forEach(SimulatedTransport::pauseProcess);
 
-    large.runUntil(() -> largeLoader.getAcknowledgedCount() == 1, Duration.ofSeconds(15));
+    large.runUntil(() -> largeLoader.getAcknowledgedCount() == 1, Duration.ofSeconds(10));
   }
 
   @ParameterizedTest(name = "isDecommissioned={0}")
