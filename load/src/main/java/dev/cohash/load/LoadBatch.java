@@ -203,7 +203,7 @@ public final class LoadBatch implements AutoCloseable {
 
   /**
    * Adds {@code newRows}, which have all columns of {@code table}, and returns the count of those
-   * that it does not skip. Errors call row n line n.
+   * that it does not skip.
    */
   public long insertRows(
       Table table, Batch newRows, ColumnDefaults defaults, ConflictAction onConflict) {
