@@ -5,8 +5,8 @@
 - **Cause.** `PartitionSample` removed every partly read partition from the cut-off ones, because buckets are read in a random order. That holds for the buckets that never started, and not for one that was abandoned because it was slow.
   A node also stopped reporting a costly partition once it had executed, although its result could still fail to arrive.
 - **Fix.** The abandoned bucket gets the allowances of a cut-off partition, at the size of one bucket. The buckets that never started are as often costly. A node reports a costly partition until the query ends.
-- **First attempt.** Treating the whole remainder of the partition as cut off made intervals 11.2 times the true error when each of eight partitions had abandoned a bucket. With one bucket each, it was 6.7.
+- **First attempt.** Treating the whole remainder of the partition as cut off made intervals 11.2 times the true error when each of eight partitions had abandoned a bucket. With one bucket each it was 6.7, and the final rule gives 8.7.
   Letting an unread partition stand for the unstarted buckets of the others gave 6.0 instead of under 2.2, so partitions and buckets are extrapolated separately.
-- **Changed test.** `IncompleteUnitTest.estimatesFromPartlyReadPartitions` labeled all eight partitions as cut off, and required the narrow width that this bug gave. Its fixture now labels only the unread one, as the dispatcher does. Its limit is unchanged.
+- **Changed test.** `IncompleteUnitTest.estimatesFromPartlyReadPartitions` labeled all eight partitions as cut off, and required the narrow width that this bug gave. Its fixture now labels only the unread one, as the dispatcher does. Its limit is unchanged, and `estimatesIfEveryPartitionAbandonsABucket` keeps the old labels, with the width that they now need.
 - **Tests.** `cut_off_bucket_counts_as_random`, and `IncompleteUnitTest.allowsForTheLargestCustomerOfAnAbandonedBucket`. No test has the result that does not arrive.
 - **Still open.** A step counts as costly only after 5 ms of CPU time. Counting every started step instead would put most queries of an overloaded cluster with few partitions on each node over the limit of 2%, and so give them only hard bounds. That was reasoned from the code, and not tried.

@@ -107,6 +107,18 @@ final class IncompleteUnitTest extends GroupEstimatorFixture {
     assertThat(intervals.getWidthRatio()).isLessThan(2.2);
   }
 
+  /** Each of the abandoned buckets may hold its partition's largest customer. */
+  @Test
+  void estimatesIfEveryPartitionAbandonsABucket() {
+    addOrdinaryCustomers(6000, 4);
+    SimulatedSales table = new SimulatedSales(8, sales);
+    table.abandonLastBuckets();
+    Intervals intervals =
+        sumByProduct(table).drawSamples(GroupEstimatorFixture::drawBuckets, MissingReason.CUT_OFF);
+    assertCovers(intervals);
+    assertThat(intervals.getWidthRatio()).isLessThan(9);
+  }
+
   /** The manifest shows only the larger of the two customers. */
   @Test
   void allowsForLargeCustomersWhoShareAPartition() {

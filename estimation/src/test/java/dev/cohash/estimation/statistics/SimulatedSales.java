@@ -88,6 +88,7 @@ final class SimulatedSales {
 
   private final List<List<StoredSale>> partitions;
   private final Manifest manifest;
+  private boolean abandonsLastBuckets;
 
   SimulatedSales(int partitionCount, List<Sale> sales) {
     partitions = Stream.<List<StoredSale>>generate(ArrayList::new).limit(partitionCount).toList();
@@ -106,6 +107,11 @@ final class SimulatedSales {
   static int getPosition(int customer, int partitionCount) {
     SplittableRandom hash = new SplittableRandom(customer);
     return hash.nextInt(partitionCount) * Buckets.COUNT + hash.nextInt(Buckets.COUNT);
+  }
+
+  /** Makes every partly read partition end with an abandoned bucket, if any is cut off. */
+  void abandonLastBuckets() {
+    abandonsLastBuckets = true;
   }
 
   Catalog getCatalog() {
@@ -153,7 +159,10 @@ final class SimulatedSales {
     for (int index = 0; index < bucketCounts.length; index++) {
       int missingCount = Buckets.COUNT - bucketCounts[index];
       boolean isLate =
-          reason == MissingReason.CUT_OFF && bucketCounts[index] > 0 && missingCount > 1;
+          reason == MissingReason.CUT_OFF
+              && !abandonsLastBuckets
+              && bucketCounts[index] > 0
+              && missingCount > 1;
       missing
           .computeIfAbsent(isLate ? MissingReason.LATE : reason, _ -> new BitSet())
           .set(index, missingCount > 0);

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * RandomQueryTest}.
  */
 final class RandomTieTest {
-  private static final int QUERY_COUNT = Integer.getInteger("random.queryCount", 120);
+  private static final int QUERY_COUNT = Integer.getInteger("random.queryCount", 160);
   private static final long FIRST_SEED = Long.getLong("random.firstSeed", 0);
   private static final long DATA_SEED = Long.getLong("random.dataSeed", 2);
   private static final String TABLE_NAME = "orders";
