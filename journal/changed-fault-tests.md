@@ -265,3 +265,19 @@ A model that made none of these changes read their diffs, and ran none of them.
 | `checks/` expects `23503` instead of `0A000` for a statement that became supported | As strict | |
 | `pause_processes`, `kill_process` and `LocalCluster.signalProcesses` wait for every thread | Stricter | |
 | `unlabeled_total_of_two_rows` was deleted | **Looser**, but it asked for what no loader can tell from data | Not restored |
+
+## Changes toward 0.5.0
+
+A model that made none of these changes read the diff of every existing test since 0a9cc515, up to 1bb3422c. It ran none of them. The changes that are not listed add cases, or arguments that change no assertion.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `term_repair_marks_directory_as_copy`, `DivergedLogTest` | After a restart of all processes with a node absent, they no longer expect exact answers without that node or the operator. | **Looser** for recovery, which is the cost of [the new rule](bugs/restored-nodes-confirm-stale-log.md). Nobody checked that the script still fails with its original bug. |
+| `IncompleteUnitTest.estimatesFromPartlyReadPartitions` | Its partly read partitions are `late` instead of cut off. | **Looser**, narrowly. A further case now has the old labels, with a limit of 9 on the width instead of 2.2. |
+| `RandomTieTest` | It has seven more sources. | The old ones ran less often, so it now runs 160 queries instead of 120. |
+| `given_up_nodes_confirm_restored_log` | It erases no disk, so its original trigger is back. | Stricter |
+| `ResumePlannerTest` | Replaced files at a loaded path stop the loader, where they loaded again. | As strict, except that one case no longer asserts that the added file can then be loaded |
+| `BacklogTest.partitionIsLostOnlyWithoutTheNextDeltaOfItsBacklog` | The survivor's disk is full too. | As strict; a new case has the old setup. |
+| `SnapshotAssertions` | Equal rows without a key or parent are one family. | As strict |
+| `ScriptRunnerTest`, `SimulatedCluster.isConverged`, `SqlShellTest`, `CopyParserTest` | Further assertions or faults | Stricter |
+| Scripts in `unshared_cores` | Their limits are unchanged. | They run under less contention. |
