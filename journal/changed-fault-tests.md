@@ -281,3 +281,7 @@ A model that made none of these changes read the diff of every existing test sin
 | `SnapshotAssertions` | Equal rows without a key or parent are one family. | As strict |
 | `ScriptRunnerTest`, `SimulatedCluster.isConverged`, `SqlShellTest`, `CopyParserTest` | Further assertions or faults | Stricter |
 | Scripts in `unshared_cores` | Their limits are unchanged. | They run under less contention. |
+
+## A count over two broadcasts
+
+`FinalPlanDeadlineTest.largeBroadcastIsEstimatedFromTheSmallestSample` required NULL for the count of a triple self-join. Since 3cec0054, [the hashes of the root keys](bugs/differently-named-key-scaled-twice.md) tell which rows of two broadcasts are missing together, so the count has an estimate: 6.11e12 for a true 6.4e12, from 3 of 200 partitions. The test now requires a number within 20% of the truth. The deadline, the partition count and the checks of the bounds are unchanged. No other model has reviewed this change.

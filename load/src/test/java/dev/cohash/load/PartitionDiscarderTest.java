@@ -106,10 +106,10 @@ class PartitionDiscarderTest {
 
       discardPartitions(cluster, lostIndexes, () -> false);
 
-      // A survivor's sums count as verified only after a later scan.
+      // A survivor's sums and family bounds count as verified only after a later scan.
       assertThat(getFirstStatistics(metadata, customers))
           .usingRecursiveComparison()
-          .ignoringFields("hasVerifiedSums")
+          .ignoringFields("hasVerifiedSums", "hasVerifiedFamilies")
           .isEqualTo(expected);
     }
   }

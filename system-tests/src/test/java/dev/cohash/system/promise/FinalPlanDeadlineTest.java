@@ -5,6 +5,7 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
 import dev.cohash.execution.QueryExecutor;
@@ -45,13 +46,17 @@ class FinalPlanDeadlineTest {
   @Test
   void finalPlanOverManyRowsIsEstimatedFromTheSmallestSample(@TempDir Path directory)
       throws IOException, SQLException {
-    assertEstimate(directory, GATHERED_JOIN, 64e9);
+    assertThat(assertEstimate(directory, GATHERED_JOIN, 64e9))
+        .containsEntry("count", null)
+        .containsEntry("_status", "uncertain");
   }
 
   @Test
   void largeBroadcastIsEstimatedFromTheSmallestSample(@TempDir Path directory)
       throws IOException, SQLException {
-    assertEstimate(directory, BROADCAST_JOIN, 64e11);
+    Map<String, String> row = assertEstimate(directory, BROADCAST_JOIN, 64e11);
+    assertThat(row).containsEntry("_status", "present");
+    assertThat(Double.parseDouble(row.get("count"))).isCloseTo(64e11, withinPercentage(20));
   }
 
   @Test
@@ -68,7 +73,7 @@ class FinalPlanDeadlineTest {
     }
   }
 
-  private static void assertEstimate(Path directory, String sql, double trueCount)
+  private static Map<String, String> assertEstimate(Path directory, String sql, double trueCount)
       throws IOException, SQLException {
     try (TestCluster cluster = SalesFixture.startCluster(directory);
         Connection connection = cluster.openConnection()) {
@@ -77,11 +82,11 @@ class FinalPlanDeadlineTest {
       assertThat(row)
           .containsEntry("_answer", "approximate")
           .containsEntry("_partitions_included", "3");
-      assertThat(row).containsEntry("count", null).containsEntry("_status", "uncertain");
       assertThat(parseBound(row.get("count_low"), 0)).isPositive().isLessThanOrEqualTo(trueCount);
       assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
           .isGreaterThanOrEqualTo(trueCount);
       await().atMost(Duration.ofMinutes(1)).until(() -> !isPlanRunning());
+      return row;
     }
   }
 
