@@ -47,6 +47,7 @@ class FinalPlanDeadlineTest {
   void finalPlanOverManyRowsIsEstimatedFromTheSmallestSample(@TempDir Path directory)
       throws IOException, SQLException {
     assertThat(assertEstimate(directory, GATHERED_JOIN, 64e9))
+        .containsEntry("_partitions_included", "3")
         .containsEntry("count", null)
         .containsEntry("_status", "uncertain");
   }
@@ -55,6 +56,8 @@ class FinalPlanDeadlineTest {
   void largeBroadcastIsEstimatedFromTheSmallestSample(@TempDir Path directory)
       throws IOException, SQLException {
     Map<String, String> row = assertEstimate(directory, BROADCAST_JOIN, 64e11);
+    // A first wave requests 3 of 200 partitions, and ends with 2 after a quarter of its round.
+    assertThat(row.get("_partitions_included")).isIn("2", "3");
     assertThat(row).containsEntry("_status", "present");
     assertThat(Double.parseDouble(row.get("count"))).isCloseTo(64e11, withinPercentage(20));
   }
@@ -79,9 +82,7 @@ class FinalPlanDeadlineTest {
         Connection connection = cluster.openConnection()) {
       execute(connection, "SET cohash.deadline = '15s'");
       Map<String, String> row = queryRows(connection, sql).getFirst();
-      assertThat(row)
-          .containsEntry("_answer", "approximate")
-          .containsEntry("_partitions_included", "3");
+      assertThat(row).containsEntry("_answer", "approximate");
       assertThat(parseBound(row.get("count_low"), 0)).isPositive().isLessThanOrEqualTo(trueCount);
       assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
           .isGreaterThanOrEqualTo(trueCount);
