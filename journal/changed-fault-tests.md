@@ -287,3 +287,7 @@ A model that made none of these changes read the diff of every existing test sin
 `FinalPlanDeadlineTest.largeBroadcastIsEstimatedFromTheSmallestSample` required NULL for the count of a triple self-join. Since 3cec0054, [the hashes of the root keys](bugs/differently-named-key-scaled-twice.md) tell which rows of two broadcasts are missing together, so the count has an estimate: 6.11e12 for a true 6.4e12, from 3 of 200 partitions. The test now requires a number within 20% of the truth. The deadline and the checks of the bounds are unchanged.
 
 The same case is **looser** in its partition count: it accepts 2 or 3, where it required 3. A [first wave](../docs/internals/dispatch.md#waves) ends with the minimum of 1% after a quarter of its round, and this one joins about 20 million rows, so the count depends on the free cores. It was 2 in two of three CI runs. I have not measured whether the hashes and aggregates that 3cec0054 and 1bb3422c add make that more frequent. No other model has reviewed either change.
+
+## A survivor's disk that did not stay full
+
+`full_survivor_keeps_released_backlog` was skipped in one CI run: about 1 MB became free after the filler got its size. The script now fills the disk again, up to three times, and repeats its small batches. Its checks are unchanged. No other model has reviewed this change.

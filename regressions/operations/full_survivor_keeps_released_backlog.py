@@ -19,6 +19,7 @@ from isolated_cluster import start_isolated_cluster
 LARGE_BATCH_COUNT = 50
 SMALL_BATCH_COUNT = 150
 FREE_BYTES = 64 << 10
+MAX_FILL_COUNT = 3
 RECOVERY_TIMEOUT_SECONDS = 70  # No replica moves to a node for a minute after its last failed write.
 
 
@@ -43,10 +44,17 @@ with start_isolated_cluster(4, 4, 1, disk_mib=128) as cluster:
         copy_rows(connection, "events", ((row_index, generator.randbytes(400).hex()) for row_index in range(200)))
     time.sleep(5)
 
-    with contextlib.nullcontext() if IS_CONTROL else cluster.fill_disk(survivor, FREE_BYTES):
-        for _ in range(SMALL_BATCH_COUNT):
-            connection.execute("INSERT INTO events SELECT n, 'small' FROM generate_series(1, 20) n")
-        time.sleep(2)
+    with contextlib.ExitStack() as filler:
+        # The survivor can delete files after the filler got its size, which leaves free space.
+        for _ in range(MAX_FILL_COUNT):
+            filler.close()
+            if not IS_CONTROL:
+                filler.enter_context(cluster.fill_disk(survivor, FREE_BYTES))
+            for _ in range(SMALL_BATCH_COUNT):
+                connection.execute("INSERT INTO events SELECT n, 'small' FROM generate_series(1, 20) n")
+            time.sleep(2)
+            if IS_CONTROL or shutil.disk_usage(directory).free <= FREE_BYTES:
+                break
         has_unsaved_manifest = (directory / "data" / "manifest.tmp").exists()
         initial_bytes = measure_staged_bytes(directory)
         print(
