@@ -12,7 +12,7 @@ Key lookups read disputed replicas, so that loads continue. A move, and the spli
 
 ## Fix
 
-Those lookups mark their output as copied, and a disputed replica does not answer them. A split is then skipped. The repair after a `DISCARD` still reads such replicas, since all loads wait for it.
+Those lookups mark their output as copied, and a disputed replica does not answer them. A split is then skipped. [The repair after a `DISCARD`](key-repair-reads-disputed-replicas.md) had the same mistake.
 
 ## Test
 

@@ -18,6 +18,7 @@ import dev.cohash.load.spool.SpoolFile;
 import dev.cohash.load.staging.DeltaBuilder;
 import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.metadata.MetadataService;
+import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.cluster.PartitionLoss;
 import dev.cohash.metadata.cluster.PartitionLoss.PendingRepair;
 import dev.cohash.metadata.cluster.StateRead;
@@ -72,7 +73,12 @@ final class PartitionRepairer implements AutoCloseable {
     Collection<PartitionLoss> losses = metadata.getLosses().values();
     return losses.stream().anyMatch(loss -> loss.pendingRepair() == PendingRepair.ALL_PARTITIONS)
         || (losses.stream().anyMatch(loss -> loss.pendingRepair() != null)
-            && metadata.checkHealth().unavailablePartitionIndexes().isEmpty());
+            && canLookUpAllKeys(metadata.checkHealth()));
+  }
+
+  /** A disputed partition is unavailable to queries, but answers the key checks of a batch. */
+  private static boolean canLookUpAllKeys(ClusterHealth health) {
+    return health.disputedPartitionIndexes().containsAll(health.unavailablePartitionIndexes());
   }
 
   /** Repairs the keys, unless a discard or another batch that has priority does so meanwhile. */

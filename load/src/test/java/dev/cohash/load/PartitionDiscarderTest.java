@@ -1,6 +1,7 @@
 package dev.cohash.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
@@ -32,6 +33,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionDiscarderTest {
   private static final List<Column> COLUMNS =
@@ -58,6 +61,41 @@ class PartitionDiscarderTest {
       List<List<Object>> expectedRows = upsertRows(cluster, orders, 2);
       assertThat(cluster.getLoader().acceptPartitions(lostIndexes, () -> false)).isEmpty();
 
+      assertThat(cluster.readRows(orders)).containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
+  }
+
+  @ParameterizedTest(name = "isDiscardedPartitionDisputed={0}")
+  @ValueSource(booleans = {true, false})
+  void keyRepairReadsNoDisputedReplica(
+      boolean isDiscardedPartitionDisputed, @TempDir Path directory) throws IOException {
+    try (LoadCluster cluster = new LoadCluster(directory)) {
+      MetadataService metadata = cluster.getMetadata();
+      Table customers = createCustomers(cluster);
+      Table orders = createOrders(cluster, customers);
+      upsertRows(cluster, customers, 0);
+      upsertRows(cluster, orders, 0);
+      List<Integer> lostIndexes =
+          revertFirstPair(cluster, directory, () -> upsertRows(cluster, orders, 1));
+      discardPartitions(cluster, lostIndexes, () -> !metadata.getLosses().isEmpty());
+      cluster.startNodes();
+      int disputedIndex =
+          IntStream.range(0, LoadCluster.PARTITION_COUNT)
+              .filter(index -> lostIndexes.contains(index) == isDiscardedPartitionDisputed)
+              .findFirst()
+              .orElseThrow();
+      setDisputed(cluster, disputedIndex, true);
+      long loadVersion = metadata.getLastKnownState().getLoadVersion();
+
+      String expectedMessage = "the replicas of partitions [%d] differ".formatted(disputedIndex);
+      assertThatThrownBy(() -> upsertRows(cluster, orders, 2))
+          .hasMessageContaining(expectedMessage);
+      assertThatThrownBy(() -> cluster.getLoader().acceptPartitions(lostIndexes, () -> false))
+          .hasMessageContaining(expectedMessage);
+      assertThat(metadata.getLastKnownState().getLoadVersion()).isEqualTo(loadVersion);
+
+      setDisputed(cluster, disputedIndex, false);
+      List<List<Object>> expectedRows = upsertRows(cluster, orders, 2);
       assertThat(cluster.readRows(orders)).containsExactlyInAnyOrderElementsOf(expectedRows);
     }
   }
@@ -125,6 +163,13 @@ class PartitionDiscarderTest {
             4, new PartitionLoss(5, 1, true, true, 3L, null));
 
     assertThat(PartitionDiscarder.sortByRecency(losses)).containsExactly(3, 2, 1, 0);
+  }
+
+  private static void setDisputed(LoadCluster cluster, int partitionIndex, boolean isDisputed) {
+    for (int nodeId :
+        cluster.getMetadata().getLastKnownState().placement().getReplicaNodeIds(partitionIndex)) {
+      cluster.getStore(nodeId).getDisputedPartitions().setDisputed(partitionIndex, isDisputed);
+    }
   }
 
   private static Table createCustomers(LoadCluster cluster) {

@@ -90,7 +90,17 @@ class HealthReportTest {
             .toList();
     ClusterHealth health =
         new ClusterHealth(
-            true, 1, nodes, 8, 8, 0, Map.of("b", singleZoneCount), List.of(), Set.of(), witnesses);
+            true,
+            1,
+            nodes,
+            8,
+            8,
+            0,
+            Map.of("b", singleZoneCount),
+            List.of(),
+            Set.of(),
+            Set.of(),
+            witnesses);
 
     return new HealthReport(health, coordinators).findZoneLossRisk();
   }

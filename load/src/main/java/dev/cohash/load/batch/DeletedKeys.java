@@ -118,7 +118,8 @@ public final class DeletedKeys {
         table.id(),
         IntStream.range(0, table.columns().size()).boxed().toList(),
         table.getColumnTypes(),
-        true);
+        true,
+        false);
   }
 
   /** Returns, for each table of the lineage, its keys that remove rows of {@code table}. */

@@ -81,8 +81,11 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
           keyIndexesByPartition.keySet(),
           "the keys of table \"%s\" cannot be checked".formatted(query.table().name()));
     } catch (ReplicaRefusalException e) {
-      throw disputedIndexes.isEmpty()
-          ? e
+      if (disputedIndexes.isEmpty()) {
+        throw e;
+      }
+      throw query.outputs().stream().anyMatch(FindKeys.Output::isForRepair)
+          ? RowScan.createDisputeError(disputedIndexes)
           : new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "the rows of table \"%s\" in partitions %s cannot be copied, because their replicas differ"

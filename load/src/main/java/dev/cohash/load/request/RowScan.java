@@ -1,11 +1,14 @@
 package dev.cohash.load.request;
 
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.FindKeys;
 import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.load.ScanRows;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowScan extends ReplicaRequests<ScanRows.Response, ScanRows.Page> {
   private final ScanRows request;
   private ScanRows.@Nullable Page page;
+  private boolean isDisputed;
 
   private RowScan(LoadContext context, ScanRows request) {
     super(context);
@@ -35,11 +39,24 @@ public final class RowScan extends ReplicaRequests<ScanRows.Response, ScanRows.P
     do {
       RowScan scan =
           new RowScan(context, new ScanRows(output, state.getLoadVersion(), partition, cursor));
-      scan.askPartitions(List.of(partitionIndex), "the stored keys cannot be checked");
+      try {
+        scan.askPartitions(List.of(partitionIndex), "the stored keys cannot be checked");
+      } catch (ReplicaRefusalException refusal) {
+        throw scan.isDisputed ? createDisputeError(List.of(partitionIndex)) : refusal;
+      }
       ScanRows.Page page = Objects.requireNonNull(scan.page);
       consumer.accept(page);
       cursor = page.nextCursor();
     } while (cursor != null);
+  }
+
+  /** Returns the error of a key repair that needs the disputed {@code partitionIndexes}. */
+  static SqlException createDisputeError(Collection<Integer> partitionIndexes) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the primary keys of discarded partitions cannot be checked, because the replicas of partitions %s differ"
+            .formatted(partitionIndexes),
+        "Nothing was loaded. Have an admin resolve the dispute; see \"The replicas of a partition differ\" in docs/operations.md.");
   }
 
   @Override
@@ -54,6 +71,7 @@ public final class RowScan extends ReplicaRequests<ScanRows.Response, ScanRows.P
 
   @Override
   Map<Integer, ScanRows.Page> getAnswers(ScanRows.Response response) {
+    isDisputed |= response.isDisputed();
     return response.pagesByPartition();
   }
 

@@ -69,6 +69,18 @@ final class KeyLocator {
         table, keys, candidates, DeletedKeys.createOutput(table, inspectedColumns), inspector);
   }
 
+  /**
+   * Like {@link #locateKeys(Table, Batch)}, but fails with 55000 if it needs a disputed replica.
+   */
+  int[] locateKeysForRepair(Table table, Batch keys) {
+    return findKeys(
+        table,
+        keys,
+        null,
+        DeletedKeys.createOutput(table, List.of()).markForRepair(),
+        (_, _, _) -> {});
+  }
+
   /** Passes the whole rows that have {@code keys} to {@code inspector}, which may store them. */
   void readRows(Table table, Batch keys, RowInspector inspector) {
     int[] _ = findKeys(table, keys, null, DeletedKeys.createCopiedOutput(table), inspector);

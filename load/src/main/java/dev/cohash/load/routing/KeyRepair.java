@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * Routes the changes that make primary keys unique again after partitions were reverted to earlier
  * content. Of the rows with one key, that of the newest content stays. The descendants of a removed
  * row move to the row that stays, unless they are duplicates too, so no key disappears. The copies
- * of a key that is no longer split merge in its home partition. See journal/lost-partitions.md.
+ * of a key that is no longer split merge in its home partition. It reads no disputed replica, and
+ * fails with 55000 if it needs one. See journal/lost-partitions.md.
  */
 public final class KeyRepair {
   /** The keys of the rows that leave one partition. */
@@ -190,7 +191,8 @@ public final class KeyRepair {
       int[] target = {homeIndex};
       sink.addRows(root.id(), RowRole.DELETED_KEY, key, new int[] {partitionIndex});
       addRelocations(root, partitionIndex, key, target, _ -> false);
-      if ((homeIndex == partitionIndex || createLocator(state).locateKeys(root, key)[0] == ABSENT)
+      if ((homeIndex == partitionIndex
+              || createLocator(state).locateKeysForRepair(root, key)[0] == ABSENT)
           && insertedKeys.add(value)) {
         sink.addRows(root.id(), RowRole.INSERTED, row, target);
         movedRowCount++;
@@ -273,7 +275,7 @@ public final class KeyRepair {
       KeyFingerprintSet repeatedKeys,
       KeyIndex retainedKeys) {
     int[] newerPartitions =
-        createLocator(omitPartitions(state, revertedIndexes)).locateKeys(table, keys);
+        createLocator(omitPartitions(state, revertedIndexes)).locateKeysForRepair(table, keys);
     KeyFingerprints fingerprints = KeyFingerprints.hashKeys(keys);
     boolean[] isRepeated = repeatedKeys.markKeys(keys);
     int[] targets = repeatValue(ABSENT, keys.rowCount());
@@ -326,7 +328,7 @@ public final class KeyRepair {
               omitPartitions(state, olderIndexes),
               table,
               parentKey,
-              List.of(DeletedKeys.createOutput(table, listAllColumns(table))))
+              List.of(DeletedKeys.createOutput(table, listAllColumns(table)).markForRepair()))
           .findRows(
               searchedKeys.selectRows(new KeyFingerprintSet(pageMemory).addKeys(searchedKeys)),
               result ->

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param misplacedPartitionCount partitions that have yet to move to a second zone or rack
  * @param singleZonePartitionCounts by zone, the partitions that have current replicas only there
  * @param unavailablePartitionIndexes partitions that have no current replica
+ * @param disputedPartitionIndexes those of them that have a disputed replica at the load version
  * @param decommissionedNodeIds nodes that are being drained, or were removed
  */
 public record ClusterHealth(
@@ -24,6 +25,7 @@ public record ClusterHealth(
     int misplacedPartitionCount,
     Map<String, Integer> singleZonePartitionCounts,
     List<Integer> unavailablePartitionIndexes,
+    Set<Integer> disputedPartitionIndexes,
     Set<Integer> decommissionedNodeIds,
     WitnessStatus witnesses) {
   /**

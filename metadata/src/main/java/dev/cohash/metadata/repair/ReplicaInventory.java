@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** The reports that one poll collected after {@code state} was read, by node id. */
 public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> reports) {
@@ -86,6 +87,9 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
         misplacedCount,
         singleZoneCounts,
         unavailableIndexes,
+        unavailableIndexes.stream()
+            .filter(this::hasReplicaAtLoadVersion)
+            .collect(Collectors.toSet()),
         state.membership().decommissionedNodeIds(),
         computeWitnessStatus());
   }
@@ -107,6 +111,11 @@ public record ReplicaInventory(MetadataState state, Map<Integer, NodeReport> rep
     return report != null
         && report.version().placementVersion() >= state.placement().version()
         && report.canServe(partitionIndex, state.getLoadVersion());
+  }
+
+  private boolean hasReplicaAtLoadVersion(int partitionIndex) {
+    return state.placement().getReplicaNodeIds(partitionIndex).stream()
+        .anyMatch(nodeId -> isCurrent(nodeId, partitionIndex));
   }
 
   private boolean isDisputed(int nodeId, int partitionIndex) {

@@ -104,14 +104,16 @@ public final class KeyLookupService {
     PartitionContent partition = request.partition();
     PartitionSnapshot snapshot =
         store.findSnapshot(partition.partitionIndex(), partition.contentId()).orElse(null);
-    if (snapshot == null) {
-      return new ScanRows.Response(Map.of());
+    boolean isDisputed =
+        store.getDisputedPartitions().containsPartition(partition.partitionIndex());
+    if (snapshot == null || isDisputed) {
+      return new ScanRows.Response(Map.of(), isDisputed);
     }
     long layoutId = processId + snapshot.getVersion().runs().hashCode();
     ScanRows.Cursor cursor =
         Objects.requireNonNullElse(request.cursor(), new ScanRows.Cursor(layoutId, 0));
     if (cursor.layoutId() != layoutId) {
-      return new ScanRows.Response(Map.of());
+      return new ScanRows.Response(Map.of(), false);
     }
     int tableId = request.output().tableId();
     TableSnapshot table = snapshot.getTable(tableId);
@@ -130,7 +132,8 @@ public final class KeyLookupService {
                 endOrdinal < table.getOrdinalCount()
                     ? new ScanRows.Cursor(layoutId, endOrdinal)
                     : null,
-                List.copyOf(snapshot.getVersion().rootKeys().getSplitHashes(tableId)))));
+                List.copyOf(snapshot.getVersion().rootKeys().getSplitHashes(tableId)))),
+        false);
   }
 
   private static OutputRows selectLiveRows(
@@ -155,8 +158,9 @@ public final class KeyLookupService {
         KeyLookup.Matches matches =
             lookup.findRows(
                 snapshot.getTable(request.tableId()), request.keyColumns(), probe.maxMatchCount());
-        if (matches.ordinals().length > 0
-            && request.outputs().stream().anyMatch(FindKeys.Output::isCopied)
+        boolean hasMatches = matches.ordinals().length > 0;
+        if (request.outputs().stream()
+                .anyMatch(output -> output.isForRepair() || (output.isCopied() && hasMatches))
             && store.getDisputedPartitions().containsPartition(partition.partitionIndex())) {
           disputedIndexes.add(partition.partitionIndex());
           continue;

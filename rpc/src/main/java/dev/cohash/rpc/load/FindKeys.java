@@ -26,18 +26,30 @@ public record FindKeys(
   public record Probe(Batch keys, List<PartitionContent> partitions, int maxMatchCount) {}
 
   /**
-   * {@code isCopied} if the sender stores the values, which a disputed replica must not provide.
+   * The columns to return of one table.
+   *
+   * @param isCopied whether the sender stores the values, which a disputed replica must not provide
+   * @param isForRepair whether the sender also acts on the absence of a key, so that a disputed
+   *     replica must not answer at all
    */
   public record Output(
-      int tableId, List<Integer> columnIndexes, List<DataType> types, boolean isCopied) {
+      int tableId,
+      List<Integer> columnIndexes,
+      List<DataType> types,
+      boolean isCopied,
+      boolean isForRepair) {
     public Output(int tableId, List<Integer> columnIndexes, List<DataType> types) {
-      this(tableId, columnIndexes, types, false);
+      this(tableId, columnIndexes, types, false, false);
+    }
+
+    public Output markForRepair() {
+      return new Output(tableId, columnIndexes, types, isCopied, true);
     }
   }
 
   /**
    * Has a result for each partition that the node holds at the requested content id, except the
-   * {@code disputedIndexes}, whose rows would have been copied.
+   * {@code disputedIndexes}, which must not provide one of the outputs.
    */
   public record Response(List<PartitionResult> results, List<Integer> disputedIndexes) {}
 

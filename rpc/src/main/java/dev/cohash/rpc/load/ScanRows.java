@@ -27,6 +27,6 @@ public record ScanRows(
    */
   public record Page(Batch rows, @Nullable Cursor nextCursor, List<Long> splitHashes) {}
 
-  /** Empty unless the node holds the content id, in the layout of the cursor. */
-  public record Response(Map<Integer, Page> pagesByPartition) {}
+  /** Has no page unless the node holds the content id, undisputed, in the layout of the cursor. */
+  public record Response(Map<Integer, Page> pagesByPartition, boolean isDisputed) {}
 }
