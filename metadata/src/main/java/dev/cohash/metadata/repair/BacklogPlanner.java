@@ -101,7 +101,11 @@ final class BacklogPlanner {
           completeIds.stream()
               .mapToLong(id -> getStoredVersion(id, partitionIndex))
               .reduce(findMaxVersion(partitionIndex), Math::min);
-      change = new Change(Math.max(version, backlog.lastVersion()), completeIds);
+      List<Integer> holderIds =
+          backlog.holderNodeIds().stream()
+              .filter(id -> completeIds.contains(id) || isFullLastReplica(id, partitionIndex))
+              .toList();
+      change = new Change(Math.max(version, backlog.lastVersion()), holderIds);
     } else {
       boolean isUrgent =
           state.staging().getPendingDeltas(partitionIndex).size() > MAX_PENDING_COUNT;
@@ -116,6 +120,21 @@ final class BacklogPlanner {
             || !change.holderNodeIds().equals(backlog.holderNodeIds())
         ? Optional.of(change)
         : Optional.empty();
+  }
+
+  /**
+   * Returns whether a node that cannot write has the only replica to which the pending deltas
+   * apply. It could not fetch a batch again, so it keeps its backlog until another replica has
+   * caught up.
+   */
+  private boolean isFullLastReplica(int nodeId, int partitionIndex) {
+    NodeReport report = inventory.reports().get(nodeId);
+    return report != null
+        && report.hasWriteFailure()
+        && state.placement().getReplicaNodeIds(partitionIndex).stream()
+            .filter(id -> inventory.findStoredVersion(id, partitionIndex) != NodeReport.UNKNOWN)
+            .toList()
+            .equals(List.of(nodeId));
   }
 
   /**

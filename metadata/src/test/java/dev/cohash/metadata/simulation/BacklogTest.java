@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.metadata.MemoryReplicaStorage;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,22 @@ class BacklogTest {
     destroySurvivor();
     cluster.startNode(substituteId);
 
+    endOutage();
+  }
+
+  @Test
+  void survivorWithAFullDiskDeletesTheBacklogThatOtherNodesHold() {
+    MemoryReplicaStorage disk = cluster.disks.get(survivorId);
+    long firstStagingId = Collections.min(disk.listStagingIds());
+    disk.failWritesAfter(0, () -> {});
+    loader.loadBatches(100);
+    assertThat(disk.listStagingIds()).contains(firstStagingId);
+
+    DOWN_IDS.forEach(cluster::startNode);
+    cluster.runUntil(() -> !disk.listStagingIds().contains(firstStagingId), TIMEOUT);
+
+    cluster.checker.checkDisks();
+    disk.allowWrites();
     endOutage();
   }
 

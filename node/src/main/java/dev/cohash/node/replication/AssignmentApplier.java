@@ -6,6 +6,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.storage.ApplyOutcome;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -117,9 +118,12 @@ record AssignmentApplier(
     }
   }
 
-  /** Keeps every batch of {@code unlistedIndexes}, partitions whose backlog entries are missing. */
-  void dropReleasedBatches(Set<Integer> unlistedIndexes) {
-    Set<Long> backlogIds = backlogIndex.listStagingIds();
+  /**
+   * Keeps the backlogs of {@code retainedIndexes}, and every batch of {@code unlistedIndexes},
+   * partitions whose backlog entries are missing.
+   */
+  void dropReleasedBatches(BitSet retainedIndexes, Set<Integer> unlistedIndexes) {
+    Set<Long> backlogIds = backlogIndex.listStagingIds(retainedIndexes);
     SqlException failure = null;
     for (long id : storage.listStagingIds()) {
       if (assignment.isBatchReleased(id)

@@ -95,8 +95,12 @@ final class BacklogIndex {
     }
   }
 
-  synchronized Set<Long> listStagingIds() {
-    return entries.values().stream().map(BacklogEntry::stagingId).collect(Collectors.toSet());
+  /** Returns the batches that have a delta of one of {@code partitionIndexes}. */
+  synchronized Set<Long> listStagingIds(BitSet partitionIndexes) {
+    return entries.values().stream()
+        .filter(entry -> entry.getPartitionIndexes().intersects(partitionIndexes))
+        .map(BacklogEntry::stagingId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the deltas of {@code backlog}, oldest first, unless an entry is missing. */

@@ -145,6 +145,24 @@ final class BacklogTracker {
     status.entrySourceIds().remove(nodeId);
   }
 
+  /**
+   * Returns the partitions whose backlogs this node holds or replays. A replica that lags behind a
+   * backlog of other holders needs no delta of it, and may need the space to catch up.
+   */
+  BitSet retainBacklogs(Map<Integer, BacklogAssignment> backlogs, Set<Integer> replayIndexes) {
+    BitSet partitionIndexes = new BitSet();
+    backlogs.forEach(
+        (partitionIndex, assigned) -> {
+          if (assigned.backlog().holderNodeIds().contains(nodeId)
+              || replayIndexes.contains(partitionIndex)) {
+            partitionIndexes.set(partitionIndex);
+          } else {
+            storedPositions.remove(partitionIndex);
+          }
+        });
+    return partitionIndexes;
+  }
+
   /** Returns the partitions whose backlogs this node holds, but cannot list in full. */
   Set<Integer> findUnlistedPartitions(Map<Integer, BacklogAssignment> backlogs) {
     Set<Integer> partitionIndexes = new TreeSet<>();

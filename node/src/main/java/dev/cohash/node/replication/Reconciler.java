@@ -289,7 +289,9 @@ final class Reconciler {
               } finally {
                 // Also when the disk is too full for any write.
                 backlogTracker.releaseEntries(backlogs);
-                applier.dropReleasedBatches(backlogTracker.findUnlistedPartitions(backlogs));
+                applier.dropReleasedBatches(
+                    backlogTracker.retainBacklogs(backlogs, passReplayIndexes),
+                    backlogTracker.findUnlistedPartitions(backlogs));
               }
             })
         .handle(
