@@ -49,6 +49,7 @@ record TransportRpc(
     LogStallDetector stallDetector)
     implements RaftServerRpc {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(1);
 
   record RaftCall(Op operation, byte[] protobuf, HistoryGuard.Sender sender)
       implements Request<RaftReply> {}
@@ -91,8 +92,14 @@ record TransportRpc(
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        sendCall(Op.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          sendCall(Op.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+    } catch (CallFailedException exception) {
+      // Ratis repeats a failed transfer at once, and logs each attempt.
+      Uninterruptibles.sleepUninterruptibly(SNAPSHOT_RETRY_DELAY);
+      throw exception;
+    }
   }
 
   @Override

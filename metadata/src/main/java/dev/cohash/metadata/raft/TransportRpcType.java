@@ -1,5 +1,7 @@
 package dev.cohash.metadata.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.function.Function;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -19,6 +21,7 @@ import org.apache.ratis.server.leader.LogAppender;
  */
 public final class TransportRpcType implements RpcType {
   private static final String FACTORY_KEY = "cohash.rpc.factory";
+  private static final Duration ADDITION_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private record Factory(Function<RaftServer, RaftServerRpc> constructor) implements ServerFactory {
     @Override
@@ -29,8 +32,24 @@ public final class TransportRpcType implements RpcType {
     @Override
     public LogAppender newLogAppender(
         RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-      return LogAppender.newLogAppenderDefault(
-          division, new RewindingLeaderState(leaderState), follower);
+      LogAppender appender =
+          LogAppender.newLogAppenderDefault(
+              division, new RewindingLeaderState(leaderState), follower);
+      if (leaderState.isFollowerBootstrapping(follower)) {
+        Thread.startVirtualThread(() -> monitorAddition(appender, leaderState));
+      }
+      return appender;
+    }
+
+    /**
+     * Makes the leader check a new member's progress, so that it abandons the addition of one that
+     * has failed. By itself, Ratis checks only after that member's replies, or while it is idle.
+     */
+    private static void monitorAddition(LogAppender appender, LeaderState leaderState) {
+      do {
+        Uninterruptibles.sleepUninterruptibly(ADDITION_CHECK_INTERVAL);
+        leaderState.onFollowerSuccessAppendEntries(appender.getFollower());
+      } while (appender.isRunning() && leaderState.isFollowerBootstrapping(appender.getFollower()));
     }
 
     @Override
