@@ -35,6 +35,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,7 @@ public final class ReplicationService implements AutoCloseable {
 
   private final ReplicationContext context;
   private final List<Address> coordinatorAddresses;
+  private final Consumer<List<Address>> addressWriter;
   private final Reconciler reconciler;
   private final ReplicaSource source;
   private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
@@ -78,6 +80,8 @@ public final class ReplicationService implements AutoCloseable {
   // Confined to the event loop.
   private final List<VersionWait> versionWaits = new ArrayList<>();
   private CompletableFuture<?> fileCheck = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> addressWrite = CompletableFuture.completedFuture(null);
+  private int storedAddressCount;
   private int coordinatorIndex;
   private long minRevision;
   private long minLoadVersion;
@@ -88,10 +92,13 @@ public final class ReplicationService implements AutoCloseable {
   private ReplicationService(
       ReplicationContext context,
       List<Address> coordinatorAddresses,
+      Consumer<List<Address>> addressWriter,
       CompletableFuture<?> readiness,
       Runnable diskCloser) {
     this.context = context;
     this.coordinatorAddresses = new ArrayList<>(coordinatorAddresses);
+    this.addressWriter = addressWriter;
+    storedAddressCount = coordinatorAddresses.size();
     this.diskCloser = diskCloser;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
@@ -167,14 +174,21 @@ public final class ReplicationService implements AutoCloseable {
     ReplicationContext context =
         new ReplicationContext(
             nodeId, location, transport, storage, diskExecutor, new SplittableRandom());
-    return new ReplicationService(context, coordinatorAddresses, readiness, diskExecutor::close);
+    CoordinatorAddressFile addressFile =
+        new CoordinatorAddressFile(dataDirectory.resolve("coordinators"), coordinatorAddresses);
+    return new ReplicationService(
+        context,
+        addressFile.readAddresses(),
+        addressFile::writeAddresses,
+        readiness,
+        diskExecutor::close);
   }
 
   /** Starts replicating in an environment that the caller owns. */
   public static ReplicationService start(
       ReplicationContext context, List<Address> coordinatorAddresses) {
     return new ReplicationService(
-        context, coordinatorAddresses, CompletableFuture.completedFuture(null), () -> {});
+        context, coordinatorAddresses, _ -> {}, CompletableFuture.completedFuture(null), () -> {});
   }
 
   /**
@@ -293,6 +307,7 @@ public final class ReplicationService implements AutoCloseable {
         && !coordinatorAddresses.contains(request.coordinator())) {
       coordinatorAddresses.add(request.coordinator());
     }
+    storeLearnedAddresses();
     CompletableFuture<Void> synced;
     if (request.revision() == reconciler.getAssignment().revision()
         && !reconciler.hasLostDeltas()) {
@@ -308,6 +323,18 @@ public final class ReplicationService implements AutoCloseable {
     }
     return limitWait(synced, Duration.ofMillis(request.maxWaitMillis()))
         .thenApply(_ -> reconciler.createReport(isVerified()));
+  }
+
+  /** The next poll repeats a failed write. */
+  private void storeLearnedAddresses() {
+    if (storedAddressCount < coordinatorAddresses.size() && addressWrite.isDone()) {
+      List<Address> addresses = List.copyOf(coordinatorAddresses);
+      addressWrite =
+          context
+              .disk()
+              .runWrite(() -> addressWriter.accept(addresses))
+              .thenRun(() -> storedAddressCount = addresses.size());
+    }
   }
 
   private CompletableFuture<Void> refreshAndApply() {
