@@ -86,19 +86,18 @@ final class ClusterCommand {
             chooseCount("--nodes", nodeCount, base.nodeCount(), exists),
             chooseCount("--partitions", partitionCount, base.partitionCount(), exists),
             chooseCount("--coordinators", coordinatorCount, base.coordinatorCount(), exists),
-            chooseCount(
-                "--replication-factor", replicationFactor, base.replicationFactor(), exists),
+            exists || replicationFactor == null ? base.replicationFactor() : replicationFactor,
             faultInjection,
             repairGraceSeconds == null ? base.repairGraceSeconds() : repairGraceSeconds,
             zoneCount == null ? base.zoneCount() : zoneCount,
             maxHeapMib == null ? base.maxHeapMib() : maxHeapMib);
-    LocalCluster cluster = LocalCluster.startCluster(directory.path, spec);
+    LocalCluster cluster = LocalCluster.startCluster(directory.path, spec, replicationFactor);
     getOutput()
         .printf(
             "The cluster is running (coordinators: %d, nodes: %d). Connect with:%n  psql %s%n  or in a browser, with the same user and password: %s%n",
-            spec.coordinatorCount(),
+            cluster.listRunningCoordinators().size(),
             cluster.getProcessIds(ProcessEntry.Role.NODE).size(),
-            cluster.getSqlUrls().getFirst(),
+            cluster.findRunningCoordinator().sqlUrl(),
             cluster.getConsoleUrl());
   }
 

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** The health of a cluster, from a coordinator's system views. {@code nodes} is keyed by id. */
 public record ClusterStatus(
@@ -22,7 +24,9 @@ public record ClusterStatus(
     int misplacedPartitionCount,
     boolean witnessChangePending,
     Map<Integer, Node> nodes,
-    List<Integer> decommissionedNodeIds) {
+    List<Integer> decommissionedNodeIds,
+    Set<Integer> coordinatorIds,
+    int replicationFactor) {
   /** A registered node. */
   public record Node(
       String host,
@@ -72,6 +76,12 @@ public record ClusterStatus(
                   row.getInt("current_replica_count")));
         }
       }
+      Set<Integer> coordinatorIds = new TreeSet<>();
+      try (ResultSet row = statement.executeQuery("SELECT * FROM cohash.coordinators")) {
+        while (row.next()) {
+          coordinatorIds.add(row.getInt("coordinator_id"));
+        }
+      }
       try (ResultSet row = statement.executeQuery("SELECT * FROM cohash.cluster")) {
         row.next();
         return new ClusterStatus(
@@ -83,7 +93,9 @@ public record ClusterStatus(
             row.getInt("misplaced_partition_count"),
             row.getBoolean("witness_change_pending"),
             nodes,
-            readNodeIds(row, "decommissioned_node_ids"));
+            readNodeIds(row, "decommissioned_node_ids"),
+            coordinatorIds,
+            row.getInt("replication_factor"));
       }
     }
   }
@@ -127,6 +139,13 @@ public record ClusterStatus(
   /** Returns whether a node was decommissioned and has left, so that the coordinators refuse it. */
   public boolean isNodeRemoved(int nodeId) {
     return decommissionedNodeIds.contains(nodeId) && !nodes.containsKey(nodeId);
+  }
+
+  /** Returns whether {@code process} is a removed node or a dropped coordinator. */
+  boolean isProcessRemoved(ProcessEntry process) {
+    return process.role() == ProcessEntry.Role.NODE
+        ? isNodeRemoved(process.getIndex())
+        : quorumAvailable && !coordinatorIds.contains(process.getIndex());
   }
 
   public String formatSummary() {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster whose processes run on this machine and keep their files under one directory. All state
@@ -67,6 +68,16 @@ public final class LocalCluster {
    * existing cluster takes the zone count of {@code spec}.
    */
   public static LocalCluster startCluster(Path directory, ClusterSpec spec) throws IOException {
+    return startCluster(directory, spec, null);
+  }
+
+  /**
+   * Also fails, and stops the processes that it has started, unless the cluster's current factor is
+   * {@code expectedReplicationFactor}. Only a running cluster knows it, since SQL can change it.
+   */
+  public static LocalCluster startCluster(
+      Path directory, ClusterSpec spec, @Nullable Integer expectedReplicationFactor)
+      throws IOException {
     Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -96,8 +107,11 @@ public final class LocalCluster {
             });
     try {
       cluster.awaitStarted(startedIds);
-      cluster.stopRemovedNodes(startedIds);
-    } catch (IOException e) {
+      cluster.stopRemovedProcesses(startedIds);
+      if (expectedReplicationFactor != null) {
+        cluster.checkReplicationFactor(expectedReplicationFactor);
+      }
+    } catch (IOException | IllegalArgumentException e) {
       cluster.stopProcesses(startedIds);
       throw e;
     }
@@ -136,9 +150,22 @@ public final class LocalCluster {
         .toList();
   }
 
-  /** Returns the address of the first coordinator's web console. */
+  /** Returns the address of the first running coordinator's web console. */
   public String getConsoleUrl() throws IOException {
-    return requireNonNull(readStartedFile().processes().getFirst().httpUrl());
+    return requireNonNull(findRunningCoordinator().httpUrl());
+  }
+
+  /** Returns the first coordinator that is running or paused. */
+  public ProcessEntry findRunningCoordinator() throws IOException {
+    return listRunningCoordinators().stream()
+        .findFirst()
+        .orElseThrow(() -> new IOException("no coordinator is running"));
+  }
+
+  public List<ProcessEntry> listRunningCoordinators() throws IOException {
+    return getProcesses().stream()
+        .filter(process -> process.role() == Role.COORDINATOR && process.findProcess().isPresent())
+        .toList();
   }
 
   /** Starts those of {@code processIds} that are not running, and returns their ids at once. */
@@ -178,12 +205,7 @@ public final class LocalCluster {
   public void removeNode(String processId, Duration timeout) throws IOException {
     ProcessEntry node = selectProcesses(List.of(processId)).getFirst();
     checkArgument(node.role() == Role.NODE, "%s is not a node", processId);
-    ProcessEntry coordinator =
-        getProcesses().stream()
-            .filter(
-                process -> process.role() == Role.COORDINATOR && process.findProcess().isPresent())
-            .findFirst()
-            .orElseThrow(() -> new IOException("no coordinator is running"));
+    ProcessEntry coordinator = findRunningCoordinator();
     try (Connection connection = SqlUrl.openConnection(requireNonNull(coordinator.sqlUrl()));
         Statement statement = connection.createStatement()) {
       statement.execute("DECOMMISSION NODE " + node.getIndex());
@@ -255,9 +277,7 @@ public final class LocalCluster {
 
   public ClusterStatus readStatus() throws IOException {
     return ClusterStatus.readBestStatus(
-        getProcesses().stream()
-            .filter(
-                process -> process.role() == Role.COORDINATOR && process.findProcess().isPresent())
+        listRunningCoordinators().stream()
             .map(process -> requireNonNull(process.sqlUrl()))
             .toList());
   }
@@ -271,8 +291,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Returns when each of {@code processIds} takes part in queries, or is a node that was
-   * decommissioned. Fails if one exits.
+   * Returns when each of {@code processIds} takes part in queries, or was decommissioned or
+   * dropped. Fails if one exits.
    */
   public void awaitStarted(Collection<String> processIds) throws IOException {
     List<ProcessEntry> started = selectProcesses(processIds);
@@ -286,9 +306,9 @@ public final class LocalCluster {
                             process.role() != Role.NODE
                                 || status.isNodeReachable(process.getIndex())
                                 || status.isNodeRemoved(process.getIndex()));
-    awaitStatus(this::readStatus, isReady, started, timeout);
+    ClusterStatus readyStatus = awaitStatus(this::readStatus, isReady, started, timeout);
     for (ProcessEntry process : started) {
-      if (process.role() == Role.COORDINATOR) {
+      if (process.role() == Role.COORDINATOR && !readyStatus.isProcessRemoved(process)) {
         awaitStatus(
             () -> ClusterStatus.readBestStatus(List.of(requireNonNull(process.sqlUrl()))),
             isReady,
@@ -304,7 +324,7 @@ public final class LocalCluster {
       List<String> startedIds =
           startProcesses(getProcesses().stream().map(ProcessEntry::id).toList());
       awaitStarted(startedIds);
-      stopRemovedNodes(startedIds);
+      stopRemovedProcesses(startedIds);
     }
     List<ProcessEntry> assigned = new ArrayList<>();
     for (ProcessEntry process : getProcesses()) {
@@ -331,13 +351,21 @@ public final class LocalCluster {
         this::readStatus, ClusterStatus::areReachableReplicasCurrent, List.of(), CATCH_UP_TIMEOUT);
   }
 
-  /** Stops the nodes that were decommissioned by SQL, which the coordinators refuse. */
-  private void stopRemovedNodes(Collection<String> processIds) throws IOException {
+  private void checkReplicationFactor(int expectedFactor) throws IOException {
+    int factor = readStatus().replicationFactor();
+    checkArgument(
+        factor == expectedFactor,
+        "the existing cluster has replication factor %s, not %s; ALTER SYSTEM SET cohash.replication_factor changes it",
+        factor,
+        expectedFactor);
+  }
+
+  /** Stops the nodes that were decommissioned by SQL, and the coordinators that were dropped. */
+  private void stopRemovedProcesses(Collection<String> processIds) throws IOException {
     ClusterStatus status = readStatus();
     stopProcesses(
         selectProcesses(processIds).stream()
-            .filter(
-                process -> process.role() == Role.NODE && status.isNodeRemoved(process.getIndex()))
+            .filter(status::isProcessRemoved)
             .map(ProcessEntry::id)
             .toList());
   }
