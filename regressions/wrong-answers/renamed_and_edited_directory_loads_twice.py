@@ -1,6 +1,6 @@
 """A loaded directory that has both another name and another largest file is loaded again as new data.
 
-Promise (P4): the loader stores no row twice. docs/cli.md states this limit.
+Promise (P4): the loader stores no row twice.
 
 Trigger: day-1 is renamed, and a row is appended to its largest file. `--control` leaves out the rename.
 

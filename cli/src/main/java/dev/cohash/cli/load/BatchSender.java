@@ -143,6 +143,14 @@ final class BatchSender {
     }
   }
 
+  boolean hasRows(BatchFiles.TableFile file) {
+    try {
+      return openFile(file, _ -> {}, rows -> rows.readRows((_, _) -> {}, _ -> {})) > 0;
+    } catch (SQLException e) {
+      throw new AssertionError("counting rows uses no connection", e);
+    }
+  }
+
   private long readFile(BatchFiles.TableFile file, FileReader<Long> reader) throws SQLException {
     return openFile(
         file,

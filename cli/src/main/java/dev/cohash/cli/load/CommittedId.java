@@ -27,7 +27,7 @@ record CommittedId(String text, DirectoryBatchId id) {
 
   /** Returns the name of the directory's batch, or its start if the id has no room for it. */
   String getName() {
-    return text.substring(0, text.lastIndexOf('@'))
+    return text.substring(0, text.length() - id.formatId("").length())
         .replaceFirst("^\\d+" + VERSION_MARK, "")
         .substring(getPartitionPrefix().length());
   }

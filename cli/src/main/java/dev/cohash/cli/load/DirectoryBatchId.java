@@ -1,12 +1,14 @@
 package dev.cohash.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -16,9 +18,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The batch id of a directory, {@code NAME@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It
- * records enough to resume a load without state on the client.
+ * The batch id of a directory, {@code
+ * NAME[@FILEHASH/...]@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records enough to
+ * resume a load without state on the client.
  *
+ * @param fileHashes as {@code anchor}, for the next largest files. The text has those that fit
+ *     after the name, and none before release 0.5.0.
  * @param anchor a hash of the bytes of the largest file, which a directory retains when it is moved
  *     or gains files; empty in an id of release 0.3.0
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
@@ -29,20 +34,30 @@ import java.util.regex.Pattern;
  *     are too long, an underscore and their hash
  */
 record DirectoryBatchId(
-    String anchor, String fingerprint, String oidFingerprint, String location, String tables) {
+    List<String> fileHashes,
+    String anchor,
+    String fingerprint,
+    String oidFingerprint,
+    String location,
+    String tables) {
   static final int FINGERPRINT_CHARS = 24;
   static final int ANCHOR_CHARS = 8;
 
+  private static final int MAX_FILE_HASHES = 4;
   private static final int HASH_CHARS = 12;
   private static final int MAX_ID_CHARS = 256;
   private static final int MAX_TABLES_CHARS = 171;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
-              .formatted(ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
+          "(?:@((?:\\p{XDigit}{%d}/)+))?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+              .formatted(
+                  ANCHOR_CHARS, ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
+  /**
+   * @param anchors those of all files, largest file first
+   */
   static DirectoryBatchId createId(
-      String anchor,
+      List<String> anchors,
       String fingerprint,
       String oidFingerprint,
       String path,
@@ -55,7 +70,8 @@ record DirectoryBatchId(
     }
     String tables = differences.toString();
     return new DirectoryBatchId(
-        anchor,
+        anchors.stream().distinct().skip(1).limit(MAX_FILE_HASHES).toList(),
+        anchors.getFirst(),
         fingerprint,
         oidFingerprint,
         hashText(path),
@@ -67,16 +83,20 @@ record DirectoryBatchId(
     return parts.find()
         ? Optional.of(
             new DirectoryBatchId(
-                Objects.requireNonNullElse(parts.group(1), ""),
-                parts.group(2),
+                Splitter.on('/')
+                    .omitEmptyStrings()
+                    .splitToList(Objects.requireNonNullElse(parts.group(1), "")),
+                Objects.requireNonNullElse(parts.group(2), ""),
                 parts.group(3),
                 parts.group(4),
-                parts.group(5)))
+                parts.group(5),
+                parts.group(6)))
         : Optional.empty();
   }
 
   DirectoryBatchId withLocation(String otherLocation) {
-    return new DirectoryBatchId(anchor, fingerprint, oidFingerprint, otherLocation, tables);
+    return new DirectoryBatchId(
+        fileHashes, anchor, fingerprint, oidFingerprint, otherLocation, tables);
   }
 
   /** {@code name} is only for people, and is shortened to fit. */
@@ -85,7 +105,13 @@ record DirectoryBatchId(
         "@"
             + (anchor.isEmpty() ? "" : anchor + "-")
             + String.join("_", fingerprint, oidFingerprint, location, tables);
-    return Ascii.truncate(name, MAX_ID_CHARS - suffix.length(), "") + suffix;
+    int freeChars = MAX_ID_CHARS - suffix.length();
+    String hashes =
+        fileHashes.stream()
+            .limit(Math.max(0, freeChars - name.length() - 1) / (ANCHOR_CHARS + 1))
+            .map(hash -> hash + "/")
+            .collect(joining());
+    return Ascii.truncate(name, freeChars, "") + (hashes.isEmpty() ? "" : "@" + hashes) + suffix;
   }
 
   /**

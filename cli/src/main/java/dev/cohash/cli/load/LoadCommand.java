@@ -130,7 +130,8 @@ public final class LoadCommand implements Callable<Integer> {
                     stages.stream().flatMap(List::stream).toList(),
                     duplicateAction,
                     upsert,
-                    sender::readPathValues);
+                    sender::readPathValues,
+                    sender::hasRows);
             return new LoadScheduler(coordinators, planner, sender, upsert, progress)
                 .loadStages(stages, jobCount);
           };

@@ -86,6 +86,7 @@ final class ResumePlanner {
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
   private final Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader;
+  private final Predicate<BatchFiles.TableFile> rowDetector;
   private final Map<Directory, List<CommittedId>> relevantIdsByDirectory =
       new ConcurrentHashMap<>();
   private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
@@ -93,6 +94,8 @@ final class ResumePlanner {
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
 
   private final SetMultimap<String, CommittedId> idsByAnchor = LinkedHashMultimap.create();
+
+  private final SetMultimap<String, CommittedId> idsByFileHash = LinkedHashMultimap.create();
 
   private final SetMultimap<String, Directory> directoriesByLocation = LinkedHashMultimap.create();
 
@@ -113,19 +116,22 @@ final class ResumePlanner {
 
   /**
    * @param pathValueReader returns the column values that the path of a file supplies
+   * @param rowDetector returns whether a file has a row
    */
   ResumePlanner(
       TargetCatalog catalog,
       List<BatchFiles> batches,
       @Nullable DuplicateAction duplicateAction,
       boolean upsert,
-      Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader) {
+      Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader,
+      Predicate<BatchFiles.TableFile> rowDetector) {
     this.catalog = catalog;
     lastKnownVersion = catalog.committedVersions().values().stream().reduce(0L, Math::max);
     this.batches = batches;
     this.duplicateAction = duplicateAction;
     this.upsert = upsert;
     this.pathValueReader = pathValueReader;
+    this.rowDetector = rowDetector;
     catalog.committedVersions().entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
@@ -207,6 +213,9 @@ final class ResumePlanner {
     if (duplicateAction == null && !loadedFiles.isEmpty()) {
       throw createAdditionError(batch, loadedFiles.size());
     }
+    if (!upsert && !isUnchanged && loadedFiles.isEmpty()) {
+      checkSharedFiles(directory);
+    }
     if (checksOrder && loadedFiles.isEmpty()) {
       checkUpsertOrder(directory);
     }
@@ -240,7 +249,8 @@ final class ResumePlanner {
         batches,
         duplicateAction,
         upsert,
-        pathValueReader);
+        pathValueReader,
+        rowDetector);
   }
 
   long getCommittedVersion(String batchId) {
@@ -423,13 +433,43 @@ final class ResumePlanner {
               ? Set.copyOf(batch.files())
               : findSubsets(original, List.of(loadedId)).get(loadedId.oidFingerprint());
       if (files == null && !upsert && loadedId.anchor().equals(id.anchor())) {
-        throw createSharedFileError(batch, committed.text());
+        throw createSharedFileError(batch, "the largest file", committed.text());
       }
       if (files != null && claimLoad(committed.text(), id)) {
         loads.put(committed.text(), files);
       }
     }
     return loads;
+  }
+
+  /**
+   * Refuses a directory that may be a loaded one with another path and other files. A file that
+   * several directories had, or that has no rows, does not identify one of them.
+   */
+  private void checkSharedFiles(Directory directory) {
+    BatchFiles batch = directory.batch();
+    DirectoryBatchId id = directory.id().get();
+    for (BatchFiles.TableFile file : batch.files()) {
+      String hash = getAnchor(file);
+      List<CommittedId> loads =
+          Sets.union(idsByAnchor.get(hash), idsByFileHash.get(hash)).stream()
+              .filter(committed -> sharesTable(committed.id(), id))
+              .toList();
+      if (loads.stream().map(committed -> committed.id().location()).distinct().count() != 1) {
+        continue;
+      }
+      CommittedId load = loads.getLast();
+      if (!isAtOriginalPath(load.id())
+          && !renamedLocations.containsKey(load.text())
+          && !getRelevantIds(directory).contains(load)
+          && getBatchIdPrefix(load.getName()).equals(getBatchIdPrefix(batch.name()))
+          && directory.mayHaveValuesOf(load)
+          && !OriginalDirectory.isSibling(
+              requireNonNull(batch.directory()), load.getName(), load.id(), file)
+          && rowDetector.test(file)) {
+        throw createSharedFileError(batch, "the file " + file.path().getFileName(), load.text());
+      }
+    }
   }
 
   /** Returns whether no other directory has been recognized as the load {@code batchId}. */
@@ -578,6 +618,9 @@ final class ResumePlanner {
     Optional<DirectoryBatchId> id = DirectoryBatchId.parseId(text);
     if (id.isPresent()) {
       idsByAnchor.put(id.get().anchor(), new CommittedId(text, id.get()));
+      id.get()
+          .fileHashes()
+          .forEach(hash -> idsByFileHash.put(hash, new CommittedId(text, id.get())));
       idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));
@@ -657,11 +700,13 @@ final class ResumePlanner {
                     .putInt(catalog.getTable(file).id())
                     .putString(requireNonNull(contentHashes.get(file)), UTF_8));
     return DirectoryBatchId.createId(
-        getAnchor(
-            Collections.max(
-                batch.files(),
+        batch.files().stream()
+            .sorted(
                 Comparator.comparingLong(BatchFiles.TableFile::byteCount)
-                    .thenComparing(this::getAnchor))),
+                    .thenComparing(this::getAnchor)
+                    .reversed())
+            .map(this::getAnchor)
+            .toList(),
         formatHash(nameHasher),
         formatHash(oidHasher),
         getRawPath(batch),
@@ -708,11 +753,12 @@ final class ResumePlanner {
         "Pass --duplicates skip if it is that directory, under any name, or --duplicates load if it is further data.");
   }
 
-  private static SqlException createSharedFileError(BatchFiles batch, String batchId) {
+  private static SqlException createSharedFileError(
+      BatchFiles batch, String fileDescription, String batchId) {
     return new SqlException(
         SqlState.UNIQUE_VIOLATION,
-        "the largest file of %s was loaded in batch %s, and it is unknown which of its files are new"
-            .formatted(batch.directory(), batchId),
+        "%s of %s was loaded in batch %s, and it is unknown which of its files are new"
+            .formatted(fileDescription, batch.directory(), batchId),
         "Move the new files to another directory, or pass --duplicates load to load all.");
   }
 

@@ -76,7 +76,12 @@ class ResumePlannerTest {
       Files.writeString(batch.files().getFirst().path(), "note\n" + note + "\n");
       ResumePlanner planner =
           new ResumePlanner(
-              createCatalog(committedVersions), List.of(batch), null, true, _ -> List.of());
+              createCatalog(committedVersions),
+              List.of(batch),
+              null,
+              true,
+              _ -> List.of(),
+              ResumePlannerTest::hasRows);
       ResumePlanner.Plan plan = planner.planBatch(batch);
       assertThat(plan.remainingFiles()).isEqualTo(batch);
       assertThat(committedVersions.put(plan.batchId(), committedVersions.size() + 1L)).isNull();
@@ -196,6 +201,44 @@ class ResumePlannerTest {
         .hasMessageContaining("largest file");
   }
 
+  @ParameterizedTest
+  @CsvSource({"first/renamed, 10.csv", "second/day, 10.csv", "first/renamed, 9.csv"})
+  void stopsAtAnotherPathWithAnotherLargestFile(String path, String editedName) throws IOException {
+    selectDirectory("first");
+    writeFiles(9, 11);
+    commitDirectory(null);
+    Files.createDirectories(rootDirectory.resolve("second"));
+    directory = Files.move(directory, rootDirectory.resolve(path));
+    Files.writeString(directory.resolve(editedName), "note\nedited");
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("unknown which");
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("unknown which");
+    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(2);
+  }
+
+  @Test
+  void ignoresASharedFileWithoutRows() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      selectDirectory("parent" + index);
+      writeFiles(index, index + 1);
+      Files.writeString(directory.resolve("empty.csv"), "note\n");
+
+      assertThat(commitDirectory(null)).hasSize(2);
+    }
+  }
+
+  @Test
+  void ignoresAFileThatSeveralDirectoriesHad() throws IOException {
+    for (int index = 10; index < 13; index++) {
+      selectDirectory("parent" + index);
+      writeFiles(0, 1);
+      writeFiles(index, index + 1);
+
+      assertThat(commitDirectory(index == 11 ? DuplicateAction.LOAD : null)).hasSize(2);
+    }
+  }
+
   @Test
   void loadsEqualFilesOfASiblingDirectory() throws IOException {
     selectDirectory("first");
@@ -270,7 +313,12 @@ class ResumePlannerTest {
         BatchFiles.resolveArguments(List.of("notes=" + rootDirectory.resolve(path)), null);
     ResumePlanner planner =
         new ResumePlanner(
-            createCatalog(Map.copyOf(versionsByBatchId)), batches, null, true, _ -> List.of());
+            createCatalog(Map.copyOf(versionsByBatchId)),
+            batches,
+            null,
+            true,
+            _ -> List.of(),
+            ResumePlannerTest::hasRows);
     int fileCount = 0;
     for (BatchFiles batch : batches) {
       ResumePlanner.Plan plan = planner.planBatch(batch);
@@ -425,7 +473,12 @@ class ResumePlannerTest {
     List<BatchFiles> batches = BatchFiles.resolveArguments(List.of("notes=" + rootDirectory), null);
     ResumePlanner planner =
         new ResumePlanner(
-            createCatalog(versionsByBatchId), batches, DuplicateAction.SKIP, false, _ -> List.of());
+            createCatalog(versionsByBatchId),
+            batches,
+            DuplicateAction.SKIP,
+            false,
+            _ -> List.of(),
+            ResumePlannerTest::hasRows);
 
     assertThatThrownBy(() -> planner.planBatch(batches.getLast()))
         .hasMessageContaining("has changed");
@@ -453,7 +506,8 @@ class ResumePlannerTest {
                         tagsTableId, RelationName.createPublic("tags"), columns)),
             versionsByBatchId);
     List<BatchFiles> batches = BatchFiles.resolveArguments(List.of(directory.toString()), null);
-    return new ResumePlanner(catalog, batches, null, false, _ -> List.of())
+    return new ResumePlanner(
+            catalog, batches, null, false, _ -> List.of(), ResumePlannerTest::hasRows)
         .planBatch(batches.getFirst());
   }
 
@@ -474,12 +528,21 @@ class ResumePlannerTest {
     List<BatchFiles> batches = BatchFiles.resolveArguments(List.of("notes=" + directory), null);
     ResumePlanner.Plan plan =
         new ResumePlanner(
-                createCatalog(versionsByBatchId), batches, action, false, _ -> List.of(pathValues))
+                createCatalog(versionsByBatchId),
+                batches,
+                action,
+                false,
+                _ -> List.of(pathValues),
+                ResumePlannerTest::hasRows)
             .planBatch(batches.getFirst());
     versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
     return plan.remainingFiles().files().stream()
         .map(file -> file.path().getFileName().toString())
         .toList();
+  }
+
+  private static boolean hasRows(BatchFiles.TableFile file) {
+    return file.byteCount() > "note\n".length();
   }
 
   private BatchFiles writeBatch(String parentName) throws IOException {
@@ -489,7 +552,13 @@ class ResumePlannerTest {
   }
 
   private static ResumePlanner createPlanner(BatchFiles batch) {
-    return new ResumePlanner(createCatalog(Map.of()), List.of(batch), null, false, _ -> List.of());
+    return new ResumePlanner(
+        createCatalog(Map.of()),
+        List.of(batch),
+        null,
+        false,
+        _ -> List.of(),
+        ResumePlannerTest::hasRows);
   }
 
   private static TargetCatalog createCatalog(Map<String, Long> committedVersions) {
