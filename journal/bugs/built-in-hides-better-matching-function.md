@@ -8,4 +8,4 @@
   and a call that names a user's schema never does.
 - **Tests.** `built_in_hides_better_matching_function`, the scenario `calls_resolve_as_in_postgresql`, and `FunctionResolutionTest`, which compares 1,440 calls with PostgreSQL.
 - **A regression** that a tester (a model) found: a stored `CHECK` or default chose a function that was created later, which made its table unwritable. Stored expressions now see only built-in functions (`function_captures_stored_check`).
-- **Existing views** keep calling the built-in function, because a view records the functions that it called at its creation. That record is not per call, so a view of 0.4.0 with both `public.sign(x)` and `sign(x)` now calls the user's function in both, as it would in PostgreSQL. The changelog has that step.
+- **Existing views** keep calling the built-in function, because a view records the functions that it called at its creation. That record is not per call, so at first a view of 0.4.0 with both `public.sign(x)` and `sign(x)` called the user's function in both, as a tester (a model) showed in `upgrade_changes_call_in_view`. Views and functions now store whether they resolve overloads, and those of earlier formats keep the earlier rule.

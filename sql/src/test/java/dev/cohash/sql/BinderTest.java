@@ -125,7 +125,8 @@ final class BinderTest {
             List.of(),
             List.of(),
             null,
-            List.of()));
+            List.of(),
+            true));
     assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
         .extracting(Variable::type)
         .containsExactly(DataType.TIMESTAMP, DataType.PADDED_CHAR);
@@ -193,7 +194,8 @@ final class BinderTest {
             dependencies,
             List.of(),
             null,
-            List.of()));
+            List.of(),
+            true));
     schema.addView(
         new View(
             0,
@@ -203,7 +205,8 @@ final class BinderTest {
             dependencies,
             List.of(),
             null,
-            List.of()));
+            List.of(),
+            true));
     assertThat(schema.bindStatement("CREATE OR REPLACE VIEW computed AS " + query))
         .isInstanceOf(Statement.ChangeCatalog.class);
     assertThatThrownBy(() -> schema.bindStatement("CREATE OR REPLACE VIEW declared AS " + query))

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param searchPath that of its creation, by which it finds the functions that it calls
  * @param functions those that its body called at its creation, the only ones that it may find
  * @param inputSettings by which its literals are read; null for those of the caller
+ * @param resolvesOverloads as in {@link View}
  */
 public record SqlFunction(
     Signature signature,
@@ -22,7 +23,8 @@ public record SqlFunction(
     boolean isStrict,
     List<String> searchPath,
     List<Signature> functions,
-    @Nullable InputSettings inputSettings) {
+    @Nullable InputSettings inputSettings,
+    boolean resolvesOverloads) {
   /** What the callers of a function depend on, and a replacement must therefore keep. */
   public record Signature(RelationName name, List<DataType> parameterTypes, DataType returnType) {}
 
@@ -41,11 +43,19 @@ public record SqlFunction(
         isStrict,
         searchPath,
         functions,
-        inputSettings);
+        inputSettings,
+        resolvesOverloads);
   }
 
   public SqlFunction withFunctions(List<Signature> calledFunctions) {
     return new SqlFunction(
-        signature, parameterNames, bodySql, isStrict, searchPath, calledFunctions, inputSettings);
+        signature,
+        parameterNames,
+        bodySql,
+        isStrict,
+        searchPath,
+        calledFunctions,
+        inputSettings,
+        resolvesOverloads);
   }
 }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputSettings those of the session that created the view, by which its literals are read;
  *     null in a view that release 0.1.0 stored
  * @param functions the SQL functions that the query calls
+ * @param resolvesOverloads whether a call means the function that matches best. Before format 5, it
+ *     meant a built-in function that accepts the arguments, or else the first on the search path.
  */
 public record View(
     long id,
@@ -29,7 +31,8 @@ public record View(
     List<Dependency> dependencies,
     List<String> searchPath,
     @Nullable InputSettings inputSettings,
-    List<SqlFunction.Signature> functions) {
+    List<SqlFunction.Signature> functions,
+    boolean resolvesOverloads) {
   /** The relations of pg_catalog in format 1. Formats 2 and 3 also have pg_stat_activity. */
   private static final Set<String> FORMAT_1_SYSTEM_NAMES =
       Set.of(
@@ -74,6 +77,7 @@ public record View(
       @JsonProperty("searchPath") List<String> searchPath,
       @JsonProperty("inputSettings") @Nullable InputSettings inputSettings,
       @JsonProperty("functions") @Nullable List<SqlFunction.Signature> functions,
+      @JsonProperty("resolvesOverloads") @Nullable Boolean resolvesOverloads,
       @JsonProperty("dependencyColumnCounts") @Nullable Map<String, Integer> columnCounts) {
     long id =
         storedId != null
@@ -90,7 +94,8 @@ public record View(
           dependencies,
           searchPath,
           inputSettings,
-          functions == null ? List.of() : functions);
+          functions == null ? List.of() : functions,
+          Boolean.TRUE.equals(resolvesOverloads));
     }
     List<Dependency> migrated = new ArrayList<>();
     new TreeMap<>(columnCounts)
@@ -111,12 +116,21 @@ public record View(
         List.copyOf(migrated),
         List.of(Schema.SYSTEM, Schema.PUBLIC),
         inputSettings,
-        List.of());
+        List.of(),
+        false);
   }
 
   public View withId(long otherId) {
     return new View(
-        otherId, name, columns, querySql, dependencies, searchPath, inputSettings, functions);
+        otherId,
+        name,
+        columns,
+        querySql,
+        dependencies,
+        searchPath,
+        inputSettings,
+        functions,
+        resolvesOverloads);
   }
 
   public List<String> columnNames() {
@@ -146,6 +160,7 @@ public record View(
         followed,
         searchPath,
         inputSettings,
-        functions);
+        functions,
+        resolvesOverloads);
   }
 }

@@ -22,11 +22,15 @@ import java.util.regex.Pattern;
 /** Reads intervals in PostgreSQL's, SQL's and ISO 8601's forms, and writes PostgreSQL's. */
 final class IntervalText {
   private static final String NUMBER = "([-+]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20}))";
-  private static final Pattern ISO_FORM =
-      Pattern.compile(
-          "p(?=.*\\d)(?:#y)?(?:#m)?(?:#w)?(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?".replace("#", NUMBER));
-  private static final List<DateField> ISO_UNITS =
-      List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND);
+  private static final ImmutableMap<Pattern, List<DateField>> ISO_FORMS =
+      ImmutableMap.of(
+          Pattern.compile(
+              "p(?=.*\\d)(?:#y)?(?:#m)?(?:#w)?(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?"
+                  .replace("#", NUMBER)),
+          List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND),
+          Pattern.compile("p(?=.*\\d)(?:#-#(?:-#)?)?(?:t#:#(?::#)?)?".replace("#", NUMBER)),
+          List.of(YEAR, MONTH, DAY, HOUR, MINUTE, SECOND));
+  private static final Pattern DETACHED_SIGN = Pattern.compile("(?<!\\d)([-+])\\s++(?=\\d)");
   private static final Pattern CLOCK =
       Pattern.compile("([-+]?)(\\d{1,20}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d{0,20})?))?[\\s,]*+");
   private static final Pattern MINUTES_AND_SECONDS =
@@ -56,11 +60,14 @@ final class IntervalText {
       throw TextFormat.createSyntaxError(DataType.INTERVAL, text);
     }
     IntervalBuilder builder = new IntervalBuilder();
-    Matcher isoForm = ISO_FORM.matcher(input);
-    if (isoForm.matches()) {
-      addGroups(builder, isoForm, 1, BigDecimal.ONE, ISO_UNITS);
-      return builder.build(SqlState.INTERVAL_FIELD_OVERFLOW);
+    for (Map.Entry<Pattern, List<DateField>> form : ISO_FORMS.entrySet()) {
+      Matcher fields = form.getKey().matcher(input);
+      if (fields.matches()) {
+        addGroups(builder, fields, 1, BigDecimal.ONE, form.getValue());
+        return builder.build(SqlState.INTERVAL_FIELD_OVERFLOW);
+      }
     }
+    input = DETACHED_SIGN.matcher(input).replaceAll("$1");
     boolean isPast = input.endsWith(" ago");
     BigDecimal direction = BigDecimal.valueOf(isPast ? -1 : 1);
     String remainder = isPast ? input.substring(0, input.length() - "ago".length()) : input;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds, inspects and rewrites expressions. The builders insert PostgreSQL's implicit casts,
@@ -65,6 +66,11 @@ public final class Expressions {
 
   public static Expression createIsNotNull(Expression operand) {
     return createNot(createIsNull(operand));
+  }
+
+  /** Returns {@code value}, or NULL without evaluating it for a row that {@code filter} rejects. */
+  public static Expression createGuardedValue(@Nullable Expression filter, Expression value) {
+    return filter == null ? value : createCase(filter, value, createNull(value.type()));
   }
 
   /** Returns {@code CASE WHEN condition THEN result ELSE otherwise END}, in the common type. */

@@ -64,11 +64,7 @@ record AggregateDivider(SpillingExecution execution, RowSpiller spiller) {
     Expression filter = call.filter();
     List<Expression> arguments = new ArrayList<>();
     for (Expression argument : call.arguments()) {
-      // An argument must not fail on a row that the filter rejects.
-      Expression guarded =
-          filter == null
-              ? argument
-              : Expressions.createCase(filter, argument, Expressions.createNull(argument.type()));
+      Expression guarded = Expressions.createGuardedValue(filter, argument);
       arguments.add(argument instanceof Literal ? argument : toVariable.apply(guarded));
     }
     AggregateCall plainCall =

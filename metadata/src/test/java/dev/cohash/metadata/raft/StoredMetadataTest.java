@@ -102,7 +102,8 @@ class StoredMetadataTest {
                   List.of(new View.Dependency(table, true, table, 1)),
                   List.of(),
                   null,
-                  List.of()),
+                  List.of(),
+                  true),
               false,
               null));
       changeCatalog(

@@ -97,6 +97,7 @@ class UpgradedLogTest {
         List.of(new View.Dependency(TABLE_NAME, true, TABLE_NAME, 1)),
         List.of(),
         null,
-        List.of());
+        List.of(),
+        true);
   }
 }

@@ -493,7 +493,8 @@ class MetadataStoreTest {
             List.of(new View.Dependency(source, true, source, 1)),
             List.of(),
             null,
-            List.of()),
+            List.of(),
+            true),
         true,
         null);
   }

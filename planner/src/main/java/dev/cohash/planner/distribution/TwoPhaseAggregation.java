@@ -134,12 +134,7 @@ final class TwoPhaseAggregation {
    * Groups the first phase also by the argument of {@code call}; NULL if its filter rejects a row.
    */
   private Variable addValueKey(AggregateCall call) {
-    Expression argument = call.arguments().getFirst();
-    Expression value =
-        call.filter() == null
-            ? argument
-            : Expressions.createCase(
-                call.filter(), argument, Expressions.createNull(argument.type()));
+    Expression value = Expressions.createGuardedValue(call.filter(), call.arguments().getFirst());
     for (Assignment assignment : valueKeys) {
       if (assignment.expression().equals(value)) {
         return assignment.output();

@@ -13,6 +13,7 @@ import dev.cohash.planner.stage.StagePlanner;
 import dev.cohash.planner.support.SizeEstimator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Aggregates a relation that is on the nodes. */
@@ -77,7 +78,12 @@ record AggregateShuffler(Exchanges exchanges, SizeEstimator sizes) {
       return exchanges.colocateKeys(input, keys);
     }
     keys.add(exchanges.context().createVariable("value", argument.type()));
-    List<Assignment> value = List.of(new Assignment(keys.getLast(), argument));
+    List<AggregateCall> calls = aggregate.calls().stream().filter(AggregateCall::distinct).toList();
+    List<Expression> filters =
+        calls.stream().map(AggregateCall::filter).filter(Objects::nonNull).toList();
+    Expression filter = filters.size() < calls.size() ? null : Expressions.createOr(filters);
+    List<Assignment> value =
+        List.of(new Assignment(keys.getLast(), Expressions.createGuardedValue(filter, argument)));
     return exchanges.colocateKeys(
         input.mapPlans(plan -> Plans.appendAssignments(plan, value)), keys);
   }

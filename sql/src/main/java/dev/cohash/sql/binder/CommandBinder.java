@@ -344,7 +344,8 @@ public final class CommandBinder {
             context.getDependencies(),
             context.getSystemCatalog().listSchemas(true),
             context.getFunctionContext().session().getInputSettings(),
-            context.getFunctions());
+            context.getFunctions(),
+            true);
     CatalogChange.Creator creator = context.getAccess().describeCreator();
     if (create.orReplace()) {
       context.getAccess().checkOwnership(name);

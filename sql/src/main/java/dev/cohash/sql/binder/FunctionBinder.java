@@ -57,7 +57,8 @@ record FunctionBinder(StatementContext context) {
             List.of(),
             create.hasReturnBody()
                 ? context.getFunctionContext().session().getInputSettings()
-                : null);
+                : null,
+            true);
     List<Expression> parameters =
         types.stream().<Expression>map(type -> context.createVariable("parameter", type)).toList();
     FunctionInliner inliner = new FunctionInliner(context, Scope.createRoot(null));

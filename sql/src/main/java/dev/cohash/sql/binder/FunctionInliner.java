@@ -63,18 +63,24 @@ record FunctionInliner(StatementContext context, Scope scope) {
     }
     SqlFunction caller = context.getInlinedFunctions().peek();
     if (caller != null) {
-      return selectFunction(name, arguments, caller.searchPath(), caller.functions()::contains);
+      return selectFunction(
+          name,
+          arguments,
+          caller.searchPath(),
+          caller.functions()::contains,
+          caller.resolvesOverloads());
     }
     View view = scope.view();
     if (view != null) {
-      return selectFunction(name, arguments, view.searchPath(), view.functions()::contains);
+      return selectFunction(
+          name, arguments, view.searchPath(), view.functions()::contains, view.resolvesOverloads());
     }
     Catalog catalog = context.getCatalog();
     Optional<SqlFunction> function =
         catalog.schemas().stream().allMatch(schema -> schema.functions().isEmpty())
             ? Optional.empty()
             : selectFunction(
-                name, arguments, context.getSystemCatalog().listSchemas(false), _ -> true);
+                name, arguments, context.getSystemCatalog().listSchemas(false), _ -> true, true);
     if (function.isPresent() && name.schemaName() == null) {
       context.getFunctionContext().session().dependenceListener().recordSearchPath();
     }
@@ -91,7 +97,16 @@ record FunctionInliner(StatementContext context, Scope scope) {
       QualifiedName name,
       List<Expression> arguments,
       List<String> searchPath,
-      Predicate<SqlFunction.Signature> isVisible) {
+      Predicate<SqlFunction.Signature> isVisible,
+      boolean resolvesOverloads) {
+    if (!resolvesOverloads) {
+      return name.schemaName() == null
+              && OverloadResolver.hasAcceptingSignature(
+                  ScalarFunctions.listSignatures(name.name(), arguments), arguments)
+          ? Optional.empty()
+          : findFunction(
+              context.getCatalog(), name, searchPath, found -> isVisible.test(found.signature()));
+    }
     List<String> schemaNames = new ArrayList<>(searchPath);
     if (name.schemaName() != null) {
       schemaNames = List.of(name.schemaName());

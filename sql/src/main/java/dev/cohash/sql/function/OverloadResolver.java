@@ -63,6 +63,11 @@ public final class OverloadResolver {
     return candidates.stream().findFirst();
   }
 
+  public static boolean hasAcceptingSignature(
+      Collection<List<DataType>> signatures, List<Expression> arguments) {
+    return !keepAccepting(signatures, arguments.stream().map(Expression::type).toList()).isEmpty();
+  }
+
   private static List<List<DataType>> keepAccepting(
       Collection<List<DataType>> signatures, List<DataType> types) {
     return signatures.stream()
