@@ -1,7 +1,7 @@
 # The peak scenario on one machine: 0.4.0 against older builds
 
-Does 0.4.0 run the peak scenario better than [the baseline](baseline.md) and than 0.2.0, when 200 nodes share one
-machine? It was useful more often than 0.2.0 with each seed, but met the target of 99.5% in only two of six runs of
+Does 0.4.0 run the peak scenario better than [the baseline](baseline.md) and than 0.3.0, when 200 nodes share one
+machine? It was useful more often than 0.3.0 with each seed, but met the target of 99.5% in only two of six runs of
 the full mix. On the baseline's queries it is about as useful as the baseline, and uses 1.5 to 1.7 times the CPU.
 
 ## Method
@@ -54,13 +54,13 @@ The 36 common queries have the same text in both builds. From the query logs of 
 
 In 0.4.0 these queries shared the cores with the other 23, so this table does not compare equal loads either.
 
-## Against 0.2.0
+## Against 0.3.0
 
-0.2.0 is `095798ba`, and the newer build is `5e1021f1`. Both have the same 59 queries. This comparison ran on another
+0.3.0 is `095798ba`, and the newer build is `5e1021f1`. Both have the same 59 queries. This comparison ran on another
 virtual machine of the same size. Each run of 0.4.0 was followed by the run of the next section, and its host wait
 covers both.
 
-| Figure | 0.2.0, seed 1 | Seed 2 | Seed 3 | 0.4.0, seed 1 | Seed 2 | Seed 3 |
+| Figure | 0.3.0, seed 1 | Seed 2 | Seed 3 | 0.4.0, seed 1 | Seed 2 | Seed 3 |
 |---|--:|--:|--:|--:|--:|--:|
 | Queries | 315 | 361 | 335 | 315 | 361 | 335 |
 | Useful, % | 9.52 | 97.78 | 94.93 | 86.35 | 99.72 | 98.81 |
@@ -79,7 +79,7 @@ covers both.
 | Broken promises | 0 | 0 | 0 | 0 | 0 | 0 |
 | Host wait, s | 543 | 1 | 4 | 85 | 3 | 5 |
 
-**Seed 1 is not a fair pair.** The host was busy, above all for 0.2.0, and its 9.52% is not evidence of a gain.
+**Seed 1 is not a fair pair.** The host was busy, above all for 0.3.0, and its 9.52% is not evidence of a gain.
 
 ## 0.4.0 with the baseline's queries
 
@@ -107,7 +107,7 @@ are the baseline's, in the same order. These runs did not alternate with the bas
 - No run broke a promise, and 0.4.0 was never late.
 - With the full mix, 0.4.0 was 86.35% to 100% useful. Its two worst runs had a host wait of about 85 s, and missed the
   limit of 1.05 executions per partition too. No run of the full mix, of either build, met the healthy p99 of 1 s.
-- Against 0.2.0, with seeds 2 and 3, 0.4.0 was 2 and 4 points more useful, had a lower p99 and used 34% and 42% less
+- Against 0.3.0, with seeds 2 and 3, 0.4.0 was 2 and 4 points more useful, had a lower p99 and used 34% and 42% less
   coordinator CPU. It used 24% and 2% more CPU in all, and with seed 2 its p50 and its healthy p99 were twice as high.
 - On the baseline's queries, its p50 equals the baseline's. With seeds 2 and 3 its p99 is a third of the baseline's,
   but its healthy p99 is higher with every seed. Most of the gap in latency in the first table therefore goes with
