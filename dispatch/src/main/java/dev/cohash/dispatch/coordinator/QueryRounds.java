@@ -3,6 +3,8 @@ package dev.cohash.dispatch.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.query.RoundBudget;
@@ -66,6 +68,7 @@ final class QueryRounds {
   private final List<Round> rounds = new ArrayList<>();
   private final List<CompletableFuture<?>> rangeMerges = new ArrayList<>();
   private final Set<Address> lostHolders = new HashSet<>();
+  private final SetMultimap<Address, Address> failedLinks = HashMultimap.create();
   private @Nullable ResultLeases leases;
   private @Nullable PlannedSample sample;
   private @Nullable SqlException failure;
@@ -211,7 +214,8 @@ final class QueryRounds {
     Task task = taskFactory.createTask(requester.getRandom().nextLong(), queryId, 1);
     RoundBudget budget = new RoundBudget(eventLoop.getTimeNanos(), demand.budget().deadlineNanos());
     CompletableFuture<RangeDispatch.Result> merge =
-        new RangeDispatch(requester, layout, task, budget, owners).startDispatch(sampleDivisor);
+        new RangeDispatch(requester, layout, task, budget, owners, failedLinks)
+            .startDispatch(sampleDivisor);
     rangeMerges.removeIf(CompletableFuture::isDone);
     rangeMerges.add(merge);
     return merge.thenApply(

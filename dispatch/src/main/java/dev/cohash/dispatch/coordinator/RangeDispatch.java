@@ -43,6 +43,12 @@ final class RangeDispatch {
   /** After the first loss, the nodes that failed at the same time are reported within this. */
   private static final Duration LOSS_DELAY = Duration.ofMillis(50);
 
+  /**
+   * After this many attempts of a range, no second reporter is expected. Each takes 100 ms or more,
+   * so the coordinator's own probe has detected a holder that is down.
+   */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
   /** The encoded result of each range, unless there is a lost holder. */
   record Result(List<byte[]> rows, Set<Address> lostHolders) {}
 
@@ -51,6 +57,7 @@ final class RangeDispatch {
   private final Task task;
   private final RoundBudget budget;
   private final IntFunction<RangeRequest.Owner> owners;
+  private final SetMultimap<Address, Address> failedLinks;
   private final RangeClient client;
   private final CompletableFuture<Result> completion = new CompletableFuture<>();
   private final Map<Address, Deque<Runnable>> queuedRequests = new HashMap<>();
@@ -62,18 +69,26 @@ final class RangeDispatch {
   private int requestedCount;
   private long byteCount;
 
-  /** {@code owners} returns, for a range index, what the owner of that range needs. */
+  /**
+   * Creates the dispatch of one merge.
+   *
+   * @param owners returns, for a range index, what the owner of that range needs
+   * @param failedLinks has both directions of each suspicion in the merges of the query, and
+   *     receives those of this one
+   */
   RangeDispatch(
       Requester requester,
       MergeLayout layout,
       Task task,
       RoundBudget budget,
-      IntFunction<RangeRequest.Owner> owners) {
+      IntFunction<RangeRequest.Owner> owners,
+      SetMultimap<Address, Address> failedLinks) {
     this.requester = requester;
     this.layout = layout;
     this.task = task;
     this.budget = budget;
     this.owners = owners;
+    this.failedLinks = failedLinks;
     resultMemory =
         new ResultMemory(
             MemoryPool.getProcessPool(),
@@ -131,6 +146,9 @@ final class RangeDispatch {
   private void handleResponse(RangeRequest request, int attemptIndex, RangeResponse response) {
     activeOwners.remove(request.tree().node());
     response.suspicions().forEach(this::recordSuspicion);
+    if (lostHolders.isEmpty() && attemptIndex + 1 >= MAX_ATTEMPT_COUNT) {
+      response.suspicions().forEach(this::resolveSuspicion);
+    }
     RemoteError error = response.error();
     if (response.rows() != null) {
       rowsByRange.put(request.range().index(), response.rows());
@@ -160,6 +178,8 @@ final class RangeDispatch {
   private void recordSuspicion(RangeResponse.Suspicion suspicion) {
     Address suspect = suspicion.suspect();
     reportersBySuspect.put(suspect, suspicion.reporter());
+    failedLinks.put(suspect, suspicion.reporter());
+    failedLinks.put(suspicion.reporter(), suspect);
     if (suspect.equals(suspicion.reporter())
         || reportersBySuspect.get(suspect).size() > 1
         || requester.getDetector().getStatus(suspect, budget.getDownTimeout())
@@ -167,5 +187,17 @@ final class RangeDispatch {
       lostHolders.add(suspect);
     }
     requester.getDetector().probePeer(suspect);
+  }
+
+  /**
+   * Gives up one end of a link that no choice of mergers avoids: the holder that has more failed
+   * links, and otherwise the suspect.
+   */
+  private void resolveSuspicion(RangeResponse.Suspicion suspicion) {
+    Address reporter = suspicion.reporter();
+    boolean isReporterIsolated =
+        !reporter.equals(requester.getTransport().getLocalAddress())
+            && failedLinks.get(reporter).size() > failedLinks.get(suspicion.suspect()).size();
+    lostHolders.add(isReporterIsolated ? reporter : suspicion.suspect());
   }
 }

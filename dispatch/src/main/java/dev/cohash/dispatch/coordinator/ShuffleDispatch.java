@@ -32,6 +32,7 @@ import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
+import dev.cohash.rpc.NodeErrors;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.TransportException;
@@ -430,11 +431,9 @@ final class ShuffleDispatch {
                                 Comparators.min(
                                     timeout.multipliedBy(2), FailureDetector.NO_TIMEOUT)));
               }
-              if (error instanceof SqlException remote
-                  && (remote.getSqlState() == SqlState.CONNECTION_FAILURE
-                      || (SqlException.isDiskFailure(remote)
-                          && diskFailureListener.test(nodeId)))) {
-                loseNode(nodeId, requireNonNull(remote.getMessage()));
+              if (NodeErrors.isNodeFailure(error)
+                  && (!SqlException.isDiskFailure(error) || diskFailureListener.test(nodeId))) {
+                loseNode(nodeId, requireNonNull(error.getMessage()));
               }
               return CompletableFuture.failedFuture(error);
             });

@@ -149,6 +149,26 @@ class RangeMergeSimulationTest {
     assertThat(cluster.getExecutionCount()).isEqualTo(82);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 1048576", "2, 33554432", "3, 1048576", "4, 1048576", "4, 33554432"})
+  void cutLinksOfOneHolderCostOnlyTime(int nodeCount, long heldByteCount) {
+    for (int seed = 0; seed < 4 * nodeCount; seed++) {
+      SimulatedCluster cluster = createCluster(seed, nodeCount, heldByteCount);
+      Address holder = cluster.nodes[seed % nodeCount].getLocalAddress();
+      Address coordinator = cluster.coordinator.getLocalAddress();
+      cluster.simulation.scheduleTask(
+          MERGE_TIME,
+          () ->
+              cluster.simulation.setNetworkPartition(
+                  (sender, receiver) ->
+                      sender.equals(holder) != receiver.equals(holder)
+                          && !List.of(sender, receiver).contains(coordinator)));
+      assertThat(cluster.awaitQuery(cluster.submitGrouping(true, ofSeconds(20))).getIncludedCount())
+          .as("seed %d", seed)
+          .isEqualTo(2 * nodeCount);
+    }
+  }
+
   @Test
   void resultsOutlastTheirLeaseWhileTheRoundRuns() {
     SimulatedCluster cluster = createCluster(1, 4, 8 << 20);

@@ -1,6 +1,7 @@
 package dev.cohash.load.request;
 
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.rpc.NodeErrors;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.cluster.Placement;
 import java.time.Duration;

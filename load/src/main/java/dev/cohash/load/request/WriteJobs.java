@@ -13,6 +13,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.load.context.LoadContext;
+import dev.cohash.rpc.NodeErrors;
 import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.load.PartitionContent;
 import dev.cohash.rpc.load.RunWriteJob;
