@@ -30,7 +30,7 @@ Two details:
 - If the leader stops with an entry in flight, that entry may have been acknowledged, so reads wait for the election.
   With five inserts a second this happened in 2 of 10 trials, and 4 queries fell back to "no quorum" after 1 s. It could be
   avoided by acknowledging only once a majority has *applied*, but then a later query could see an earlier version than one before it.
-  With a load every 30 s the window is a fraction of a percent, so it stays.
+  With a load every 30 s the window is a fraction of a percent. Such a read [now starts the election](bugs/leader-pause-reports-no-quorum.md).
 
 ## 2. Raft runs over the cluster's own transport
 

@@ -14,10 +14,12 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,6 +66,7 @@ final class QuorumReader {
   private final List<Address> addresses;
   private final int ownIndex;
   private final Supplier<CoordinatorSet> appliedMembers;
+  private final ElectionRequester electionRequester;
   private final Set<Read> pendingReads = new LinkedHashSet<>();
 
   /** By coordinator index, from its last reply. A diverged log never receives these commands. */
@@ -75,12 +78,14 @@ final class QuorumReader {
       Transport transport,
       MetadataConfig config,
       MetadataStore store,
-      Supplier<CoordinatorSet> appliedMembers) {
+      Supplier<CoordinatorSet> appliedMembers,
+      Supplier<OptionalInt> leaderFinder) {
     this.appliedMembers = appliedMembers;
     this.store = store;
     this.transport = transport;
     addresses = config.coordinatorAddresses();
     ownIndex = config.coordinatorIndex();
+    electionRequester = new ElectionRequester(transport, addresses, appliedMembers, leaderFinder);
   }
 
   void setAppliedIndex(long index) {
@@ -133,14 +138,31 @@ final class QuorumReader {
   private final class Read {
     private final CompletableFuture<Void> future = new CompletableFuture<>();
     private final SetMultimap<Integer, Position> positionsByCoordinator = HashMultimap.create();
+    private final Map<Integer, ElectionRequester.Reply> lastReplies = new HashMap<>();
     private final boolean requiresVerification;
     private final Duration timeout;
     private final EventLoop.Timer timer;
+    private EventLoop.Timer leaderTimer;
 
     Read(Duration timeout, boolean requiresVerification) {
       this.timeout = timeout;
       this.requiresVerification = requiresVerification;
       timer = transport.getEventLoop().scheduleTask(timeout, this::failRead);
+      leaderTimer =
+          transport
+              .getEventLoop()
+              .scheduleTask(ElectionRequester.computeSilenceTimeout(timeout), this::checkLeader);
+    }
+
+    private void checkLeader() {
+      if (!future.isDone()) {
+        leaderTimer =
+            transport
+                .getEventLoop()
+                .scheduleTask(ElectionRequester.CHECK_INTERVAL, this::checkLeader);
+        electionRequester.requestIfLeaderIsSilent(
+            lastReplies, ElectionRequester.computeSilenceTimeout(timeout));
+      }
     }
 
     /** Asks again until the read ends, because an uncommitted entry may be truncated. */
@@ -155,6 +177,7 @@ final class QuorumReader {
               (position, failure) -> {
                 if (failure == null) {
                   recordRollback(index, position);
+                  recordReply(index, position.status());
                 }
                 if (failure == null
                     && position.status().participating()
@@ -169,12 +192,22 @@ final class QuorumReader {
               });
     }
 
+    private void recordReply(int index, LogStatus status) {
+      if (status.participating()) {
+        lastReplies.put(
+            index,
+            new ElectionRequester.Reply(
+                status.lastEntry(), transport.getEventLoop().getTimeNanos()));
+      }
+    }
+
     void completeIfCurrent() {
       Set<Integer> coveredIds =
           Multimaps.filterValues(positionsByCoordinator, this::isApplied).keySet();
       // A later change of the members is in the log of a majority of the applied ones.
       if (appliedMembers.get().hasQuorum(coveredIds) && pendingReads.remove(this)) {
         timer.cancelTimer();
+        leaderTimer.cancelTimer();
         future.complete(null);
       }
     }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -55,7 +56,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.transport = transport;
     this.store = store;
     eventLoop = transport.getEventLoop();
-    reader = new QuorumReader(transport, config, store, this::getMembers);
+    reader = new QuorumReader(transport, config, store, this::getMembers, this::findLeaderIndex);
     RaftDirectory directory = new RaftDirectory(RatisLog.getGroupDirectory(config));
     RatisStateMachine stateMachine =
         new RatisStateMachine(
@@ -78,6 +79,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
+    transport.registerBlockingHandler(
+        ElectionRequester.StartElection.class,
+        request -> {
+          log.startElection(request.leaderIndex(), ElectionRequester.MIN_SILENCE);
+          return new Acknowledgement();
+        });
     transport.registerBlockingHandler(
         ChangeMembers.class,
         request -> {
@@ -152,6 +159,10 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public boolean isLeader() {
     return !isClosed && log.findLeaderIndex().orElse(-1) == config.coordinatorIndex();
+  }
+
+  private OptionalInt findLeaderIndex() {
+    return log.findLeaderIndex();
   }
 
   /** Returns false once the Raft server has closed, as it does after a failed write of its log. */

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -36,10 +38,12 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -179,6 +183,47 @@ final class RatisLog implements AutoCloseable {
             || TransportRpc.getCoordinatorIndex(leaderId) >= listedCount
         ? OptionalInt.empty()
         : OptionalInt.of(TransportRpc.getCoordinatorIndex(leaderId));
+  }
+
+  /**
+   * Becomes a candidate without a pre-vote, as in a transfer of leadership, if this is a follower
+   * that has not heard from {@code leaderIndex} for {@code minSilence}. Ratis ignores the request
+   * unless the last entry is of the current term, so each leader causes one such election at most.
+   */
+  void startElection(int leaderIndex, Duration minSilence) {
+    try {
+      long silenceMillis =
+          division
+              .getInfo()
+              .getRoleInfoProto()
+              .getFollowerInfo()
+              .getLeaderInfo()
+              .getLastRpcElapsedTimeMs();
+      if (silenceMillis < minSilence.toMillis() || findLeaderIndex().orElse(-1) != leaderIndex) {
+        return;
+      }
+      LogPosition lastEntry = findLastEntry(division);
+      var reply =
+          server.startLeaderElection(
+              StartLeaderElectionRequestProto.newBuilder()
+                  .setServerRequest(
+                      RaftRpcRequestProto.newBuilder()
+                          .setRequestorId(TransportRpc.getPeerId(leaderIndex).toByteString())
+                          .setReplyId(server.getId().toByteString())
+                          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+                  .setLeaderLastEntry(
+                      TermIndex.valueOf(lastEntry.term(), lastEntry.index()).toProto())
+                  .build());
+      if (reply.getServerReply().getSuccess()) {
+        LoggerFactory.getLogger(RatisLog.class)
+            .info(
+                "Starting an election: a read waits for leader {}, which has been silent for {} ms",
+                leaderIndex,
+                silenceMillis);
+      }
+    } catch (IOException | IllegalStateException exception) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
+    }
   }
 
   /** Appends an entry and returns its result. Fails with 57P03 unless this is the leader. */

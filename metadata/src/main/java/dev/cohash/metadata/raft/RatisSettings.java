@@ -32,7 +32,7 @@ public final class RatisSettings {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(logDirectory.toFile()));
 
-    // Reads do not need a leader, so a long election timeout delays only loads and DDL.
+    // A long election timeout delays only loads and DDL; see ElectionRequester for reads.
     Rpc.setTimeoutMin(properties, createDuration(1_000));
     Rpc.setTimeoutMax(properties, createDuration(2_000));
     Rpc.setFirstElectionTimeoutMin(properties, createDuration(100));
