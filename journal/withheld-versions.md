@@ -26,7 +26,7 @@ Key checks and conflict detection use the latest version as before.
   A paused pair therefore costs one poll of 2 s. The first design derived a timeout from the batch's size, which would have made
   each load at full depth wait a minute whenever any pair was down.
 - A coordinator that lacks the visible manifest, after installing a snapshot, publishes the latest version before it reads it.
-- A small batch on small partitions is not withheld, since the extra log entry would cost about as much as the wait that it saves.
+- At first a small batch on small partitions was not withheld, to save the extra log entry. [Slow disks](bugs/slow-replicas-refuse-new-version.md) showed that no size is safe, so every batch is.
 
 ## Result
 

@@ -13,7 +13,7 @@ The size of a batch was its net row count, which is 0 for an update or a reload,
 ## Fix
 
 The size counts added and removed rows of each table. The statistics already had the count of those that cancel. It also estimates the descendants that replaced rows displace, from the
-share of replaced ancestors.
+share of replaced ancestors. The estimate was removed when [every batch became withheld](slow-replicas-refuse-new-version.md).
 
 ## Test
 

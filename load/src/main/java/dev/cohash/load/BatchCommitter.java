@@ -104,6 +104,12 @@ final class BatchCommitter {
         } else if (sinceRefusal.elapsed().compareTo(context.availabilityTimeout()) > 0) {
           throw refusal;
         }
+      } catch (SqlException error) {
+        if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE) {
+          // Statements do not read a withheld batch, so a retry would conflict with it again.
+          context.awaitCompletion(context.metadata().awaitLastKnownVersion());
+        }
+        throw error;
       }
     }
   }

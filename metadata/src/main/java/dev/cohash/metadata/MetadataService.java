@@ -396,8 +396,7 @@ public final class MetadataService implements AutoCloseable {
    * was aborted or one of its tables was dropped.
    */
   public CommitResult commitBatch(BatchCommit commit) {
-    CommitSubmitter submitter =
-        new CommitSubmitter(publisher, openBatches, CommitSubmitter.MIN_WITHHELD_ROW_COUNT);
+    CommitSubmitter submitter = new CommitSubmitter(publisher, openBatches);
     return Futures.awaitCommit(submitter.commitBatch(commit, WRITE_TIMEOUT));
   }
 

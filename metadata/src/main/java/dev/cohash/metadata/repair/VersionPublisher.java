@@ -1,7 +1,5 @@
 package dev.cohash.metadata.repair;
 
-import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
-
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
@@ -11,13 +9,13 @@ import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets queries read a withheld load version once the replicas have applied it. Until then they read
- * the previous one, and so never wait for a large batch. Its loader does this before it
- * acknowledges the batch, and so does the leader, in case the loader fails. See
- * journal/withheld-versions.md.
+ * the previous one, and so never wait for a batch. Its loader does this before it acknowledges the
+ * batch, and so does the leader, in case the loader fails. See journal/withheld-versions.md.
  */
 public final class VersionPublisher {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
@@ -31,12 +29,14 @@ public final class VersionPublisher {
   private final NodeSynchronizer synchronizer;
   private final EventLoop eventLoop;
   private final CopyConfirmer copyConfirmer;
+  private final CommitAdmission admission;
 
   public VersionPublisher(Consensus consensus, NodeSynchronizer synchronizer, EventLoop eventLoop) {
     this.consensus = consensus;
     this.synchronizer = synchronizer;
     this.eventLoop = eventLoop;
     copyConfirmer = new CopyConfirmer(consensus, synchronizer, eventLoop);
+    admission = new CommitAdmission(consensus, eventLoop);
   }
 
   public Consensus getConsensus() {
@@ -49,6 +49,10 @@ public final class VersionPublisher {
 
   public NodeSynchronizer getSynchronizer() {
     return synchronizer;
+  }
+
+  CommitAdmission getAdmission() {
+    return admission;
   }
 
   /**
@@ -67,7 +71,7 @@ public final class VersionPublisher {
             state ->
                 state.getVisibleVersion() >= loadVersion
                     ? CompletableFuture.<Void>completedFuture(null)
-                    : publishWhenApplied(state, eventLoop.getTimeNanos()))
+                    : publishWhenApplied(state, loadVersion, eventLoop.getTimeNanos()))
         .exceptionally(
             failure -> {
               throw new SqlException(
@@ -93,22 +97,35 @@ public final class VersionPublisher {
     return new WitnessConfirmer(consensus, synchronizer, eventLoop);
   }
 
-  private CompletableFuture<Void> publishWhenApplied(MetadataState state, long startNanos) {
+  /** Publishes the version of {@code state}, unless {@code loadVersion} becomes visible first. */
+  private CompletableFuture<Void> publishWhenApplied(
+      MetadataState state, long loadVersion, long startNanos) {
     return synchronizer
-        .announceCommit(state, List.of(REPLICATED_PARTITION_INDEX), POLL_TIMEOUT)
+        .announceCommit(state, listWithheldPartitions(state), POLL_TIMEOUT)
         .thenCompose(
             isApplying -> {
-              if (consensus.getLocalState().getVisibleVersion() >= state.getLoadVersion()) {
+              if (consensus.getLocalState().getVisibleVersion() >= loadVersion) {
                 return CompletableFuture.completedFuture(null);
               }
               if (isApplying && eventLoop.getTimeNanos() - startNanos < APPLY_TIMEOUT.toNanos()) {
                 return Futures.createDelay(eventLoop, POLL_INTERVAL)
-                    .thenCompose(_ -> publishWhenApplied(state, startNanos));
+                    .thenCompose(_ -> publishWhenApplied(state, loadVersion, startNanos));
               }
               return consensus
                   .submitCommand(
                       new Command.PublishVersion(state.getLoadVersion()), CONSENSUS_TIMEOUT)
                   .thenAccept(_ -> {});
             });
+  }
+
+  /**
+   * Returns the indexes of the partitions that the withheld versions change. A delta that is no
+   * longer pending has been applied.
+   */
+  private static List<Integer> listWithheldPartitions(MetadataState state) {
+    return state.staging().pendingDeltas().entrySet().stream()
+        .filter(entry -> entry.getValue().getLast().loadVersion() > state.getVisibleVersion())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

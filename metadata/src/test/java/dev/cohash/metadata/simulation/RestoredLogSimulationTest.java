@@ -154,7 +154,6 @@ class RestoredLogSimulationTest {
             seed,
             new SimulatedCluster.Settings(2 + (int) (seed % 4), 2, 2, Duration.ofSeconds(20), 1));
     random = cluster.random;
-    cluster.withholdingMask = random.nextInt(8);
     cluster.log.stateListener = _ -> {}; // HistoryChecker needs rows, and a log that only grows.
   }
 

@@ -81,9 +81,6 @@ final class SimulatedCluster {
   /** Several coordinators, or none, may believe that they lead. */
   int leaderMask = 1;
 
-  /** The coordinators that, from their next start, withhold every batch as if it were large. */
-  int withholdingMask;
-
   /** Added to each disk operation of the nodes. */
   Duration diskDelay = Duration.ZERO;
 
@@ -140,8 +137,7 @@ final class SimulatedCluster {
             transport,
             new CommitSubmitter(
                 new VersionPublisher(consensus, synchronizer, transport.getEventLoop()),
-                openBatches,
-                (withholdingMask >> index & 1) != 0 ? 0 : CommitSubmitter.MIN_WITHHELD_ROW_COUNT)));
+                openBatches)));
   }
 
   /** Starts a node, which first crashes if it is running. Its port may have been another node's. */

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
-/** Queries read a large batch only once the replicas have applied it. */
+/** Queries read a batch only once the replicas have applied it. */
 class WithheldVersionTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final int PARTITION_COUNT = 8;
@@ -21,7 +21,6 @@ class WithheldVersionTest {
         new SimulatedCluster(
             seed, new SimulatedCluster.Settings(4, PARTITION_COUNT, 2, TIMEOUT, 2));
     loader = new SimulatedLoader(cluster);
-    cluster.withholdingMask = 0b10;
     cluster.startCoordinator(1);
     cluster.simulation.runFor(Duration.ofSeconds(3));
   }
@@ -35,6 +34,17 @@ class WithheldVersionTest {
     assertThat(cluster.getState().getVisibleVersion()).isZero();
     assertThat(loader.getAcknowledgedCount()).isZero();
     cluster.runUntil(() -> loader.getAcknowledgedCount() == 2, Duration.ofMinutes(2));
+  }
+
+  @Test
+  void manyConcurrentBatchesPublishNoUnappliedVersion() {
+    commitSlowBatch();
+    int batchCount = 40;
+    for (int index = 0; index < batchCount; index++) {
+      loader.sendFullBatch(cluster.coordinators.get(1));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.getState().getVisibleVersion()).isZero();
   }
 
   @Test

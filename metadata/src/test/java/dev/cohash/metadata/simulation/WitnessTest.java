@@ -182,7 +182,6 @@ class WitnessTest {
   @Test
   void logWithoutThePublicationOfAnAcknowledgedBatchIsTrustedOnceItIsRepeated() {
     startCluster(2);
-    cluster.withholdingMask = 7;
     restartCoordinators();
     new SimulatedLoader(cluster).loadBatches(1);
     cluster.coordinators.values().forEach(coordinator -> coordinator.transport().close());
