@@ -1,11 +1,23 @@
-# A small batch is visible before slow replicas have applied it (open)
+# A small batch was visible before slow replicas had applied it
 
 - **Found by** reading the manual; a model reproduced it by delaying the nodes' writes of data files.
-- **Symptom.** `COMMIT` returns, and queries then fail with `53000`, "0 of 4 partitions responded (4 late)", until a replica has applied the batch.
-- **Cause.** Only a batch that is predicted to be slow is [withheld](../withheld-versions.md). Any other is visible once it commits, and `CommitSubmitter` waits at most 2.5 s for the replicas.
+- **Symptom.** `COMMIT` returned, and queries then failed with `53000`, "0 of 4 partitions responded (4 late)", until a replica had applied the batch.
+- **Cause.** Only a batch that was predicted to be slow was [withheld](../withheld-versions.md), and no size predicts a slow disk. Any other was visible once it committed.
   No query may then read the previous version, which lacks an acknowledged batch.
-- **Tried.** With `MIN_WITHHELD_ROW_COUNT = 0`, which withholds every batch, the script passes. No fault run or system test was run with it.
-- **Why it is open.** By the code, every commit would then have the costs of a large one. It needs a second log entry, and ends with `08007` if the quorum is lost in between.
-  It waits for all partitions, not only its own, so one slow pair delays every write for up to 5 minutes. Statements read the visible version, so concurrent small updates would probably conflict more often too.
-  Waiting longer before the acknowledgement would help only the writer, and leave the queries of other sessions refused.
-- **Test.** The script `slow_replicas_refuse_new_version.py`.
+- **Fix.** Every batch with rows is withheld, and the estimate of its size is gone. Three changes lower the cost for which this was first rejected:
+  - The publication waits only for the partitions that the withheld versions change, not for all.
+  - A commit that fails with `40001` returns once the batch that it lost to is visible, so that a retry does not conflict with it again.
+  - The log withholds at most 32 versions, so many writers would have published unapplied ones. `CommitAdmission` queues a coordinator's commits while 16 are withheld or undecided.
+- **Rejected.** Waiting longer before the acknowledgement helps only the writer. Letting a query choose the previous version would let a client read version 8 and then 7.
+- **Tests.** `WithheldVersionTest`, and the script `slow_replicas_refuse_new_version.py`.
+- **Cost.** Each commit has a second log entry, and ends with `08007` if the quorum is lost between the two. While both replicas of a written partition are slow, all later writes wait, for up to 5 minutes.
+  The second entry did not show in one run on 6 cores of a busy machine, with 4 nodes and 3 coordinators:
+
+  | Sessions | 0.4.0: commits a second; median | With this fix |
+  |---|---|---|
+  | 1 that inserts a row | 22; 44 ms | 23; 42 ms |
+  | 8 | 56; 140 ms | 62; 128 ms |
+  | 60 | 113; 554 ms | 141; 434 ms |
+  | 4 that update the same row | 14; 66 ms, and 172 conflicts in 4 s | 14; 71 ms, and 168 |
+
+- **What remains.** A version is published unapplied after 5 minutes, if no replica of a partition responds, or if three or more coordinators each admit many commits at the same moment.
