@@ -65,9 +65,13 @@ record ReferenceCheck(
     int rowIndex =
         Booleans.indexOf(deletedKeys.markRemovedRows(referencing, result.outputs()), false);
     if (rowIndex >= 0) {
+      // The role may be unable to read the key of a table to which the deletion cascades.
+      String key =
+          table.id() == target.id()
+              ? "key " + keys.getRow(result.keyIndexes()[rowIndex])
+              : "a deleted key";
       throw readCheck.classifyViolation(
-          KeyViolations.createRestrictedDeletion(
-              table, "key " + keys.getRow(result.keyIndexes()[rowIndex]), referencing),
+          KeyViolations.createRestrictedDeletion(table, key, referencing),
           target,
           referencing,
           result.outputs().getFirst().selectRows(new int[] {rowIndex}));
