@@ -70,7 +70,8 @@ record AutomaticGrants(StatementContext context) {
 
   /**
    * Formats 1 to 4 do not record the origin of a grant. It counts as explicit only if the view
-   * reads restricted data, and its {@code nextDefinition} adds no restricted relation.
+   * reads restricted data, and is either in a schema without that default or has a {@code
+   * nextDefinition} that adds no restricted relation. A view keeps its grant when it is moved.
    */
   private boolean hasAutomaticGrant(View view, View nextDefinition) {
     AccessControl access = context.getAccess();
@@ -85,13 +86,13 @@ record AutomaticGrants(StatementContext context) {
     }
     String schemaName = view.name().schemaName();
     Securable defaults = new Securable.OfDefaults(Role.PUBLIC.id(), schemaName, false);
-    if (!schemaName.equals(Schema.PUBLIC) && authorizer.findAcl(defaults).isEmpty()) {
-      return false;
-    }
+    boolean grantsNewViews =
+        schemaName.equals(Schema.PUBLIC) || authorizer.findAcl(defaults).isPresent();
     BoundQuery _ = FromBinder.bindViewQuery(context, view, FromBinder.parseView(view));
     return !access.isConfidential(view)
-        || nextDefinition.listDependencyNames().stream()
-            .anyMatch(name -> !view.listDependencyNames().contains(name) && !isPublic(name));
+        || (grantsNewViews
+            && nextDefinition.listDependencyNames().stream()
+                .anyMatch(name -> !view.listDependencyNames().contains(name) && !isPublic(name)));
   }
 
   private boolean isPublic(RelationName name) {
