@@ -59,7 +59,7 @@ record ExecuteCommand(
                     new SqlException(
                         SqlState.INVALID_SQL_STATEMENT_NAME,
                         "prepared statement \"%s\" does not exist".formatted(command.name())));
-    return target.execute(target.evaluateArguments(command, receiptNanos), receiptNanos);
+    return target.executeWithArguments(command, receiptNanos);
   }
 
   private Optional<PreparableStatement> findTarget() {

@@ -306,7 +306,8 @@ public final class Session implements ClientSession {
       ParsedStatement parsed,
       long receiptNanos,
       Consumer<Requirement> requirementListener,
-      @Nullable InputSettings literalSettings) {
+      @Nullable InputSettings literalSettings,
+      List<Requirement> argumentRequirements) {
     List<SystemTable> systemTables = List.of();
     StateRead read = readState(parsed, receiptNanos);
     Catalog catalog = read.state().catalog();
@@ -328,6 +329,7 @@ public final class Session implements ClientSession {
         ResendGuard.isTransactionalWrite(parsed)
             ? transaction.getWriteTime()
             : transaction.getStartTime(),
+        transaction.getStartTime(),
         currentUser,
         user,
         SessionRegistry.getProcessId(cancelKey),
@@ -337,7 +339,8 @@ public final class Session implements ClientSession {
         ResendGuard.isTransactionalWrite(parsed)
             ? transaction.getAttempt().getDependenceListener()
             : DependenceListener.NONE,
-        literalSettings);
+        literalSettings,
+        argumentRequirements);
   }
 
   private List<SystemTable> listSystemTables(RoleManager current, Catalog catalog) {
@@ -379,6 +382,9 @@ public final class Session implements ClientSession {
 
     /** What the last binding required of the current role. */
     private List<Requirement> requirements = List.of();
+
+    /** What the arguments of the EXECUTE that is running required of the current role. */
+    private List<Requirement> argumentRequirements = List.of();
 
     /** Whether {@code parameterTypes} were chosen for a resend, and not from the tables. */
     private boolean hasResendTypes;
@@ -449,12 +455,19 @@ public final class Session implements ClientSession {
     }
 
     @Override
-    public List<@Nullable Object> evaluateArguments(Command.Execute execute, long receiptNanos) {
+    public StatementResult executeWithArguments(Command.Execute execute, long receiptNanos) {
       List<DataType> types = getParameterTypes(receiptNanos);
       if (types.isEmpty()) {
-        return List.of();
+        return execute(List.of(), receiptNanos);
       }
-      return runBinder(receiptNanos, context -> Binder.evaluateArguments(execute, types, context));
+      List<@Nullable Object> arguments =
+          runBinder(receiptNanos, context -> Binder.evaluateArguments(execute, types, context));
+      argumentRequirements = List.copyOf(requirements);
+      try {
+        return execute(arguments, receiptNanos);
+      } finally {
+        argumentRequirements = List.of();
+      }
     }
 
     /** A resend decodes its parameters as the first attempt did, whatever the tables are now. */
@@ -788,7 +801,8 @@ public final class Session implements ClientSession {
       StateRead read = readState(parsed, receiptNanos);
       try {
         BindContext context =
-            createBindContext(parsed, receiptNanos, requirements::add, literalSettings);
+            createBindContext(
+                parsed, receiptNanos, requirements::add, literalSettings, argumentRequirements);
         return queryRunner.runBindingStep(
             parsed::hasDeadline, receiptNanos, () -> binder.apply(context));
       } catch (SqlException e) {

@@ -68,6 +68,10 @@ final class AccessControl {
     this.session = session;
     this.systemCatalog = systemCatalog;
     this.isViewDefinition = isViewDefinition;
+    for (Requirement requirement : session.argumentRequirements()) {
+      session.requirementListener().accept(requirement);
+      isConfidential |= !systemCatalog.getAuthorizer().isSatisfied(Role.PUBLIC, requirement);
+    }
   }
 
   Authorizer getAuthorizer() {

@@ -326,8 +326,7 @@ final class FromBinder {
     return context
         .getCoercer()
         .applyInputSettings(
-            view.inputSettings(),
-            () -> context.getSystemCatalog().applyConstantPath(view.searchPath(), binding));
+            view.inputSettings(), () -> context.getSystemCatalog().bindInsideView(view, binding));
   }
 
   private Source bindView(QualifiedName reference, View view, int maxColumnCount) {

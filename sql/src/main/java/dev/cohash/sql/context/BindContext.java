@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The session state that a statement is bound against.
  *
  * @param transactionTime the value of {@code now()}
+ * @param viewTime the value of {@code now()} in a permanent view of relations, which a resend does
+ *     not set back
  * @param userName the current role, whose privileges apply
  * @param sessionUserName the role that logged in
  * @param processId the value of {@code pg_backend_pid()}
@@ -25,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * @param requirementListener gets what a write requires of the current role, once that is checked
  * @param literalSettings those under which the statement was prepared; null to read its literals by
  *     the current ones
+ * @param argumentRequirements what the arguments of EXECUTE required of the current role
  */
 public record BindContext(
     Catalog catalog,
     ZoneId timeZone,
     Instant transactionTime,
+    Instant viewTime,
     String userName,
     String sessionUserName,
     int processId,
@@ -37,7 +41,8 @@ public record BindContext(
     List<SystemTable> systemTables,
     Consumer<Requirement> requirementListener,
     DependenceListener dependenceListener,
-    @Nullable InputSettings literalSettings) {
+    @Nullable InputSettings literalSettings,
+    List<Requirement> argumentRequirements) {
   /** The name of the only database. */
   public static final String DATABASE_NAME = "cohash";
 
@@ -56,6 +61,7 @@ public record BindContext(
         catalog,
         timeZone,
         transactionTime,
+        transactionTime,
         userName,
         userName,
         0,
@@ -63,7 +69,8 @@ public record BindContext(
         systemTables,
         _ -> {},
         DependenceListener.NONE,
-        null);
+        null,
+        List.of());
   }
 
   public void recordRoleDependence() {

@@ -230,6 +230,6 @@ final class DateFunctions {
   }
 
   private static Instant getInstant(FunctionContext context) {
-    return context.session().transactionTime().truncatedTo(ChronoUnit.MICROS);
+    return context.systemCatalog().getTransactionTime().truncatedTo(ChronoUnit.MICROS);
   }
 }

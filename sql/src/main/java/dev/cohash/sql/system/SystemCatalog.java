@@ -26,7 +26,10 @@ import dev.cohash.sql.context.SearchPath;
 import dev.cohash.sql.context.SystemTable;
 import dev.cohash.sql.parser.Tokens;
 import dev.cohash.sql.syntax.QualifiedName;
+import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,7 +40,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Gives the objects of a catalog PostgreSQL's names and ids, and serves the system tables. */
 public final class SystemCatalog {
@@ -54,8 +56,8 @@ public final class SystemCatalog {
   private final Supplier<Authorizer> authorizer;
   private final Supplier<List<String>> searchPath = Suppliers.memoize(() -> listSchemas(true));
 
-  /** The search path of the view that is being bound. */
-  private @Nullable List<String> constantPath;
+  /** The views whose text is being bound, the innermost first. */
+  private final Deque<View> enclosingViews = new ArrayDeque<>();
 
   public SystemCatalog(BindContext session) {
     this.session = session;
@@ -145,16 +147,31 @@ public final class SystemCatalog {
 
   /** Like {@link #listVisibleNames()}, for a regclass constant. */
   Set<RelationName> listConstantNames() {
-    return listVisibleNames(constantPath == null ? searchPath.get() : constantPath);
+    View view = enclosingViews.peek();
+    return listVisibleNames(
+        view == null
+            ? searchPath.get()
+            : view.searchPath().stream()
+                .filter(name -> view.name().isTemporary() || !name.equals(Schema.TEMPORARY))
+                .toList());
   }
 
-  /** Runs {@code binding}, which reads regclass constants on the path {@code schemaNames}. */
-  public <T> T applyConstantPath(List<String> schemaNames, Supplier<T> binding) {
-    List<String> outerPath = constantPath;
-    constantPath = schemaNames;
-    T result = binding.get();
-    constantPath = outerPath;
-    return result;
+  /** Runs {@code binding}, which binds the text of {@code view}. */
+  public <T> T bindInsideView(View view, Supplier<T> binding) {
+    enclosingViews.push(view);
+    try {
+      return binding.get();
+    } finally {
+      enclosingViews.pop();
+    }
+  }
+
+  /** Returns {@code now()}. A role must not choose the time by which a view selects its rows. */
+  public Instant getTransactionTime() {
+    return enclosingViews.stream()
+            .anyMatch(view -> !view.name().isTemporary() && !view.dependencies().isEmpty())
+        ? session.viewTime()
+        : session.transactionTime();
   }
 
   private Set<RelationName> listVisibleNames(List<String> schemaNames) {
