@@ -129,7 +129,7 @@ public final class ReplicaStore implements AutoCloseable {
     return inspectStep(
         stagingId,
         contentIds,
-        (base, step, scratch) -> new RowRemoval(base, step, scratch).computeStatistics());
+        (base, step, scratch) -> new RowRemoval(base, step, scratch).measureStatistics());
   }
 
   /**

@@ -5,14 +5,17 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.cohash.launcher.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +145,62 @@ final class PrivilegeTest {
 
     execute(admin, "GRANT DELETE ON buyers TO team");
     assertSqlState("42501", () -> execute(maria, "DELETE FROM finance.buyers"));
+  }
+
+  /** The replicas' own sums keep the rounding errors of 1e20, which TRUNCATE must not subtract. */
+  @Test
+  void measuresBoundsAgainAfterAGrant() throws SQLException {
+    execute(admin, "CREATE TABLE rates (id integer PRIMARY KEY, rate float8)");
+    execute(admin, "INSERT INTO rates SELECT i, 1e20 / i FROM generate_series(1, 800) i");
+    execute(admin, "UPDATE rates SET rate = 1.5");
+    execute(admin, "GRANT SELECT ON rates TO maria");
+    execute(maria, "SET cohash.sample_percent = 50");
+    String query = "SELECT max(rate), sum(rate) FROM finance.rates";
+
+    // Each batch changes the partitions while they are measured.
+    AtomicInteger rowCount = new AtomicInteger(800);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> {
+              execute(
+                  admin,
+                  "INSERT INTO rates SELECT %d + i, 1.5 FROM generate_series(1, 40) i"
+                      .formatted(rowCount.getAndAdd(40)));
+              String high = queryRows(maria, query).getFirst().get("max_high");
+              assertThat(high).isIn(null, "1.5");
+              return high != null;
+            });
+    assertCoversSum(queryRows(maria, query).getFirst(), 1.5 * rowCount.get());
+
+    execute(
+        admin,
+        "BEGIN; TRUNCATE rates; INSERT INTO rates SELECT i, 1 FROM generate_series(1, 800) i; COMMIT");
+    assertCoversSum(queryRows(maria, query).getFirst(), 800);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER ROLE maria NOLOGIN, ALTER ROLE maria LOGIN",
+    "REVOKE CONNECT ON DATABASE cohash FROM PUBLIC, GRANT CONNECT ON DATABASE cohash TO PUBLIC"
+  })
+  void refusesAVersionFromBeforeTheRoleCouldConnect(String lockSql, String unlockSql)
+      throws SQLException {
+    execute(admin, lockSql);
+    execute(
+        admin,
+        "CREATE TABLE maria.drafts AS SELECT 4111 AS card; GRANT SELECT ON maria.drafts TO maria");
+    String version = queryColumn(admin, "SELECT load_version FROM cohash.cluster").getFirst();
+    execute(admin, "UPDATE maria.drafts SET card = 0");
+    execute(admin, unlockSql);
+
+    execute(maria, "SET cohash.load_version = " + version);
+    assertSqlState("42501", () -> execute(maria, "TABLE drafts"));
+  }
+
+  private static void assertCoversSum(Map<String, String> row, double expected) {
+    assertThat(Double.valueOf(row.get("sum_low"))).isBetween(expected / 2, expected);
+    assertThat(Double.valueOf(row.get("sum_high"))).isBetween(expected, expected * 2);
   }
 
   @Test

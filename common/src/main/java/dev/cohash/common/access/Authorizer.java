@@ -110,6 +110,13 @@ public final class Authorizer {
         };
   }
 
+  /** Returns whether {@code role} has LOGIN and CONNECT. */
+  public boolean canConnect(Role role) {
+    return role.canLogin()
+        && isSatisfied(
+            role, Requirement.createGranted(new Securable.OfDatabase(), Privilege.CONNECT));
+  }
+
   /** Returns whether {@code role} can name {@code relation}, and select {@code columnIndexes}. */
   public boolean canReadColumns(Role role, RelationName relation, List<Integer> columnIndexes) {
     return isSatisfied(role, Requirement.createUsage(relation.schemaName()))

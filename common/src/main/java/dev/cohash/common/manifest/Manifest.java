@@ -5,6 +5,7 @@ import dev.cohash.common.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,22 +16,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param splitRows by table id, the root rows of the {@link SplitKeys}, if there are any. The
  *     statistics of each partition include its copies of them.
+ * @param staleBounds null until the first command of format version 5
  */
 public record Manifest(
     long loadVersion,
     List<PartitionEntry> partitions,
     PartitionEntry replicated,
-    Map<Integer, Batch> splitRows) {
+    Map<Integer, Batch> splitRows,
+    @Nullable StaleBounds staleBounds) {
   /** {@code splitRows} is null in metadata that was stored before keys could be split. */
   public Manifest(
       long loadVersion,
       List<PartitionEntry> partitions,
       PartitionEntry replicated,
-      @Nullable Map<Integer, Batch> splitRows) {
+      @Nullable Map<Integer, Batch> splitRows,
+      @Nullable StaleBounds staleBounds) {
     this.loadVersion = loadVersion;
     this.partitions = partitions;
     this.replicated = replicated;
     this.splitRows = splitRows == null ? Map.of() : splitRows;
+    this.staleBounds = staleBounds;
+  }
+
+  public Manifest(
+      long loadVersion,
+      List<PartitionEntry> partitions,
+      PartitionEntry replicated,
+      Map<Integer, Batch> splitRows) {
+    this(loadVersion, partitions, replicated, splitRows, StaleBounds.NONE);
   }
 
   public Manifest(long loadVersion, List<PartitionEntry> partitions, PartitionEntry replicated) {
@@ -70,7 +83,20 @@ public record Manifest(
             .mapToObj(index -> entries.getOrDefault(index, partitions.get(index)))
             .toList(),
         entries.getOrDefault(PartitionEntry.REPLICATED_PARTITION_INDEX, replicated),
-        splitRows);
+        splitRows,
+        staleBounds);
+  }
+
+  /** Earlier formats do not record which roles got their access after a removal. */
+  public StaleBounds resolveStaleBounds() {
+    return staleBounds == null ? StaleBounds.restrictAllRoles(this) : staleBounds;
+  }
+
+  public Manifest withStaleBounds(@Nullable StaleBounds otherBounds) {
+    // Caches compare manifests by identity.
+    return Objects.equals(otherBounds, staleBounds)
+        ? this
+        : new Manifest(loadVersion, partitions, replicated, splitRows, otherBounds);
   }
 
   public PartitionEntry getEntry(int partitionIndex) {

@@ -51,6 +51,48 @@ public final class PurgedStatistics {
         table.hasVerifiedFamilies());
   }
 
+  /**
+   * Like {@link #purgeStatistics} for one table.
+   *
+   * @param hasMeasuredFamilies whether the family bounds of {@code live} are valid too
+   */
+  public static TableStatistics purgeTable(
+      TableStatistics recorded, TableStatistics live, boolean hasMeasuredFamilies) {
+    return hasMeasuredFamilies
+        ? new TableStatistics(
+            live.rowCount(),
+            live.maxFamilyRowCount(),
+            mapColumns(recorded, live::getColumn),
+            live.removedRowCount(),
+            live.hasVerifiedSums(),
+            live.hasVerifiedFamilies())
+        : purgeTable(recorded, live);
+  }
+
+  /** Returns statistics of the same rows that show only their counts. */
+  static TableStatistics eraseBounds(TableStatistics table) {
+    return new TableStatistics(
+        table.rowCount(),
+        table.maxFamilyRowCount(),
+        mapColumns(table, index -> eraseBounds(table.getColumn(index), table.rowCount())),
+        table.removedRowCount(),
+        false,
+        table.hasVerifiedFamilies());
+  }
+
+  private static ColumnStatistics eraseBounds(ColumnStatistics column, long rowCount) {
+    if (column.nullCount() == rowCount) {
+      return ColumnStatistics.describeNulls(rowCount);
+    }
+    boolean isText = Double.isInfinite(column.min()) && column.maxFamilyAbsoluteSum() == 0;
+    return new ColumnStatistics(
+        column.nullCount(),
+        Double.NEGATIVE_INFINITY,
+        Double.POSITIVE_INFINITY,
+        Double.isNaN(column.sum()) ? Double.NaN : 0,
+        isText ? 0 : Double.POSITIVE_INFINITY);
+  }
+
   /** Returns the least number of four significant bits that is at least {@code bound}. */
   private static double roundBoundUp(double bound) {
     int exponent = Math.getExponent(bound) - RETAINED_FRACTION_BITS;

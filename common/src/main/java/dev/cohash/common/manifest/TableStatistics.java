@@ -48,6 +48,11 @@ public record TableStatistics(
         : ColumnStatistics.describeNulls(rowCount);
   }
 
+  /** Returns whether the bounds may be wider than the rows, because they cannot be subtracted. */
+  public boolean mayContainRemovedValues() {
+    return removedRowCount > 0 || !hasVerifiedSums;
+  }
+
   /**
    * Returns an upper bound of the rounding error of a column's sum. A huge value absorbs the small
    * ones, and its removal does not restore them, so the error is not relative to the sum. It is

@@ -62,7 +62,7 @@ record PinnedAccessCheck(
             SqlState.INSUFFICIENT_PRIVILEGE,
             "permission denied: role \"%s\" got access to table \"%s\" after load version %d"
                 .formatted(
-                    couldAssumeRole() ? role.name() : loginRole.name(),
+                    couldConnect() && couldAssumeRole() ? role.name() : loginRole.name(),
                     catalog.getTable(table.id()).name(),
                     loadVersion),
             "Pin a later version, or use RESET cohash.load_version.");
@@ -101,6 +101,7 @@ record PinnedAccessCheck(
             .findRole(role.id())
             .filter(pinned -> hadReads(pinned, role, table))
             .isPresent()
+        && couldConnect()
         && (couldAssumeRole()
             || pinnedRoles
                 .findRole(loginRole.id())
@@ -108,10 +109,20 @@ record PinnedAccessCheck(
                 .isPresent());
   }
 
+  private boolean couldConnect() {
+    Authorizer pinned = new Authorizer(pinnedCatalog);
+    return isSuperuserLogin()
+        || pinned.getRoles().findRole(loginRole.id()).filter(pinned::canConnect).isPresent();
+  }
+
+  private boolean isSuperuserLogin() {
+    return catalog.createRoleGraph().findRole(loginRole.id()).filter(Role::isSuperuser).isPresent();
+  }
+
   private boolean couldAssumeRole() {
     RoleGraph pinnedRoles = pinnedCatalog.createRoleGraph();
     return loginRole.id() == role.id()
-        || catalog.createRoleGraph().findRole(loginRole.id()).filter(Role::isSuperuser).isPresent()
+        || isSuperuserLogin()
         || pinnedRoles
             .findRole(loginRole.id())
             .filter(pinned -> pinnedRoles.canActAs(pinned, role))

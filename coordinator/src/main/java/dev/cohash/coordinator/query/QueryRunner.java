@@ -1,11 +1,14 @@
 package dev.cohash.coordinator.query;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.manifest.StaleBounds;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Disclosure;
 import dev.cohash.common.plan.PlanNode;
@@ -150,7 +153,7 @@ public final class QueryRunner {
 
   /** Answers an analyst's query. The caller closes the result. */
   public Answer runQuery(QueryPlan query, StateRead read, long receiptNanos) {
-    TimedRead pinned = openRead(query, Set.of(), read, receiptNanos);
+    TimedRead pinned = openRestrictedRead(query, read, receiptNanos);
     ClusterState state = pinned.read().state();
     Supplier<QueryPlan> planner =
         () -> planQuery(query, read, state, getDeadlineNanos(pinned.startNanos()));
@@ -239,7 +242,7 @@ public final class QueryRunner {
 
   public List<String> explainQuery(
       QueryPlan query, StateRead read, boolean analyze, long statementNanos) {
-    TimedRead timedRead = openRead(query, Set.of(), read, statementNanos);
+    TimedRead timedRead = openRestrictedRead(query, read, statementNanos);
     StateRead pinned = timedRead.read();
     long receiptNanos = timedRead.startNanos();
     ClusterState state = pinned.state();
@@ -345,6 +348,39 @@ public final class QueryRunner {
     return new TimedRead(
         new StateRead(state, pinned.linearizable(), pinned.incompletePartitionCount()),
         receiptNanos + System.nanoTime() - pinnedNanos);
+  }
+
+  private TimedRead openRestrictedRead(QueryPlan query, StateRead read, long receiptNanos) {
+    TimedRead timedRead = openRead(query, Set.of(), read, receiptNanos);
+    StateRead pinned = timedRead.read();
+    return new TimedRead(
+        new StateRead(
+            hideStaleBounds(pinned.state()),
+            pinned.linearizable(),
+            pinned.incompletePartitionCount()),
+        timedRead.startNanos());
+  }
+
+  /** Bounds and plans must not show values that were removed before the role got its access. */
+  private ClusterState hideStaleBounds(ClusterState state) {
+    List<StaleBounds> restrictions = Lists.newArrayList(state.manifest().resolveStaleBounds());
+    Manifest latest = metadata.getLastKnownState().manifest();
+    if (latest.loadVersion() > state.getLoadVersion()) {
+      // A grant is recorded only in the latest version, even while that is withheld.
+      restrictions.add(latest.resolveStaleBounds());
+    }
+    if (restrictions.stream().allMatch(StaleBounds.NONE::equals)) {
+      return state;
+    }
+    Role role = roleResolver.apply(state.catalog());
+    if (role.isSuperuser()) {
+      return state;
+    }
+    Manifest manifest = state.manifest();
+    for (StaleBounds bounds : restrictions) {
+      manifest = bounds.hideBounds(manifest, List.of(role.id(), loginRole.id()));
+    }
+    return state.replaceManifest(manifest);
   }
 
   private StateRead pinVersion(StateRead read) {

@@ -352,7 +352,11 @@ public final class StepChain implements AutoCloseable {
       splitRows.values().removeIf(rows -> rows.rowCount() == 0);
       return base.replaceManifest(
           new Manifest(
-              manifest.loadVersion(), manifest.partitions(), manifest.replicated(), splitRows));
+              manifest.loadVersion(),
+              manifest.partitions(),
+              manifest.replicated(),
+              splitRows,
+              manifest.staleBounds()));
     }
   }
 }

@@ -55,6 +55,7 @@ public final class RepairController {
   private final NodeSynchronizer synchronizer;
   private final EventLoop eventLoop;
   private final StatisticsRefresher refresher;
+  private final StaleBoundsRefresher staleBoundsRefresher;
   private final NodeRemovalPlanner removalPlanner;
   private final Duration gracePeriod;
   private final ReportHistory reportHistory = new ReportHistory();
@@ -73,6 +74,7 @@ public final class RepairController {
     this.synchronizer = synchronizer;
     eventLoop = transport.getEventLoop();
     refresher = new StatisticsRefresher(consensus, transport);
+    staleBoundsRefresher = new StaleBoundsRefresher(consensus, transport);
     removalPlanner = new NodeRemovalPlanner(synchronizer);
     this.gracePeriod = gracePeriod;
     lastPollNanos = eventLoop.getTimeNanos();
@@ -148,6 +150,7 @@ public final class RepairController {
       return witnessPlanner.planChange(inventory, Set.of()).stream().toList();
     }
     refresher.startRoundIfDue(inventory);
+    staleBoundsRefresher.startRoundIfDue(inventory);
     reportHistory.recordPoll(inventory, eventLoop.getTimeNanos());
     Map<Integer, Long> copyVersions = reportHistory.findCopyVersions(state);
     List<Command> commands = new ArrayList<>();

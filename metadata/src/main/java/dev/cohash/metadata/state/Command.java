@@ -155,6 +155,16 @@ public sealed interface Command {
    */
   record PurgeStatistics(Map<Integer, PartitionEntry> liveEntries) implements Command {}
 
+  /**
+   * Replaces stale bounds by those of {@code measuredEntries}, which are by partition index. It
+   * skips an entry that lacks a stale table, or is not of the content to measure.
+   *
+   * @param missingIndexes the partitions whose replica no longer had that content
+   */
+  record ReplaceStaleBounds(
+      Map<Integer, PartitionEntry> measuredEntries, List<Integer> missingIndexes)
+      implements Command {}
+
   /** Rounds the ranges of written keys, and erases dropped columns from the rows of split keys. */
   record PurgeKeys() implements Command {}
 

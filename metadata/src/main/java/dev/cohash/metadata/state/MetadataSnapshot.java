@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored form of a {@link MetadataStore}.
  *
- * @param state its manifest has only the load version and the split rows
+ * @param state its manifest has no entries
  * @param entries the manifest's entries: the replicated tables, then the partitions
  * @param replacedNames those replaced at the load version; null in format version 1 or 2
  * @param coordinators null in a backup, and in format versions 1 to 3
@@ -65,7 +65,11 @@ record MetadataSnapshot(
             .toList();
     Manifest emptyManifest =
         new Manifest(
-            state.getLoadVersion(), List.of(), PartitionEntry.EMPTY, state.manifest().splitRows());
+            state.getLoadVersion(),
+            List.of(),
+            PartitionEntry.EMPTY,
+            state.manifest().splitRows(),
+            state.manifest().staleBounds());
     return new MetadataSnapshot(
         state.withManifest(emptyManifest),
         entries,
@@ -89,6 +93,7 @@ record MetadataSnapshot(
             state.getLoadVersion(),
             partitions,
             entries.getFirst().entry(),
-            state.manifest().splitRows()));
+            state.manifest().splitRows(),
+            state.manifest().staleBounds()));
   }
 }

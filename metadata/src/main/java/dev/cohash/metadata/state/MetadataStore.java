@@ -280,6 +280,7 @@ public final class MetadataStore {
       case Command.RemoveHolder removal -> editor.removeHolder(removal);
       case Command.RefreshFamilies refresh -> editor.refreshFamilies(refresh);
       case Command.PurgeStatistics purge -> editor.purgeStatistics(purge.liveEntries());
+      case Command.ReplaceStaleBounds replacement -> editor.replaceStaleBounds(replacement);
       case Command.PurgeKeys() -> {
         editor.purgeSplitRows();
         history.roundKeyRanges();

@@ -11,6 +11,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.manifest.StaleBounds;
 import dev.cohash.common.manifest.TableStatistics;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.metadata.cluster.PartitionLoss;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +85,9 @@ final class StateEditor {
     catalogVersion = state.catalogVersion();
     lastTableId = state.lastTableId();
     manifest = state.manifest();
+    if (manifest.staleBounds() == null) {
+      editStaleBounds(bounds -> bounds);
+    }
     familyRefresh = state.familyRefresh();
     placement = state.placement();
     membership = state.membership();
@@ -131,7 +136,13 @@ final class StateEditor {
       catalog = new Catalog(command.partitionCount(), List.of(), List.of());
       List<PartitionEntry> entries =
           Collections.nCopies(command.partitionCount(), PartitionEntry.EMPTY);
-      manifest = new Manifest(0, entries, PartitionEntry.EMPTY);
+      manifest =
+          new Manifest(
+              0,
+              entries,
+              PartitionEntry.EMPTY,
+              Map.of(),
+              formatVersion < 5 ? null : StaleBounds.NONE);
     }
   }
 
@@ -289,6 +300,8 @@ final class StateEditor {
     long loadVersion = appendBatch(commit.retainStatistics(tableIds));
     transactions = transactions.recordWrites(commit.tableWrites(), loadVersion, tableIds);
     if (!changes.catalogChanges().isEmpty()) {
+      // No role could read the rows that the batch removes under the access that it grants.
+      editStaleBounds(bounds -> restrictRoles(bounds, previousCatalog));
       transactions =
           transactions.withPreviousCatalog(
               new TransactionState.PreviousCatalog(previousCatalog, loadVersion));
@@ -314,9 +327,25 @@ final class StateEditor {
               manifest.loadVersion(),
               manifest.partitions().stream().map(entry -> retainTables(entry, tableIds)).toList(),
               retainTables(manifest.replicated(), tableIds),
-              ImmutableMap.copyOf(Maps.filterKeys(manifest.splitRows(), tableIds::contains)));
+              ImmutableMap.copyOf(Maps.filterKeys(manifest.splitRows(), tableIds::contains)),
+              manifest.staleBounds());
+      editStaleBounds(bounds -> bounds.retainTables(tableIds));
     }
+    editStaleBounds(bounds -> restrictRoles(bounds, previousCatalog));
     return editor.getNotices();
+  }
+
+  private StaleBounds restrictRoles(StaleBounds bounds, Catalog previousCatalog) {
+    Map<Integer, Set<Long>> roleIds =
+        new AccessGrowth(previousCatalog, catalog)
+            .findRoleIds(StaleBounds.listAffectedTableIds(manifest));
+    return roleIds.isEmpty() ? bounds : bounds.restrictRoles(manifest, roleIds);
+  }
+
+  private void editStaleBounds(UnaryOperator<StaleBounds> edit) {
+    if (formatVersion >= 5) {
+      manifest = manifest.withStaleBounds(edit.apply(manifest.resolveStaleBounds()));
+    }
   }
 
   int getFormatVersion() {
@@ -419,7 +448,18 @@ final class StateEditor {
     splitRows.values().removeIf(rows -> rows.rowCount() == 0);
     manifest =
         new Manifest(
-            loadVersion, List.copyOf(entries), replicatedEntry, ImmutableMap.copyOf(splitRows));
+            loadVersion,
+            List.copyOf(entries),
+            replicatedEntry,
+            ImmutableMap.copyOf(splitRows),
+            manifest.staleBounds());
+    editStaleBounds(
+        bounds ->
+            bounds.addChanges(
+                commit.deltas().stream()
+                    .collect(
+                        Collectors.toMap(
+                            PartitionDelta::partitionIndex, PartitionDelta::statistics))));
     staging =
         new Staging(
             staging.lastStagingId(), staging.openStagingIds(), pendingDeltas, staging.backlogs());
@@ -490,6 +530,7 @@ final class StateEditor {
       measuredSizes.remove(index);
     }
     manifest = manifest.replaceEntries(entries);
+    editStaleBounds(bounds -> bounds.restrictAllRoles(manifest, entries.keySet()));
     placement =
         new Placement(
             placement.version() + 1, placement.replicationFactor(), placement.cells(), partitions);
@@ -506,6 +547,8 @@ final class StateEditor {
     catalogVersion++;
     lastTableId = backup.lastTableId();
     manifest = backup.manifest();
+    // The roles that this cluster had before the restore get their access now.
+    editStaleBounds(_ -> StaleBounds.restrictAllRoles(manifest));
     familyRefresh = backup.familyRefresh();
     losses = backup.losses();
     restoreSource = indexFile;
@@ -615,12 +658,25 @@ final class StateEditor {
             manifest.loadVersion(),
             List.copyOf(entries),
             manifest.replicated(),
-            manifest.splitRows());
+            manifest.splitRows(),
+            manifest.staleBounds());
   }
 
   void purgeStatistics(Map<Integer, PartitionEntry> liveEntries) {
     manifest = ManifestPurger.purgeStatistics(manifest, liveEntries);
-    // An excess that was measured against the former bounds must not be subtracted.
+    editStaleBounds(bounds -> bounds.restartMeasurements(manifest, liveEntries.keySet()));
+    invalidateExcesses();
+  }
+
+  void replaceStaleBounds(Command.ReplaceStaleBounds command) {
+    manifest =
+        ManifestPurger.replaceStaleBounds(
+            manifest, command, FamilyRefresh.findMeasurableTables(catalog));
+    invalidateExcesses();
+  }
+
+  /** An excess that was measured against the former bounds must not be subtracted. */
+  private void invalidateExcesses() {
     familyRefresh = new FamilyRefresh(familyRefresh.version() + 1, familyRefresh.measuredSizes());
   }
 

@@ -5,6 +5,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.replication.ReplicationService;
@@ -16,6 +17,7 @@ import dev.cohash.rpc.backup.JobStatus;
 import dev.cohash.rpc.backup.PurgeReplicas;
 import dev.cohash.rpc.backup.ReadStatistics;
 import dev.cohash.rpc.backup.WriteBackup;
+import dev.cohash.rpc.replication.MeasureStatistics;
 import dev.cohash.storage.ReplicaStore;
 import java.time.Duration;
 import java.util.Collections;
@@ -74,6 +76,9 @@ public final class MaintenanceService implements AutoCloseable {
             replication
                 .awaitVersion(request.loadVersion())
                 .thenApplyAsync(_ -> readStatistics(request), executor));
+    transport.registerRequestHandler(
+        MeasureStatistics.class,
+        request -> CompletableFuture.supplyAsync(() -> measureStatistics(request), executor));
   }
 
   /** Interrupts the jobs, and returns when they have stopped writing. */
@@ -130,6 +135,19 @@ public final class MaintenanceService implements AutoCloseable {
                     .ifPresent(
                         snapshot -> statistics.put(partitionIndex, snapshot.getStatistics())));
     return new ReadStatistics.Response(statistics);
+  }
+
+  private MeasureStatistics.Response measureStatistics(MeasureStatistics request) {
+    Map<Integer, PartitionEntry> entries = new TreeMap<>();
+    request
+        .contentIds()
+        .forEach(
+            (index, contentId) ->
+                store
+                    .measureStatistics(index, contentId)
+                    .ifPresent(
+                        measured -> entries.put(index, new PartitionEntry(contentId, measured))));
+    return new MeasureStatistics.Response(entries);
   }
 
   private JobStatus purgeReplicas(PurgeReplicas request) {

@@ -47,7 +47,7 @@ record DeltaCheck(
       checkNewKeys(selectRows(SegmentKind.INSERTED));
     }
     task.references().forEach(reference -> checkReferences(newRows, reference));
-    return removal.computeStatistics();
+    return removal.measureStatistics();
   }
 
   private void checkConflicts(RowRemoval removal) {

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The rows of a snapshot that the deletions and upserts of a batch affect. A row that an upsert
@@ -42,6 +43,7 @@ public final class RowRemoval {
   }
 
   private final Scratch scratch;
+  private final boolean hasCompleteRemovedCounts;
   private final Map<Integer, TableStatistics> truncatedTables = new HashMap<>();
   private final Map<Integer, TableRemoval> tables = new LinkedHashMap<>();
 
@@ -56,6 +58,7 @@ public final class RowRemoval {
       Map<Integer, Bitmap> movedRowsByTableId,
       Scratch scratch) {
     this.scratch = scratch;
+    hasCompleteRemovedCounts = base.hasCompleteRemovedCounts();
     if (deltas.removesRows() || !movedRowsByTableId.isEmpty()) {
       for (TableLayout layout : base.readLayouts()) {
         int tableId = layout.tableId();
@@ -91,11 +94,24 @@ public final class RowRemoval {
 
   /** Returns the negated counts and sums of the deleted and replaced rows. */
   public PartitionStatistics computeStatistics() {
+    return computeStatistics(_ -> true);
+  }
+
+  /**
+   * Like {@link #computeStatistics()}, for the manifest. A replica's recorded sums keep the
+   * rounding errors of removed values, which the manifest's may no longer have or account for.
+   */
+  public PartitionStatistics measureStatistics() {
+    return computeStatistics(table -> hasCompleteRemovedCounts && !table.mayContainRemovedValues());
+  }
+
+  /** {@code isReusable} accepts the recorded statistics that replace a truncated table's scan. */
+  private PartitionStatistics computeStatistics(Predicate<TableStatistics> isReusable) {
     ImmutableMap.Builder<Integer, TableStatistics> statistics = ImmutableMap.builder();
     tables.forEach(
         (tableId, removal) -> {
           TableStatistics truncated = truncatedTables.get(tableId);
-          if (truncated != null) {
+          if (truncated != null && isReusable.test(truncated)) {
             statistics.put(tableId, negateStatistics(truncated));
             return;
           }
