@@ -48,6 +48,7 @@ import dev.cohash.rpc.cluster.ClusterState;
 import dev.cohash.rpc.replication.DescribeReplica;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,14 @@ public final class MetadataService implements AutoCloseable {
     confirmLogWithCoordinators();
     publisher = new VersionPublisher(consensus, synchronizer, eventLoop);
     leaseSender = new VersionLeaseSender(transport, this::getLastKnownState);
-    quorumMonitor = new QuorumMonitor(eventLoop, consensus::readLatestState);
+    quorumMonitor =
+        new QuorumMonitor(
+            eventLoop,
+            new QuorumMonitor.TimeFile(
+                config.dataDirectory().resolve("last-quorum"),
+                InstantSource.system(),
+                Thread::startVirtualThread),
+            consensus::readLatestState);
     membershipCommands = new MembershipCommands(consensus, this::confirmState, this::pollInventory);
     openBatches = new OpenBatches(consensus, transport, () -> listCoordinators().values());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
