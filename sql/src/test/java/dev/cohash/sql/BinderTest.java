@@ -126,7 +126,8 @@ final class BinderTest {
             List.of(),
             null,
             List.of(),
-            true));
+            true,
+            null));
     assertThat(schema.bindQuery("SELECT * FROM stored").root().getOutputs())
         .extracting(Variable::type)
         .containsExactly(DataType.TIMESTAMP, DataType.PADDED_CHAR);
@@ -195,7 +196,8 @@ final class BinderTest {
             List.of(),
             null,
             List.of(),
-            true));
+            true,
+            null));
     schema.addView(
         new View(
             0,
@@ -206,7 +208,8 @@ final class BinderTest {
             List.of(),
             null,
             List.of(),
-            true));
+            true,
+            null));
     assertThat(schema.bindStatement("CREATE OR REPLACE VIEW computed AS " + query))
         .isInstanceOf(Statement.ChangeCatalog.class);
     assertThatThrownBy(() -> schema.bindStatement("CREATE OR REPLACE VIEW declared AS " + query))

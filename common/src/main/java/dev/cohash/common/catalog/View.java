@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id random, and kept by a rename or a redefinition; 0 until the view enters a catalog
  * @param dependencies the tables and views that the query names
- * @param searchPath that of its creation, by which its regclass constants are read
+ * @param searchPath that of its creation, by which a relation's name in a literal is read
  * @param inputSettings those of the session that created the view, by which its literals are read;
  *     null in a view that release 0.1.0 stored
  * @param functions the SQL functions that the query calls
  * @param resolvesOverloads whether a call means the function that matches best. Before format 5, it
  *     meant a built-in function that accepts the arguments, or else the first on the search path.
+ * @param constantIds by the text of a regclass constant, the id of the view or the OID of the table
+ *     or index that it meant; null if there is none, and before format 5
  */
 public record View(
     long id,
@@ -32,7 +34,8 @@ public record View(
     List<String> searchPath,
     @Nullable InputSettings inputSettings,
     List<SqlFunction.Signature> functions,
-    boolean resolvesOverloads) {
+    boolean resolvesOverloads,
+    @Nullable Map<String, Long> constantIds) {
   /** The relations of pg_catalog in format 1. Formats 2 and 3 also have pg_stat_activity. */
   private static final Set<String> FORMAT_1_SYSTEM_NAMES =
       Set.of(
@@ -78,6 +81,7 @@ public record View(
       @JsonProperty("inputSettings") @Nullable InputSettings inputSettings,
       @JsonProperty("functions") @Nullable List<SqlFunction.Signature> functions,
       @JsonProperty("resolvesOverloads") @Nullable Boolean resolvesOverloads,
+      @JsonProperty("constantIds") @Nullable Map<String, Long> constantIds,
       @JsonProperty("dependencyColumnCounts") @Nullable Map<String, Integer> columnCounts) {
     long id =
         storedId != null
@@ -95,7 +99,8 @@ public record View(
           searchPath,
           inputSettings,
           functions == null ? List.of() : functions,
-          Boolean.TRUE.equals(resolvesOverloads));
+          Boolean.TRUE.equals(resolvesOverloads),
+          constantIds);
     }
     List<Dependency> migrated = new ArrayList<>();
     new TreeMap<>(columnCounts)
@@ -117,7 +122,8 @@ public record View(
         List.of(Schema.SYSTEM, Schema.PUBLIC),
         inputSettings,
         List.of(),
-        false);
+        false,
+        null);
   }
 
   public View withId(long otherId) {
@@ -130,7 +136,8 @@ public record View(
         searchPath,
         inputSettings,
         functions,
-        resolvesOverloads);
+        resolvesOverloads,
+        constantIds);
   }
 
   public List<String> columnNames() {
@@ -161,6 +168,7 @@ public record View(
         searchPath,
         inputSettings,
         functions,
-        resolvesOverloads);
+        resolvesOverloads,
+        constantIds);
   }
 }

@@ -176,6 +176,7 @@ public record StateLimits(long heapByteCount) {
       byteCount +=
           OBJECT_BYTES + estimateBytes(view.name().toString()) + estimateBytes(view.columns());
       byteCount += estimateBytes(view.querySql()) + OBJECT_BYTES * (long) view.functions().size();
+      byteCount += view.constantIds() == null ? 0 : OBJECT_BYTES * (long) view.constantIds().size();
       byteCount +=
           view.listDependencyNames().stream()
               .map(RelationName::toString)

@@ -103,7 +103,8 @@ class StoredMetadataTest {
                   List.of(),
                   null,
                   List.of(),
-                  true),
+                  true,
+                  null),
               false,
               null));
       changeCatalog(

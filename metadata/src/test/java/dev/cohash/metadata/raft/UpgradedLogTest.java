@@ -98,6 +98,7 @@ class UpgradedLogTest {
         List.of(),
         null,
         List.of(),
-        true);
+        true,
+        null);
   }
 }

@@ -494,7 +494,8 @@ class MetadataStoreTest {
             List.of(),
             null,
             List.of(),
-            true),
+            true,
+            null),
         true,
         null);
   }

@@ -331,7 +331,8 @@ public final class CommandBinder {
         bindDefiningQuery(create.query(), create.columnNames()).fields().stream()
             .map(field -> new Column(field.name(), field.value().type(), true))
             .toList();
-    if (context.readsTemporaryTable() && !create.temporary()) {
+    if ((context.readsTemporaryTable() || context.getConstants().hasTemporaryRelation())
+        && !create.temporary()) {
       throw createUnsupportedError(
           "a permanent view of a temporary table", "Use CREATE TEMP VIEW.");
     }
@@ -345,7 +346,8 @@ public final class CommandBinder {
             context.getSystemCatalog().listSchemas(true),
             context.getFunctionContext().session().getInputSettings(),
             context.getFunctions(),
-            true);
+            true,
+            create.temporary() ? null : context.getConstants().getRecordedIds());
     CatalogChange.Creator creator = context.getAccess().describeCreator();
     if (create.orReplace()) {
       context.getAccess().checkOwnership(name);

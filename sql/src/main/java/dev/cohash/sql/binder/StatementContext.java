@@ -31,6 +31,7 @@ import dev.cohash.sql.syntax.Limits;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.syntax.QualifiedName;
 import dev.cohash.sql.system.CatalogNames;
+import dev.cohash.sql.system.RelationConstants;
 import dev.cohash.sql.system.SystemCatalog;
 import dev.cohash.sql.type.Coercer;
 import dev.cohash.sql.type.Parameters;
@@ -60,6 +61,7 @@ final class StatementContext {
   private final Parameters parameters;
   private final AccessControl access;
   private final QueryEvaluator evaluator;
+  private final RelationConstants constants;
   private final List<PlanNode> fromItems = new ArrayList<>();
   private final VariableAllocator variables = new VariableAllocator();
   private final Set<Variable> aggregateDependents = new HashSet<>();
@@ -93,6 +95,7 @@ final class StatementContext {
     SystemCatalog systemCatalog = new SystemCatalog(session);
     this.parameters = parameters;
     access = new AccessControl(session, systemCatalog, isViewDefinition);
+    constants = new RelationConstants(systemCatalog);
     this.functionContext =
         new FunctionContext(
             session,
@@ -101,7 +104,7 @@ final class StatementContext {
                 session.getInputSettings(),
                 session.literalSettings(),
                 parameters,
-                new CatalogNames(systemCatalog)));
+                new CatalogNames(systemCatalog, constants)));
   }
 
   FunctionContext getFunctionContext() {
@@ -243,6 +246,10 @@ final class StatementContext {
 
   RelationResolver getResolver() {
     return new RelationResolver(getSystemCatalog(), getCatalog(), access);
+  }
+
+  RelationConstants getConstants() {
+    return constants;
   }
 
   AccessControl getAccess() {

@@ -31,9 +31,16 @@ public final class CatalogNames implements ObjectNames {
       Map.of(2249L, "record", 2278L, "void", 2279L, "trigger");
 
   private final SystemCatalog catalog;
+  private final RelationConstants constants;
 
+  /** For names that a view does not store. */
   public CatalogNames(SystemCatalog catalog) {
+    this(catalog, new RelationConstants(catalog));
+  }
+
+  public CatalogNames(SystemCatalog catalog, RelationConstants constants) {
     this.catalog = catalog;
+    this.constants = constants;
   }
 
   /** Returns an expression for the value that {@code table} has for {@code key}, or NULL. */
@@ -59,6 +66,12 @@ public final class CatalogNames implements ObjectNames {
 
   @Override
   public Expression createReference(Expression name, DataType referenceType) {
+    return referenceType.equals(PseudoTypes.REGCLASS) && name instanceof Literal(_, String text)
+        ? constants.resolveConstant(text, () -> (Literal) resolveName(name, referenceType))
+        : resolveName(name, referenceType);
+  }
+
+  private Expression resolveName(Expression name, DataType referenceType) {
     Expression reference =
         findReference(
             name,
@@ -119,7 +132,7 @@ public final class CatalogNames implements ObjectNames {
         oids);
   }
 
-  private static List<String> getSpellings(String name) {
+  static List<String> getSpellings(String name) {
     return List.of(name, '"' + name.replace("\"", "\"\"") + '"');
   }
 

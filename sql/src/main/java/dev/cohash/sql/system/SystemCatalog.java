@@ -147,7 +147,7 @@ public final class SystemCatalog {
 
   /** Like {@link #listVisibleNames()}, for a regclass constant. */
   Set<RelationName> listConstantNames() {
-    View view = enclosingViews.peek();
+    View view = findEnclosingView().orElse(null);
     return listVisibleNames(
         view == null
             ? searchPath.get()
@@ -164,6 +164,10 @@ public final class SystemCatalog {
     } finally {
       enclosingViews.pop();
     }
+  }
+
+  Optional<View> findEnclosingView() {
+    return Optional.ofNullable(enclosingViews.peek());
   }
 
   /** Returns {@code now()}. A role must not choose the time by which a view selects its rows. */
