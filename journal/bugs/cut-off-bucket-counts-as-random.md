@@ -9,4 +9,4 @@
   Letting an unread partition stand for the unstarted buckets of the others gave 6.0 instead of under 2.2, so partitions and buckets are extrapolated separately.
 - **Changed test.** `IncompleteUnitTest.estimatesFromPartlyReadPartitions` labeled all eight partitions as cut off, and required the narrow width that this bug gave. Its fixture now labels only the unread one, as the dispatcher does. Its limit is unchanged, and `estimatesIfEveryPartitionAbandonsABucket` keeps the old labels, with the width that they now need.
 - **Tests.** `cut_off_bucket_counts_as_random`, and `IncompleteUnitTest.allowsForTheLargestCustomerOfAnAbandonedBucket`. No test has the result that does not arrive.
-- **Still open.** A step counts as costly only after 5 ms of CPU time. Counting every started step instead would put most queries of an overloaded cluster with few partitions on each node over the limit of 2%, and so give them only hard bounds. That was reasoned from the code, and not tried.
+- **Later fixes.** [A short step](short-steps-count-as-random.md), and [several buckets of one partition](several-abandoned-buckets-count-as-one.md).

@@ -10,9 +10,9 @@ public enum MissingReason {
   SAMPLED,
   /** No replica was reachable and current. */
   DOWN,
-  /** It was requested, but its node was too busy or too slow to return it by the deadline. */
+  /** It was requested, but did not start by the deadline, or only waited for another partition. */
   LATE,
-  /** One of its steps used much CPU time, so its absence may depend on its data. */
+  /** One of its steps started, but no result arrived, so its absence may depend on its data. */
   CUT_OFF;
 
   /** Returns the counts that are not zero, such as "3 down, 1 late". */

@@ -149,9 +149,13 @@ public final class AttemptGroup {
         .intersectWith(getPending());
   }
 
-  /** Returns the pending partitions that an attempt last reported as overrunning. */
+  /**
+   * Returns the pending partitions whose absence may depend on their rows: those that an attempt
+   * last reported as overrunning, or as finished although their results have not arrived.
+   */
   public PartitionSet getOverrunning() {
     return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().overrunning())
+        .plus(getFinished())
         .intersectWith(getPending());
   }
 

@@ -382,7 +382,6 @@ final class TreeDispatch implements Dispatch {
           isEligible.and(index -> !isOnRecoveringNode(index)));
       sample.replacePartitions(
           getIncludedCount() > 0 ? late : late.minus(group.getRunning()), isEligible);
-      interrupted = group.getOverrunning().minus(sample.getPartitions());
       if (late.intersects(sample.getPartitions())) {
         requestBackup();
       }
@@ -428,6 +427,7 @@ final class TreeDispatch implements Dispatch {
     if (requested.equals(selected)) {
       return false;
     }
+    interrupted = interrupted.plus(group.getOverrunning().minus(selected));
     requested = selected;
     group.setRequired(requested);
     return true;

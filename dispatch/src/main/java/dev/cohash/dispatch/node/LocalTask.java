@@ -162,7 +162,7 @@ final class LocalTask {
   }
 
   PartitionSet getOverrunningPartitions() {
-    return job.getOverrunningPartitions();
+    return scheduler.getOverrunningPartitions(job);
   }
 
   boolean isStalled() {

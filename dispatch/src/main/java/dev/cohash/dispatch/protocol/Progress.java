@@ -7,7 +7,7 @@ import java.util.List;
  * The state of the undelivered partitions of an attempt. Those in none of the sets are queued.
  *
  * @param running partitions whose execution has started
- * @param overrunning partitions whose lateness may depend on their data, until their result arrives
+ * @param overrunning started partitions whose lateness may depend on their data
  * @param partlyRead running partitions that are bucketed, and so will return at least a part
  * @param finished partitions whose result is being merged or has yet to be sent
  * @param stalled partitions that make no progress, for a reason other than a busy node

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
+import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.rpc.EventLoop;
@@ -124,12 +125,19 @@ public final class CoreScheduler {
                 worker -> !worker.isParked() && nowNanos - worker.checkpointNanos > STALL_NANOS);
   }
 
+  /** See {@link Job#getOverrunningPartitions}. */
+  public synchronized PartitionSet getOverrunningPartitions(Job job) {
+    return job.getOverrunningPartitions(eventLoop.getTimeNanos());
+  }
+
   synchronized CompletableFuture<Void> finishStep(Worker worker) {
     long nowNanos = eventLoop.getTimeNanos();
     worker.checkpointNanos = nowNanos;
     worker.isInStep = false;
     worker.queue.hasFinishedBucket = worker.queue.isBucketed;
-    worker.job.costs.recordStep(worker.drainCoreNanos(nowNanos), worker.steps.size() == 1);
+    long stepNanos = worker.drainCoreNanos(nowNanos);
+    worker.finishedStepNanos += stepNanos;
+    worker.job.costs.recordStep(stepNanos, worker.steps.size() == 1);
     if (worker.isCanceled || isInSlice(worker, nowNanos, SLICE_NANOS)) {
       return Worker.PROCEED;
     }
@@ -167,9 +175,11 @@ public final class CoreScheduler {
     for (Job job : List.copyOf(jobs)) {
       job.relieveMemory();
       job.checkDeadlines(nowNanos);
-      job.recordOverrunningPartitions(nowNanos);
       for (Worker worker : job.findOverrunningWorkers(nowNanos)) {
+        job.abandonedPartitions =
+            job.abandonedPartitions.plus(worker.getDelayingPartitions(nowNanos));
         worker.queue.cutOff = worker.queue.cutOff.plus(worker.getPartitions());
+        worker.queue.abandonedStepCount++;
         removeWorker(worker);
       }
       for (Worker worker : job.workers) {
@@ -296,18 +306,26 @@ public final class CoreScheduler {
     for (StepQueue queue : List.copyOf(job.queues)) {
       if (queue.workers.isEmpty() && !queue.hasNextStep()) {
         removeQueue(job, queue);
-        queue.completion.complete(
-            queue.results.stream().map(result -> markCutOff(result, queue.cutOff)).toList());
+        List<PartialResult> results = new ArrayList<>();
+        for (PartialResult result : queue.results) {
+          results.add(
+              markCutOff(result, queue.cutOff, results.isEmpty() ? queue.abandonedStepCount : 0));
+        }
+        queue.completion.complete(results);
       }
     }
   }
 
-  private static PartialResult markCutOff(PartialResult result, PartitionSet cutOff) {
+  private static PartialResult markCutOff(
+      PartialResult result, PartitionSet cutOff, int abandonedStepCount) {
+    List<SamplingUnit> units = new ArrayList<>(result.units());
+    if (!units.isEmpty()) {
+      SamplingUnit first = units.getFirst();
+      units.set(
+          0, new SamplingUnit(first.partitionIndex(), first.bucketCount(), abandonedStepCount));
+    }
     return new PartialResult(
-        result.partitions(),
-        result.units(),
-        cutOff.intersectWith(result.partitions()),
-        result.rows());
+        result.partitions(), units, cutOff.intersectWith(result.partitions()), result.rows());
   }
 
   private void removeQueue(Job job, StepQueue queue) {

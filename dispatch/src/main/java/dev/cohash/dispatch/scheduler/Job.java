@@ -4,6 +4,7 @@ import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
+import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
 import dev.cohash.dispatch.scheduler.Priority.Phase;
 import dev.cohash.rpc.cluster.PartitionSet;
@@ -52,9 +53,6 @@ public final class Job {
   /** Results below the pool's capacity divided by this did not cause a shortage of memory. */
   private static final int SMALL_RESULT_DIVISOR = 64;
 
-  /** Concurrent queries can leave a costly step little CPU time, so this is far below a round. */
-  private static final long MAX_CHEAP_STEP_NANOS = Duration.ofMillis(5).toNanos();
-
   final SchedulingPolicy policy;
   final List<StepQueue> queues = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
@@ -77,7 +75,9 @@ public final class Job {
   private boolean hasClosed;
 
   private long abandonNanos;
-  private volatile PartitionSet overrunningPartitions = PartitionSet.EMPTY;
+
+  /** The part of {@link #getOverrunningPartitions} whose workers were abandoned. */
+  PartitionSet abandonedPartitions = PartitionSet.EMPTY;
 
   Job(
       SchedulingPolicy policy,
@@ -92,20 +92,15 @@ public final class Job {
     this.coreCount = coreCount;
   }
 
-  /**
-   * Returns the partitions of which a step has used over {@link #MAX_CHEAP_STEP_NANOS} of CPU time.
-   * Any other partition counts as late because of its node or its queue, whatever its data.
-   */
-  public PartitionSet getOverrunningPartitions() {
-    return overrunningPartitions;
-  }
-
-  void recordOverrunningPartitions(long nowNanos) {
-    for (Worker worker : workers) {
-      if (worker.exceedsCpuTime(MAX_CHEAP_STEP_NANOS, nowNanos)) {
-        overrunningPartitions = overrunningPartitions.plus(worker.getCurrentPartitions());
-      }
+  /** Returns the started partitions whose own rows may be why their queues have not completed. */
+  PartitionSet getOverrunningPartitions(long nowNanos) {
+    PartitionSet partitions = abandonedPartitions;
+    for (StepQueue queue : queues) {
+      partitions =
+          partitions.plus(PartitionSet.collectUnion(queue.results, PartialResult::partitions));
     }
+    return partitions.plus(
+        PartitionSet.collectUnion(workers, worker -> worker.getDelayingPartitions(nowNanos)));
   }
 
   /** Closes the queues whose results are due. */

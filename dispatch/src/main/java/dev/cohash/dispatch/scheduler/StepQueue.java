@@ -27,6 +27,7 @@ public final class StepQueue {
   /** The partitions of which a step was abandoned. */
   PartitionSet cutOff = PartitionSet.EMPTY;
 
+  int abandonedStepCount;
   int unitCount;
   long startNanos;
   volatile boolean hasStarted;

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +54,8 @@ public final class Worker {
 
   private long accountedNanos;
 
-  /** Without it, the core time counts as CPU time. */
-  private volatile @Nullable LongSupplier stepCpuClock;
+  /** The core time of its finished steps. */
+  long finishedStepNanos;
 
   /** The first step is taken on creation, so that no execution is empty. */
   private @Nullable Step firstStep;
@@ -66,14 +65,6 @@ public final class Worker {
     this.job = job;
     this.queue = queue;
     firstStep = takeStep(true);
-  }
-
-  /**
-   * Sets the source of the CPU time since the start of the last step, which any thread may read. On
-   * a saturated host that is a small part of the core time.
-   */
-  public void setStepCpuClock(LongSupplier clock) {
-    stepCpuClock = clock;
   }
 
   /** Returns the first step of the next sampling unit, or null to end the execution. */
@@ -129,16 +120,15 @@ public final class Worker {
     return coreNanos;
   }
 
-  /** Returns whether its current step, or else its result, has used over {@code limitNanos}. */
-  boolean exceedsCpuTime(long limitNanos, long nowNanos) {
-    LongSupplier clock = stepCpuClock;
-    return coreNanos + (isParked() ? 0 : nowNanos - accountedNanos) > limitNanos
-        && (clock == null || clock.getAsLong() > limitNanos);
-  }
-
-  /** Returns the partition of its current step, or else those of its result. */
-  PartitionSet getCurrentPartitions() {
-    return isInStep ? PartitionSet.fromIndexes(steps.getLast().partitionIndex()) : getPartitions();
+  /**
+   * Returns the partitions that may delay its result by their own rows. That excludes the finished
+   * steps while they wait for one that has run for longer than all of them together.
+   */
+  PartitionSet getDelayingPartitions(long nowNanos) {
+    long stepNanos = coreNanos + (isParked() ? 0 : nowNanos - accountedNanos);
+    return isInStep && stepNanos > finishedStepNanos
+        ? PartitionSet.fromIndexes(steps.getLast().partitionIndex())
+        : getPartitions();
   }
 
   boolean isParked() {

@@ -232,23 +232,18 @@ class DispatchScenarioTest {
     assertThat(cluster.getRunningCount()).isZero();
   }
 
+  /** The time of a merge grows with the matching rows, although each step was short. */
   @Test
-  void reportsAStepWithoutCpuTimeAsLate() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 16, 16).warmUp();
-    cluster.backends[5].stepNanos = _ -> ofSeconds(10).toNanos();
-    cluster.backends[5].isStarved = true;
+  void reportsAFinishedPartitionWhoseResultDoesNotArriveAsCutOff() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 16, 16, 8).warmUp();
+    for (int nodeId : cluster.getReplicas(5)) {
+      cluster.backends[nodeId].isBucketed = true;
+      cluster.backends[nodeId].stepNanos = _ -> ofMillis(1).toNanos();
+      cluster.backends[nodeId].mergeNanos = _ -> ofSeconds(10).toNanos();
+    }
     SimulatedQuery query = cluster.runQuery();
-    assertThat(query.getResult().missingPartitions()).containsOnlyKeys(MissingReason.LATE);
-    assertThat(query.getMissing(MissingReason.LATE).stream()).containsExactly(5);
-  }
-
-  @Test
-  void reportsAStepWithASmallShareOfACoreAsCutOff() {
-    SimulatedCluster cluster = new SimulatedCluster(1, 16, 16).warmUp();
-    cluster.backends[5].stepNanos = _ -> ofSeconds(10).toNanos();
-    cluster.backends[5].isStarved = true;
-    cluster.backends[5].starvedCpuNanos = ofMillis(10).toNanos();
-    assertThat(cluster.runQuery().getMissing(MissingReason.CUT_OFF).stream()).containsExactly(5);
+    assertThat(query.getResult().missingPartitions()).containsOnlyKeys(MissingReason.CUT_OFF);
+    assertThat(query.getMissing(MissingReason.CUT_OFF).stream()).contains(5);
   }
 
   @Test

@@ -188,6 +188,17 @@ class FullDepthSimulationTest {
   }
 
   @Test
+  void countsEachAbandonedBucket() {
+    cluster.configureBackends(
+        backend -> backend.runawaySteps.addAll(List.of(new Step(5, 77), new Step(5, 78))));
+    assertThat(
+            runAggregate(2).getResult().units().stream()
+                .mapToInt(SamplingUnit::abandonedBucketCount)
+                .sum())
+        .isEqualTo(2);
+  }
+
+  @Test
   void runawayBucketIsAbandonedAndReported() {
     cluster.configureBackends(backend -> backend.runawaySteps.add(new Step(5, 77)));
     SimulatedQuery query = runAggregate(2);

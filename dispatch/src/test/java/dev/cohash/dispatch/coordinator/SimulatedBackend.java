@@ -55,12 +55,6 @@ final class SimulatedBackend implements QueryBackend {
   long partitionRowCount = 1_000;
   boolean isBucketed;
 
-  /** Whether the time of a step is spent waiting for the host's CPU. */
-  boolean isStarved;
-
-  /** The CPU time that a step has used if {@link #isStarved}. */
-  long starvedCpuNanos;
-
   /** Results are padded to this size, as if every partition had the same large set of groups. */
   int resultByteCount;
 
@@ -117,9 +111,6 @@ final class SimulatedBackend implements QueryBackend {
     return (worker, replicas) -> {
       SimulatedExecution execution = new SimulatedExecution(task, worker, replicas);
       runningCount++;
-      if (isStarved) {
-        worker.setStepCpuClock(() -> starvedCpuNanos);
-      }
       eventLoop.execute(() -> execution.startStep(worker.startUnit()));
       return execution.result.whenComplete((_, _) -> runningCount--);
     };

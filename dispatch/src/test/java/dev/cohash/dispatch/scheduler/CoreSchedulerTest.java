@@ -138,6 +138,13 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void reportsAStepAsOverrunningFromItsStart() {
+    Scan scan = startScan(Goal.ESTIMATE, Integer.MAX_VALUE);
+    simulation.runFor(ofMillis(1));
+    assertThat(scheduler.getOverrunningPartitions(scan.job).getCount()).isOne();
+  }
+
+  @Test
   void pilotOvertakesAnOlderJobAndEndsAfterItsShare() {
     startScan(Goal.PREFER_EXACT, 40);
     simulation.runFor(ofSeconds(1));

@@ -332,7 +332,6 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       ScheduledUnitSource source =
           new ScheduledUnitSource(
               worker, partitionIndex -> getSnapshot(requireNonNull(replicas.get(partitionIndex))));
-      worker.setStepCpuClock(source::getStepCpuNanos);
       return submitComputation(
           memory,
           () ->

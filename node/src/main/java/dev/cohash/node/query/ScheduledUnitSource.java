@@ -5,22 +5,15 @@ import dev.cohash.dispatch.scheduler.Step;
 import dev.cohash.dispatch.scheduler.Worker;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.partition.PartitionSnapshot;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Hands the engine the steps of a {@link Worker}, and blocks while that has no core. */
 final class ScheduledUnitSource implements UnitSource {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
-  private record StepStart(long threadId, long cpuNanos) {}
-
   private final Worker worker;
   private final IntFunction<PartitionSnapshot> snapshots;
   private int firstBucketIndex = NO_BUCKET;
   private boolean isInStep;
-  private volatile @Nullable StepStart stepStart;
 
   ScheduledUnitSource(Worker worker, IntFunction<PartitionSnapshot> snapshots) {
     this.worker = worker;
@@ -34,7 +27,7 @@ final class ScheduledUnitSource implements UnitSource {
     if (step == null) {
       return null;
     }
-    startStep();
+    isInStep = true;
     firstBucketIndex = step.bucketIndex();
     return snapshots.apply(step.partitionIndex());
   }
@@ -51,19 +44,8 @@ final class ScheduledUnitSource implements UnitSource {
     if (step == null) {
       return NO_BUCKET;
     }
-    startStep();
-    return step.bucketIndex();
-  }
-
-  /** Returns the CPU time since the start of the last step. Any thread may call it. */
-  long getStepCpuNanos() {
-    StepStart start = stepStart;
-    return start == null ? 0 : THREADS.getThreadCpuTime(start.threadId()) - start.cpuNanos();
-  }
-
-  private void startStep() {
     isInStep = true;
-    stepStart = new StepStart(Thread.currentThread().threadId(), THREADS.getCurrentThreadCpuTime());
+    return step.bucketIndex();
   }
 
   private void finishStep() {
