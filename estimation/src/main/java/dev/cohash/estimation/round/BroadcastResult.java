@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Assignment;
@@ -33,7 +34,7 @@ public final class BroadcastResult {
   record GroupSizes(long groupCount, long maxRowCount) {}
 
   private final BoundedPlan rows;
-  private final Optional<BitSet> completePartitions;
+  private final Optional<List<Integer>> bucketCounts;
   private final Supplier<RelationType> type;
   private final BoundingContext context;
   private final Map<List<Variable>, GroupSizes> sizesByKeys = new HashMap<>();
@@ -41,17 +42,18 @@ public final class BroadcastResult {
 
   /**
    * @param rows materialized
-   * @param completePartitions present if the rows are those of one round that lacks sampling units
+   * @param bucketCounts by partition; present if the rows are those of one round that lacks
+   *     sampling units
    * @param context runs plans over {@code rows}
    */
   public BroadcastResult(
       BoundedPlan rows,
-      Optional<BitSet> completePartitions,
+      Optional<List<Integer>> bucketCounts,
       Supplier<RelationType> type,
       BoundingContext context) {
     this.type = Suppliers.memoize(type::get);
     this.rows = rows;
-    this.completePartitions = completePartitions;
+    this.bucketCounts = bucketCounts;
     this.context = context;
   }
 
@@ -64,7 +66,18 @@ public final class BroadcastResult {
   }
 
   Optional<BitSet> findCompletePartitions() {
-    return completePartitions;
+    return bucketCounts.map(
+        counts -> {
+          BitSet complete = new BitSet();
+          IntStream.range(0, counts.size())
+              .filter(partition -> counts.get(partition) == Buckets.COUNT)
+              .forEach(complete::set);
+          return complete;
+        });
+  }
+
+  Optional<List<Integer>> findBucketCounts() {
+    return bucketCounts;
   }
 
   /** Groups the seen rows by {@code keys}, which must be certain. */

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -238,19 +239,28 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
       case Distribution.Hashed(List<Integer> columnIndexes) -> columnIndexes;
       case Distribution.Colocated(ForeignKey parentKey) ->
           mayStartFamily(table, parentKey)
-              ? Stream.concat(parentKey.columnIndexes().stream(), table.primaryKey().stream())
+              ? Stream.concat(parentKey.columnIndexes().stream(), listOwnKeyColumns(table).stream())
+                  .distinct()
                   .toList()
               : parentKey.columnIndexes();
     };
   }
 
+  /** Without a primary key, all values of a row are its key. */
+  private static List<Integer> listOwnKeyColumns(Table table) {
+    return table.primaryKey().isEmpty()
+        ? IntStream.range(0, table.columns().size())
+            .filter(index -> !table.columns().get(index).isDropped())
+            .boxed()
+            .toList()
+        : table.primaryKey();
+  }
+
   /** A row whose parent key is NULL or split is hashed on its own key. */
   private boolean mayStartFamily(Table table, ForeignKey parentKey) {
-    return !table.primaryKey().isEmpty()
-        && (manifest.findSplitKeys(catalog.getTable(parentKey.referencedTableId())).isPresent()
-            || parentKey.columnIndexes().stream()
-                .anyMatch(
-                    index -> ManifestTotals.getTotals(manifest).mayContainNull(table, index)));
+    return manifest.findSplitKeys(catalog.getTable(parentKey.referencedTableId())).isPresent()
+        || parentKey.columnIndexes().stream()
+            .anyMatch(index -> ManifestTotals.getTotals(manifest).mayContainNull(table, index));
   }
 
   /** Joins {@code plan} with the ancestors of {@code table}, as far as it lacks their keys. */
@@ -273,9 +283,20 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
     return new HashedPlan(
         inherited.node(),
         Expressions.createCase(
-            Expressions.createOr(conditions),
-            SampleKey.createHash(getKeys(plan, table.primaryKey())),
-            inherited.hash()));
+            Expressions.createOr(conditions), hashOwnKey(plan, table), inherited.hash()));
+  }
+
+  /** The hash of a key with a NULL is NULL, so the values of a whole row are hashed one by one. */
+  private static Expression hashOwnKey(KeyedPlan plan, Table table) {
+    List<Variable> keys = getKeys(plan, listOwnKeyColumns(table));
+    return SampleKey.createHash(
+        table.primaryKey().isEmpty()
+            ? Lists.transform(
+                keys,
+                key ->
+                    Expressions.createCoalesce(
+                        SampleKey.createHash(List.of(key)), Expressions.createBigint(-1)))
+            : keys);
   }
 
   /** {@code keys} are outputs of {@code node} that hold the primary key of {@code parent}. */

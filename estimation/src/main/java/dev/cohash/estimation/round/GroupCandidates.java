@@ -2,6 +2,7 @@ package dev.cohash.estimation.round;
 
 import static dev.cohash.common.plan.Expressions.createAnd;
 
+import com.google.common.collect.Iterables;
 import dev.cohash.common.analysis.PlanProperties;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -12,6 +13,7 @@ import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
@@ -33,6 +35,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,7 +140,36 @@ record GroupCandidates(
               ? values
               : new PlanNode.Join(JoinType.INNER, product, values, List.of(), Literal.TRUE);
     }
-    return Optional.ofNullable(product);
+    return Optional.ofNullable(product)
+        .map(candidates -> Plans.createFilter(candidates, createIsInGroupingSet()));
+  }
+
+  /** Returns a predicate for the keys that one of the aggregate's grouping sets can produce. */
+  private Expression createIsInGroupingSet() {
+    PlanNode.Expand expand =
+        aggregate.keys().stream()
+            .map(source.getFacts()::getDefiningNode)
+            .flatMap(node -> node instanceof PlanNode.Expand found ? Stream.of(found) : null)
+            .findFirst()
+            .orElse(null);
+    if (expand == null) {
+      return Literal.TRUE;
+    }
+    PlanProperties input = scope.createPropertyDeriver().getProperties(expand.input());
+    List<Expression> sets = new ArrayList<>();
+    for (List<Expression> projection : expand.projections()) {
+      List<Expression> conditions = new ArrayList<>();
+      for (Variable key : Iterables.filter(aggregate.keys(), expand.outputs()::contains)) {
+        Expression value = projection.get(expand.outputs().indexOf(key));
+        if (value instanceof Literal) {
+          conditions.add(Expressions.createComparison(ScalarFunction.IS_NOT_DISTINCT, key, value));
+        } else if (!input.isNullable(value)) {
+          conditions.add(Expressions.createIsNotNull(key));
+        }
+      }
+      sets.add(createAnd(conditions));
+    }
+    return Expressions.createOr(sets);
   }
 
   /** Returns the variables that {@code value} reads, or all those of their replicated table. */

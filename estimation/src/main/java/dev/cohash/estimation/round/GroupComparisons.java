@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -53,6 +54,10 @@ final class GroupComparisons {
   /** The most rows that unions and grouping sets have put beside each group. */
   private long branchCount = 1;
 
+  /** The variables that an outer join may have set to NULL beside most of the groups. */
+  private final Set<Expression> optionalValues = new HashSet<>();
+
+  private boolean isSortedByEstimate;
   private boolean hasWindow;
   private boolean hasComparison;
   private long maxSharingCount = Long.MAX_VALUE;
@@ -116,6 +121,11 @@ final class GroupComparisons {
       hasComparison |=
           node instanceof PlanNode.Window window
               && Plans.getSortVariables(window.orderBy()).stream().anyMatch(this::isEstimate);
+      if (node instanceof PlanNode.Sort sort && !sort.keys().isEmpty()) {
+        isSortedByEstimate = isEstimate(sort.keys().getFirst().variable());
+      } else if (node instanceof PlanNode.Join join && join.type() == JoinType.LEFT) {
+        optionalValues.addAll(join.right().getOutputs());
+      }
       addEstimates(node);
     }
     return readsGroups;
@@ -124,7 +134,7 @@ final class GroupComparisons {
   private void limitSharingCount(PlanNode node) {
     if (listCombinedValues(node).anyMatch(this::readsWeightedValue) || maySelectGroup(node)) {
       maxSharingCount = 1;
-    } else if (!hasComparison
+    } else if (!isSortedByEstimate
         && node instanceof PlanNode.Limit(_, _, Long rowCount)
         && rowCount != null) {
       // A limit by estimates lowers the error rate instead.
@@ -142,7 +152,11 @@ final class GroupComparisons {
           (hasWindow && !hasComparison)
               || !Expressions.splitConjuncts(filter.predicate()).stream()
                   .allMatch(this::isEstimate);
-      case PlanNode.Limit limit -> limit.count() == null && limit.offset() > 0;
+      case PlanNode.Limit limit ->
+          limit.offset() > 0 && (limit.count() == null || !isSortedByEstimate);
+      case PlanNode.Project project ->
+          project.assignments().stream()
+              .anyMatch(item -> Expressions.containsMatch(item.expression(), this::mayHideGroups));
       case PlanNode.Join join -> !keepsEachGroup(join);
       case PlanNode.Aggregate aggregate -> !aggregate.keys().isEmpty();
       case PlanNode.Window window ->
@@ -155,6 +169,29 @@ final class GroupComparisons {
                       });
       default -> false;
     };
+  }
+
+  /** Returns whether {@code expression} reads an estimate, but may do so in only one group. */
+  private boolean mayHideGroups(Expression expression) {
+    if (!(expression instanceof Call call) || !isEstimate(call)) {
+      return false;
+    }
+    List<Expression> arguments = call.arguments();
+    return (call.function() == ScalarFunction.CASE
+            && IntStream.range(0, arguments.size() / 2)
+                .anyMatch(index -> !isGuard(arguments.get(2 * index))))
+        || Expressions.containsMatch(call, optionalValues::contains);
+  }
+
+  /** A formula is guarded against totals of 0 or 1, which few groups have. */
+  private boolean isGuard(Expression condition) {
+    return isEstimate(condition)
+        && !Expressions.containsMatch(
+            condition,
+            operand ->
+                operand instanceof Literal(_, Number value)
+                    && Double.isFinite(value.doubleValue())
+                    && Math.abs(value.doubleValue()) > 1);
   }
 
   private boolean keepsEachGroup(PlanNode.Join join) {
@@ -339,6 +376,9 @@ final class GroupComparisons {
   private void assignValue(Variable output, Expression value) {
     if (readsWeightedValue(value)) {
       weightedValues.add(output);
+    }
+    if (Expressions.containsMatch(value, optionalValues::contains)) {
+      optionalValues.add(output);
     }
     if (isEstimate(value)) {
       estimates.add(output);

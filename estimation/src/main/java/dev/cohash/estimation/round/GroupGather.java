@@ -27,6 +27,8 @@ import dev.cohash.estimation.bounds.relation.PlanFacts;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.Source;
+import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.DoubleExpressions;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.CertaintyStratum;
 import dev.cohash.estimation.manifest.Extent;
@@ -46,6 +48,7 @@ import dev.cohash.estimation.types.AggregateTypes;
 import dev.cohash.estimation.types.GroupSupport;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
@@ -198,8 +201,9 @@ public final class GroupGather implements GatherTask {
                 design.outliers(),
                 design.stratum())
             : null;
+    double unsharedRatio = plan.computeUnsharedRatio(result);
     if (design == null || sample == null || sample.isComplete()) {
-      return interpretSelection(new PercentileSelector.Selection(mergedRows, false));
+      return interpretSelection(new PercentileSelector.Selection(mergedRows, false), unsharedRatio);
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
     GroupCandidates domains = new GroupCandidates(aggregate, source, scope, replicatedQueries);
@@ -218,7 +222,7 @@ public final class GroupGather implements GatherTask {
                 isSummedAgain,
                 adjustContext(mergedRows, context));
         BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
-        BoundedPlan groups = finishGroups(seen);
+        BoundedPlan groups = finishGroups(seen, unsharedRatio);
         if (aggregate.keys().isEmpty()) {
           return groups;
         }
@@ -259,7 +263,10 @@ public final class GroupGather implements GatherTask {
         } else if (isOnlyCounted() && support.estimateGroupWeight().isPresent()) {
           rows = RowType.COUNTED_GROUPS;
         }
-        return deriveGroupType(sample.getRowType(), support.describeSupport(rows), context);
+        return allowForUnmatchedGroups(
+            deriveGroupType(sample.getRowType(), support.describeSupport(rows), context),
+            this,
+            context);
       }
 
       private GroupSupportEstimator measureSupport(BoundingContext context) {
@@ -383,7 +390,8 @@ public final class GroupGather implements GatherTask {
           BoundedPlan groups =
               finishGroups(
                   SampledValueSets.estimateGroups(
-                      decomposition, rows, sample.groupDivisor(), context));
+                      decomposition, rows, sample.groupDivisor(), context),
+                  0);
           return aggregate.keys().isEmpty() ? groups : groups.addUnseenRows(UnseenRows.UNKNOWN);
         },
         context ->
@@ -439,19 +447,50 @@ public final class GroupGather implements GatherTask {
       PlanNode mergedRows, BoundingContext context, PercentileSelector.RoundRunner runner) {
     return interpretSelection(
         new PercentileSelector(decomposition, mergedRows, fragment.inputs(), context, runner)
-            .selectPercentiles());
+            .selectPercentiles(),
+        0);
   }
 
-  private Source interpretSelection(PercentileSelector.Selection selection) {
-    return Source.createTyped(
+  private Source interpretSelection(PercentileSelector.Selection selection, double unsharedRatio) {
+    Source groups =
         context ->
             finishGroups(
                 selection.isExact()
                     ? BoundedPlan.createCertain(
                         decomposition.createFinalPlan(selection.mergedRows()))
                     : PercentileSelector.boundByBins(
-                        decomposition, selection.mergedRows(), context)),
-        context -> deriveGroupType(RowType.COMPLETE, GroupSupport.UNKNOWN, context));
+                        decomposition, selection.mergedRows(), context),
+                unsharedRatio);
+    return Source.createTyped(
+        groups,
+        context ->
+            allowForUnmatchedGroups(
+                deriveGroupType(RowType.COMPLETE, GroupSupport.UNKNOWN, context), groups, context));
+  }
+
+  /**
+   * The weights of a broadcast apply within each group. No other group stands for one whose matches
+   * are missing, so an aggregate of the groups is sound only if hardly any are.
+   */
+  private RelationType allowForUnmatchedGroups(
+      RelationType type, Source source, BoundingContext context) {
+    if (!plan.rows().state().isWeighted()
+        || aggregate.keys().isEmpty()
+        || !Plans.containsMatch(scope.query(), this::summarizesGroups)) {
+      return type;
+    }
+    BoundedPlan groups = context.materializePlan(source.boundRows(context));
+    List<Expression> conditions =
+        new ArrayList<>(List.of(Expressions.createNot(groups.state().certain())));
+    for (BoundedValue value : groups.values().values()) {
+      conditions.add(value.unseen());
+      conditions.add(DoubleExpressions.isLess(value.support(), DoubleExpressions.ONE));
+    }
+    return context.countRows(groups.node(), Expressions.createOr(conditions))
+            > GroupSupportEstimator.MAX_UNSEEN_SHARE
+                * context.countRows(groups.node(), Literal.TRUE)
+        ? type.replaceRows(RowType.BOUNDED)
+        : type;
   }
 
   /**
@@ -539,8 +578,8 @@ public final class GroupGather implements GatherTask {
                     .anyMatch(term -> Expressions.containsMatch(term, values::contains)));
   }
 
-  private BoundedPlan finishGroups(BoundedPlan plain) {
-    return (bounder == null ? plain : bounder.boundGroups(plain))
+  private BoundedPlan finishGroups(BoundedPlan plain, double unsharedRatio) {
+    return (bounder == null ? plain : bounder.boundGroups(plain, unsharedRatio))
         .retainVariables(aggregate.getOutputs());
   }
 

@@ -9,6 +9,7 @@ import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
@@ -20,6 +21,7 @@ import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +76,26 @@ public record NodePlan(
   RelationType deriveType(
       PlanNode.Gather gather, RowType scannedRows, QueryScope scope, BoundingContext context) {
     return new SourceTypes(broadcasts, scannedRows, scope, context).deriveType(gather.input());
+  }
+
+  /**
+   * Returns the buckets of {@code result} that a broadcast lacks, per bucket that all have. Every
+   * round reads the buckets of a partition in the same order.
+   */
+  double computeUnsharedRatio(FragmentResult result) {
+    List<List<Integer>> broadcastCounts =
+        broadcasts.values().stream()
+            .filter(BroadcastSource::isSample)
+            .flatMap(source -> source.result().findBucketCounts().stream())
+            .toList();
+    if (broadcastCounts.isEmpty()) {
+      return 0;
+    }
+    int[] counts = result.getBucketCounts(broadcastCounts.getFirst().size());
+    double countedSum = Arrays.stream(counts).sum();
+    broadcastCounts.forEach(
+        other -> Arrays.setAll(counts, index -> Math.min(counts[index], other.get(index))));
+    return countedSum / Math.max(1, Arrays.stream(counts).sum()) - 1;
   }
 
   public RowSource createSource(GatherExchange site, QueryScope scope) {

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.round;
 
+import com.google.common.primitives.Ints;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
@@ -11,12 +12,12 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.source.Source;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -59,7 +60,7 @@ public final class RowGather implements GatherTask {
     int rowCount = ((PlanNode.Values) mergedRows).rows().rowCount();
     BoundedPlan seen = plan.rows().replaceNode(mergedRows).replaceOrder(List.of());
     Source complete =
-        Source.createTyped(_ -> seen, context -> deriveRowType(RowType.COMPLETE, context));
+        Source.createTyped(_ -> seen, context -> deriveRowType(RowType.COMPLETE, result, context));
     boolean isSampled = rowSample.share() < 1;
     if (!site.isPartitioned()
         || (!isSampled
@@ -76,7 +77,8 @@ public final class RowGather implements GatherTask {
               seen.addUnseenRows(
                   new UnseenRowEstimator(sample, context)
                       .describeSampledRows(outputs, rowCount, rowSample.share())),
-          context -> deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), context));
+          context ->
+              deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), result, context));
     }
     boolean foundOnlyPartition =
         rowCount > 0 && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;
@@ -92,17 +94,23 @@ public final class RowGather implements GatherTask {
 
       @Override
       public RelationType deriveType(BoundingContext context) {
-        return deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), context);
+        return deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), result, context);
       }
 
       @Override
-      public Optional<BitSet> findCompletePartitions() {
-        return Optional.of(result.getCompletePartitions()).filter(_ -> seen.isCertain());
+      public Optional<List<Integer>> findBucketCounts() {
+        return Optional.of(Ints.asList(result.getBucketCounts(scope.catalog().partitionCount())))
+            .filter(_ -> seen.isCertain());
       }
     };
   }
 
-  private RelationType deriveRowType(RowType scannedRows, BoundingContext context) {
-    return plan.deriveType(site.gather(), scannedRows, scope, context);
+  private RelationType deriveRowType(
+      RowType scannedRows, FragmentResult result, BoundingContext context) {
+    RelationType type = plan.deriveType(site.gather(), scannedRows, scope, context);
+    return type.rows() == RowType.WEIGHTED_SAMPLE
+            && plan.computeUnsharedRatio(result) > SupportThresholds.MAX_RELATIVE_BIAS
+        ? type.replaceRows(RowType.BOUNDED)
+        : type;
   }
 }

@@ -9,7 +9,7 @@ import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
-import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -85,13 +85,13 @@ public final class StageEstimator {
         .deriveType(plan);
   }
 
-  /** See {@link Source#findCompletePartitions}. */
-  public Optional<BitSet> findCompletePartitions() {
+  /** See {@link Source#findBucketCounts}. */
+  public Optional<List<Integer>> findBucketCounts() {
     PlanNode node = plan;
     while (node instanceof PlanNode.Project || node instanceof PlanNode.Filter) {
       node = node.getInputs().getFirst();
     }
-    return Optional.ofNullable(sources.get(node)).flatMap(Source::findCompletePartitions);
+    return Optional.ofNullable(sources.get(node)).flatMap(Source::findBucketCounts);
   }
 
   /** Returns whether an interval may have decided that a row is not in the relation. */

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import com.google.common.math.Quantiles;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.SupportThresholds;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 record ContributorCounts(PartitionSample sample) {
   /**
    * Returns the support of one total in each group. A threshold selects the lucky ones of the
-   * groups near it, so the higher one applies only if many groups fail the lower one.
+   * groups near it, so it is high unless the other groups show that few are near a lower one.
    *
    * @param unitCounts by group, the counted units that contribute to the total
    * @param provenCounts by group, the fewest contributors with which the manifest allows the seen
@@ -36,13 +37,28 @@ record ContributorCounts(PartitionSample sample) {
                         ? estimateContributors(unitCounts[group])
                         : Math.max(occupyingCount, provenCounts.applyAsDouble(group)))
             .toArray();
-    long seenCount = Arrays.stream(counts).filter(count -> count > 0).count();
-    long smallCount = Arrays.stream(counts).filter(count -> count > 0 && count < minCount).count();
+    double[] seenCounts = Arrays.stream(counts).filter(count -> count > 0).toArray();
+    boolean hasManySmallGroups =
+        Arrays.stream(seenCounts).filter(count -> count < minCount).count()
+            > GroupSupportEstimator.MAX_UNSEEN_SHARE * seenCounts.length;
+    double maxCount = thresholds.getMinSelectedCount();
+    // A group of over half of the median size owes it to luck only if the other groups do too.
     double threshold =
-        smallCount > GroupSupportEstimator.MAX_UNSEEN_SHARE * (double) seenCount
-            ? thresholds.getMinSelectedCount()
-            : minCount;
-    return Arrays.stream(counts).map(count -> Math.min(1, count / threshold)).toArray();
+        hasManySmallGroups
+            ? maxCount
+            : seenCounts.length < 2
+                ? Math.max(minCount, thresholds.getMinRowCount())
+                : Math.clamp(Quantiles.median().compute(seenCounts) / 2, minCount, maxCount);
+    // The count of a total that is in every unit is only a lower limit.
+    return IntStream.range(0, counts.length)
+        .mapToDouble(
+            group ->
+                counts[group]
+                    / (hasManySmallGroups || unitCounts[group] < sample.getUnitCount()
+                        ? threshold
+                        : minCount))
+        .map(support -> Math.min(1, support))
+        .toArray();
   }
 
   /** Inverts the occupancy of the units. */

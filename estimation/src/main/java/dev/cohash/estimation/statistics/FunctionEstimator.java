@@ -2,6 +2,7 @@ package dev.cohash.estimation.statistics;
 
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -202,12 +203,38 @@ final class FunctionEstimator {
       double relativeMargin =
           interval.computeMargin(weights.ratio(), residualSquares, weights.getDegrees(), 0, 0)
               / Math.abs(function.getValue(divisor));
-      if (relativeMargin >= 1 && (function.containsDifference(divisor) || hasSignedInput())) {
+      if (mayHaveEitherSign(divisor)) {
+        // A divisor near 0 exceeds its margin only by an error, so it gets a second margin.
+        leverage = Math.max(leverage, 1 / Math.max(0, 1 - 2 * relativeMargin));
+      } else if (relativeMargin >= 1 && function.containsDifference(divisor)) {
         return Double.POSITIVE_INFINITY;
       }
       leverage = Math.max(leverage, 1 / (1 - inflatedShare) + relativeMargin);
     }
     return leverage;
+  }
+
+  /**
+   * Returns the support that the divisors which may be near 0 give the last result of {@link
+   * #computeEstimate}.
+   */
+  double computeDivisorSupport(int group) {
+    double support = 1;
+    for (int divisor : function.getDivisorSteps()) {
+      linearizeStep(group, divisor);
+      double variance = weights.ratio() * (1 + weights.ratio()) * residualSquares;
+      if (variance > 0 && mayHaveEitherSign(divisor)) {
+        double maxError = SupportThresholds.MAX_RELATIVE_ERROR * function.getValue(divisor);
+        support = Math.min(support, maxError * maxError / variance);
+      }
+    }
+    return support;
+  }
+
+  /** {@code divisor} is the last linearized step. A variance is positive whatever its inputs. */
+  private boolean mayHaveEitherSign(int divisor) {
+    return function.isSigned(divisor)
+        || (!function.containsDifference(divisor) && hasSignedInput());
   }
 
   /** Returns whether a total of the last linearized step has contributions of both signs. */

@@ -19,6 +19,7 @@ import dev.cohash.common.vector.VectorBuilder;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
+import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
@@ -38,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates and bounds every call of an Aggregate, for each group that was seen. */
@@ -453,6 +455,7 @@ public final class GroupEstimator {
     Range valueRange = formulas.findRange(expression);
     double[] estimates = new double[groups.getGroupCount()];
     boolean[] areNull = new boolean[estimates.length];
+    double[] divisorSupports = new double[estimates.length];
     for (int group = 0; group < estimates.length; group++) {
       double estimate =
           isRecorded
@@ -460,6 +463,8 @@ public final class GroupEstimator {
               : estimator.computeStratifiedEstimate(group);
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
+      divisorSupports[group] =
+          areNull[group] || isRecorded ? 1 : estimator.computeDivisorSupport(group);
     }
     List<double[]> spreadRowCounts =
         formulas.findSquaredDeviations(expression).values().stream()
@@ -498,7 +503,7 @@ public final class GroupEstimator {
         group ->
             operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0)
                 || spreadRowCounts.stream().anyMatch(counts -> counts[group] < minRowCount),
-        support);
+        BoundedValue.findLeastSupport(Stream.of(support, columns.addSupport(divisorSupports))));
   }
 
   /**

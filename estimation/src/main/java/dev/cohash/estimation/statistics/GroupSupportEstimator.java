@@ -25,7 +25,7 @@ public final class GroupSupportEstimator {
   private static final double MAX_NEGLIGIBLE_COUNT = 0.1;
 
   /** The most unseen groups per seen one that are expected of {@link RowType#MOST_GROUPS}. */
-  static final double MAX_UNSEEN_SHARE = 0.02;
+  public static final double MAX_UNSEEN_SHARE = 0.02;
 
   private static final double MAX_ROUNDING_BIAS = 0.03;
 

@@ -39,11 +39,13 @@ public final class PartitionSample {
   private final RowSource source;
   private final List<SamplingUnit> units;
   private final int[] bucketCounts;
+  private final int[] abandonedBucketCounts;
   private final BitSet outliers;
   private final BitSet stratum;
   private final BitSet missing = new BitSet();
   private final BitSet cutOff;
   private final boolean representsCutOffPartitions;
+  private final int cutOffStepCount;
   private final double cutOffWeight;
   private final int @Nullable [] namedKeyCounts;
   private final PartitionSummary missingSummary;
@@ -70,6 +72,9 @@ public final class PartitionSample {
     this.stratum = stratum;
     units = result.units();
     bucketCounts = result.getBucketCounts(source.getManifest().partitions().size());
+    abandonedBucketCounts = new int[bucketCounts.length];
+    units.forEach(
+        unit -> abandonedBucketCounts[unit.partitionIndex()] += unit.abandonedBucketCount());
     namedKeyCounts = source.countNamedKeys().orElse(null);
     for (int partition = 0; partition < bucketCounts.length; partition++) {
       boolean isRelevant = namedKeyCounts == null || namedKeyCounts[partition] > 0;
@@ -80,6 +85,7 @@ public final class PartitionSample {
         (BitSet)
             result.missingPartitions().getOrDefault(MissingReason.CUT_OFF, new BitSet()).clone();
     cutOff.and(missing);
+    cutOffStepCount = cutOff.stream().map(this::countCutOffSteps).sum();
     // A partition that is large enough to be divided into units is nearly like any other.
     representsCutOffPartitions =
         cutOff.stream().mapToLong(this::countCutOffBuckets).sum()
@@ -102,12 +108,13 @@ public final class PartitionSample {
    * partition, or one bucket of a partly read one.
    */
   private double limitCutOffWeight(BitSet included) {
-    int cutOffCount = cutOff.cardinality();
+    int cutOffCount = getCutOffCount();
     if (cutOffCount == 0) {
       return 1;
     }
     BitSet unread = subtractSets(missing, included);
-    int abandonedBucketCount = subtractSets(cutOff, unread).cardinality();
+    int abandonedBucketCount =
+        subtractSets(cutOff, unread).stream().map(this::countCutOffSteps).sum();
     int unreadCutOffCount = cutOffCount - abandonedBucketCount;
     double costlyCount =
         limitCostlyCount(unreadCutOffCount, included.cardinality(), unread.cardinality())
@@ -130,9 +137,13 @@ public final class PartitionSample {
         new ScoreInterval(BoundingContext.ERROR_RATE).computeCountLimit(cutOffCount, ratio, 1));
   }
 
-  /** Of a partly read partition, only the abandoned bucket is missing because of its rows. */
+  /** Of a partly read partition, only the abandoned buckets are missing because of their rows. */
   private int countCutOffBuckets(int partition) {
-    return bucketCounts[partition] == 0 ? Buckets.COUNT : 1;
+    return bucketCounts[partition] == 0 ? Buckets.COUNT : countCutOffSteps(partition);
+  }
+
+  private int countCutOffSteps(int partition) {
+    return Math.max(1, abandonedBucketCounts[partition]);
   }
 
   private long countMissingBuckets(BitSet partitions) {
@@ -189,12 +200,12 @@ public final class PartitionSample {
     return shares;
   }
 
-  /** Returns the number of partitions that lack a step which was running at the deadline. */
+  /** Returns the number of steps that started and are missing. */
   int getCutOffCount() {
-    return cutOff.cardinality();
+    return cutOffStepCount;
   }
 
-  /** Returns an upper limit of the missing partitions that each cut-off one stands for. */
+  /** Returns an upper limit of the missing steps that each cut-off one stands for. */
   double getCutOffWeight() {
     return cutOffWeight;
   }
@@ -224,11 +235,14 @@ public final class PartitionSample {
     return cutOffSummary;
   }
 
-  /**
-   * Returns the sum of a quantity over the largest families of the cut-off partitions, by weight.
-   */
+  /** Returns the sum of a quantity over the largest families of the cut-off steps, by weight. */
   Range sumCutOffFamilies(BiFunction<PartitionSummary, Extent, Range> rangeOfRows) {
-    return listMissingFamilies(cutOff, rangeOfRows, Set.of()).stream()
+    return cutOff.stream()
+        .mapToObj(
+            partition ->
+                rangeOfRows
+                    .apply(source.getProfile().getSummary(partition), Extent.ROOT_KEY)
+                    .scaleRange(countCutOffSteps(partition)))
         .reduce(Range.ZERO, Range::addRange)
         .scaleRange(cutOffWeight);
   }

@@ -11,6 +11,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.estimation.bounds.value.SignChanges;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ public final class SmoothFunction {
   private final List<Step> steps = new ArrayList<>();
   private final List<Integer> divisorSteps = new ArrayList<>();
   private final Set<Integer> differenceSteps = new HashSet<>();
+  private final Set<Integer> signedSteps = new HashSet<>();
   private final double[] values;
   private final double[] adjoints;
 
@@ -142,6 +144,11 @@ public final class SmoothFunction {
     return differenceSteps.contains(step);
   }
 
+  /** Returns whether a step may have either sign although its totals are positive. */
+  boolean isSigned(int step) {
+    return signedSteps.contains(step);
+  }
+
   double getValue(int step) {
     return values[step];
   }
@@ -232,6 +239,9 @@ public final class SmoothFunction {
               && !Expressions.getVariables(call.arguments().getLast()).isEmpty();
       if (subtractsTotal || containsDifference(left) || containsDifference(right)) {
         differenceSteps.add(steps.size());
+      }
+      if (SignChanges.mayChangeSign(call) || isSigned(left) || isSigned(right)) {
+        signedSteps.add(steps.size());
       }
       steps.add(new Step(call.function(), left, right, -1, 0));
     } else if (core instanceof Literal literal) {

@@ -41,7 +41,15 @@ public record AggregateTypes(
   private RelationType createType(RowType groups, RowType members) {
     Map<Expression, ValueType> values = new HashMap<>();
     aggregate.keys().forEach(key -> values.put(key, input.getValueType(key)));
-    aggregate.calls().forEach(call -> values.put(call.output(), deriveCallType(call, members)));
+    for (AggregateCall call : aggregate.calls()) {
+      ValueType type = deriveCallType(call, members);
+      values.put(
+          call.output(),
+          type.isExact() || call.function() == AggregateFunction.ANY_VALUE
+              ? type
+              : type.replaceUses(EstimateUses.fromCall(aggregate, call))
+                  .setTrait(Trait.SIGNED, false));
+    }
     return new RelationType(groups, values);
   }
 

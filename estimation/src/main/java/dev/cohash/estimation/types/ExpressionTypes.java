@@ -10,6 +10,7 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.estimation.bounds.value.SignChanges;
 import dev.cohash.estimation.types.ValueType.Kind;
 import dev.cohash.estimation.types.ValueType.Trait;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The typing rules of expressions over the rows of {@code input}. */
 record ExpressionTypes(RelationType input) {
@@ -38,7 +40,12 @@ record ExpressionTypes(RelationType input) {
         merged = merged.setTrait(Trait.CONDITIONAL, true);
       }
     }
-    merged = merged.setTrait(Trait.SQUARED_DIFFERENCE, hasSquaredDifference(call, operands));
+    merged = merged.replaceUses(countUses(call, operands));
+    if (!merged.isExact() && SignChanges.mayChangeSign(call)) {
+      merged = merged.setTrait(Trait.SIGNED, true);
+    }
+    merged =
+        merged.setTrait(Trait.SQUARED_DIFFERENCE, hasSquaredDifference(call, operands, merged));
     return switch (call.function()) {
       case NEGATE, EXACT_NUMERIC, SATURATED_DOUBLE -> merged;
       case COALESCE ->
@@ -95,38 +102,53 @@ record ExpressionTypes(RelationType input) {
     };
   }
 
+  /** A value is only one of the branches of a choice, and does not vary with its conditions. */
+  private static EstimateUses countUses(Call call, List<ValueType> operands) {
+    List<EstimateUses> uses =
+        IntStream.range(0, operands.size())
+            .filter(index -> call.arguments().get(index).type().kind() != TypeKind.BOOLEAN)
+            .mapToObj(index -> operands.get(index).uses())
+            .toList();
+    return switch (call.function()) {
+      case CASE, COALESCE, GREATEST, LEAST ->
+          uses.stream().reduce(EstimateUses.NONE, EstimateUses::uniteUses);
+      case REQUIRE_SINGLE_ROW -> uses.getLast();
+      case POWER -> uses.stream().reduce(uses.getFirst(), EstimateUses::addUses);
+      default -> uses.stream().reduce(EstimateUses.NONE, EstimateUses::addUses);
+    };
+  }
+
   /**
    * A variance subtracts a square from other differences, and R² divides one by their product.
    * Their estimators validate each row instead.
    */
-  private boolean hasSquaredDifference(Call call, List<ValueType> operands) {
+  private boolean hasSquaredDifference(Call call, List<ValueType> operands, ValueType merged) {
     boolean areDifferences =
         operands.stream().allMatch(operand -> operand.hasTrait(Trait.DIFFERENCE));
     boolean isInherited =
         operands.stream().anyMatch(operand -> operand.hasTrait(Trait.SQUARED_DIFFERENCE));
+    boolean mayCancel =
+        (merged.hasTrait(Trait.SIGNED) || call.function() == ScalarFunction.SUBTRACT)
+            && !merged.isAtMost(Kind.TOTAL)
+            && merged.uses().repeatsEveryEstimate();
     return switch (call.function()) {
+      case POWER -> isInherited || operands.getFirst().hasTrait(Trait.SIGNED);
       case MULTIPLY ->
           isInherited
+              || (operands.stream().allMatch(operand -> operand.hasTrait(Trait.SIGNED))
+                  && operands.getFirst().uses().readsSameEstimates(operands.getLast().uses()))
               || (areDifferences
                   && !Collections.disjoint(
                       listDifferences(call.arguments().getFirst()),
                       listDifferences(call.arguments().getLast())));
-      case ADD -> isInherited || isExpandedSquare(call);
-      case SUBTRACT -> (isInherited && !areDifferences) || isExpandedSquare(call);
+      case ADD -> isInherited || mayCancel;
+      case SUBTRACT -> (isInherited && !areDifferences) || mayCancel;
       case DIVIDE ->
           isInherited
               && !Expressions.containsMatch(
                   call.arguments().getLast(), this::multipliesDifferences);
       default -> isInherited;
     };
-  }
-
-  private boolean isExpandedSquare(Call sum) {
-    return new ExpandedSquares(
-            operand ->
-                Expressions.getVariables(operand).stream()
-                    .allMatch(variable -> input.getValueType(variable).isExact()))
-        .containsSquare(sum);
   }
 
   private boolean multipliesDifferences(Expression expression) {

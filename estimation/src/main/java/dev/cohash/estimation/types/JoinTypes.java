@@ -63,7 +63,10 @@ record JoinTypes(
     if (join.right() instanceof PlanNode.Broadcast) {
       // The nodes do not scale a broadcast, except by the weights of its matches.
       if ((rows.isSample() || rows == RowType.COMPLETE) && matches == RowType.SAMPLE) {
-        return inputs.hasUnbiasedWeights(join) ? RowType.WEIGHTED_SAMPLE : RowType.BOUNDED;
+        return inputs.hasUnbiasedWeights(join)
+                && (join.type() == JoinType.INNER || !readsPlaceholders())
+            ? RowType.WEIGHTED_SAMPLE
+            : RowType.BOUNDED;
       }
       return join.type() == JoinType.LEFT && isRightUnique() ? rows : RowType.BOUNDED;
     }
@@ -102,6 +105,12 @@ record JoinTypes(
     // A sampled row is itself a large part of the estimate of its sparse group.
     return joined.widenTo(
         otherRows.isSample() && joined.hasTrait(Trait.SPARSE) ? Kind.BOUNDED : Kind.ADDITIVE);
+  }
+
+  /** Returns whether the join reads a value that an earlier broadcast may have left unknown. */
+  private boolean readsPlaceholders() {
+    return Plans.getReferencedVariables(join).stream()
+        .anyMatch(variable -> left.getValueType(variable).hasTrait(Trait.BROADCAST));
   }
 
   private boolean isColocated() {

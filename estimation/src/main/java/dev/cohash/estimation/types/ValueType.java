@@ -6,10 +6,10 @@ import java.util.Collection;
 import java.util.Set;
 
 /** How the value that is computed for a row relates to the true value of that row. */
-public record ValueType(Kind kind, Set<Trait> traits) {
-  static final ValueType ZERO = new ValueType(Kind.ZERO, Set.of());
-  static final ValueType EXACT = new ValueType(Kind.EXACT, Set.of());
-  static final ValueType BOUNDED = new ValueType(Kind.BOUNDED, Set.of());
+public record ValueType(Kind kind, Set<Trait> traits, EstimateUses uses) {
+  static final ValueType ZERO = new ValueType(Kind.ZERO, Set.of(), EstimateUses.NONE);
+  static final ValueType EXACT = new ValueType(Kind.EXACT, Set.of(), EstimateUses.NONE);
+  static final ValueType BOUNDED = new ValueType(Kind.BOUNDED, Set.of(), EstimateUses.NONE);
 
   /** In the order of decreasing knowledge. */
   public enum Kind {
@@ -42,7 +42,9 @@ public record ValueType(Kind kind, Set<Trait> traits) {
     CONDITIONAL,
     /** Estimates are subtracted, so a 0 may be a coincidence of their errors. */
     DIFFERENCE,
-    /** A difference is multiplied by itself, so the value may be mostly its squared error. */
+    /** A difference, a negative term or a logarithm may bring the value near 0. */
+    SIGNED,
+    /** Errors may cancel to the first order, so the value may be mostly their square. */
     SQUARED_DIFFERENCE,
     /** The value is unknown in the placeholder of an unseen match, which thus has no group. */
     BROADCAST,
@@ -57,7 +59,8 @@ public record ValueType(Kind kind, Set<Trait> traits) {
             (first, second) ->
                 new ValueType(
                     first.kind.mergeKind(second.kind),
-                    Set.copyOf(Sets.union(first.traits, second.traits))));
+                    Set.copyOf(Sets.union(first.traits, second.traits)),
+                    first.uses.uniteUses(second.uses)));
   }
 
   public boolean isBounded() {
@@ -77,7 +80,11 @@ public record ValueType(Kind kind, Set<Trait> traits) {
   }
 
   ValueType replaceKind(Kind newKind) {
-    return new ValueType(newKind, traits);
+    return new ValueType(newKind, traits, uses);
+  }
+
+  ValueType replaceUses(EstimateUses newUses) {
+    return new ValueType(kind, traits, newUses);
   }
 
   /** Returns this type with no more knowledge than {@code minKind}. */
@@ -88,6 +95,8 @@ public record ValueType(Kind kind, Set<Trait> traits) {
   ValueType setTrait(Trait trait, boolean isSet) {
     Set<Trait> changed = Set.of(trait);
     return new ValueType(
-        kind, Set.copyOf(isSet ? Sets.union(traits, changed) : Sets.difference(traits, changed)));
+        kind,
+        Set.copyOf(isSet ? Sets.union(traits, changed) : Sets.difference(traits, changed)),
+        uses);
   }
 }

@@ -21,7 +21,13 @@ record WindowTypes(PlanNode.Window window, RelationType input, boolean isLocal) 
     RowType members = isLocal && input.rows() == RowType.SAMPLE ? RowType.COMPLETE : input.rows();
     return input.addValues(
         window.calls().stream()
-            .collect(Collectors.toMap(WindowCall::output, call -> deriveCallType(call, members))));
+            .collect(
+                Collectors.toMap(
+                    WindowCall::output, call -> recordUses(call, deriveCallType(call, members)))));
+  }
+
+  private static ValueType recordUses(WindowCall call, ValueType type) {
+    return type.isExact() ? type : type.replaceUses(EstimateUses.fromWindow(call.output()));
   }
 
   /** {@code members} is the type of the rows within one window partition. */

@@ -54,6 +54,12 @@ final class GroupComparisonsTest {
     assertThat(findSharingCount(limitRows(total))).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void sharesNothingIfAFilterByKnownValuesSelectsGroups() {
+    assertThat(findSharingCount(new PlanNode.Filter(groups, isLess(key, createDouble(2)))))
+        .isEqualTo(1);
+  }
+
   private PlanNode limitRows(Variable sortKey) {
     return new PlanNode.Limit(
         new PlanNode.Sort(groups, List.of(new SortKey(sortKey, false, false))), 0, 10L);

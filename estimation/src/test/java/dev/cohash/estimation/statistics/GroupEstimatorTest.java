@@ -99,6 +99,22 @@ final class GroupEstimatorTest extends GroupEstimatorFixture {
         .isGreaterThan(MIN_COVERAGE);
   }
 
+  /** A sample in which such a divisor exceeds its margin has an error that is as large. */
+  @Test
+  void rarelyHasBoundsIfADivisorIsNearZero() {
+    addCustomers(2002, index -> index < 1002 ? createSale(0, 1, 30) : createSale(0, -1, 10));
+    assertThat(queryUnitPrice(storeSales(), false).drawSamples(50).getCoverage()).isEqualTo(1);
+  }
+
+  /** Nearly all rows are counted in most samples, although each small customer is often missing. */
+  @Test
+  void takesTheMissingShareOfBucketsForThatOfCustomers() {
+    IntStream.range(0, 5).forEach(_ -> addLargeCustomer(400, _ -> createSale(1, 1, 20)));
+    IntStream.range(0, 4).forEach(_ -> addLargeCustomer(4, _ -> createSale(0, 1, 20)));
+    assertThat(sumFirstProduct(storeSales(), AMOUNT).drawSamples(80).getCoverage())
+        .isGreaterThanOrEqualTo(MIN_COVERAGE);
+  }
+
   @Test
   void scalesGatheredRowsByAllCountedRows() {
     addOrdinaryCustomers(2000, 1);

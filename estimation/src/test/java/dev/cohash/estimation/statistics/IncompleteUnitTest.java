@@ -95,6 +95,25 @@ final class IncompleteUnitTest extends GroupEstimatorFixture {
         sumFirstProduct(storeSales(), AMOUNT).drawSamples(_ -> units, MissingReason.CUT_OFF));
   }
 
+  @Test
+  void allowsForEachAbandonedBucketOfAPartition() {
+    addOrdinaryCustomers(2000, 10);
+    for (int bucket = 0; bucket < 3; bucket++) {
+      while (SimulatedSales.getPosition(customerCount, PARTITION_COUNT) != bucket) {
+        customerCount++;
+      }
+      addLargeCustomer(15, _ -> createSale(0, 2, 20));
+    }
+    SimulatedSales table = storeSales();
+    table.abandonLastBuckets(3);
+    List<Unit> units =
+        IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(
+                index -> index == 0 ? new Unit(0, 3, Buckets.COUNT - 3) : Unit.createWhole(index))
+            .toList();
+    assertCovers(sumFirstProduct(table, AMOUNT).drawSamples(_ -> units, MissingReason.CUT_OFF));
+  }
+
   /** Of 8 partitions, one returns nothing and each other up to 60 buckets in unequal units. */
   @ParameterizedTest
   @ValueSource(strings = {"LATE", "CUT_OFF"})

@@ -89,6 +89,7 @@ final class SimulatedSales {
   private final List<List<StoredSale>> partitions;
   private final Manifest manifest;
   private boolean abandonsLastBuckets;
+  private int abandonedBucketCount;
 
   SimulatedSales(int partitionCount, List<Sale> sales) {
     partitions = Stream.<List<StoredSale>>generate(ArrayList::new).limit(partitionCount).toList();
@@ -112,6 +113,12 @@ final class SimulatedSales {
   /** Makes every partly read partition end with an abandoned bucket, if any is cut off. */
   void abandonLastBuckets() {
     abandonsLastBuckets = true;
+  }
+
+  /** The same, with {@code count} abandoned buckets in each, which must be read as one unit. */
+  void abandonLastBuckets(int count) {
+    abandonLastBuckets();
+    abandonedBucketCount = count;
   }
 
   Catalog getCatalog() {
@@ -152,7 +159,14 @@ final class SimulatedSales {
                     ? Plans.selectOutputs(groupByUnit(loop, units), loop.getOutputs())
                     : node);
     List<SamplingUnit> counted =
-        units.stream().map(unit -> new SamplingUnit(unit.partition(), unit.bucketCount())).toList();
+        units.stream()
+            .map(
+                unit ->
+                    new SamplingUnit(
+                        unit.partition(),
+                        unit.bucketCount(),
+                        unit.bucketCount() < Buckets.COUNT ? abandonedBucketCount : 0))
+            .toList();
     int[] bucketCounts =
         new FragmentResult(List.of(), counted, Map.of(), 0, 0).getBucketCounts(partitions.size());
     Map<MissingReason, BitSet> missing = new EnumMap<>(MissingReason.class);

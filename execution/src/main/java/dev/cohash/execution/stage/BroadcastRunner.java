@@ -39,7 +39,7 @@ record BroadcastRunner(StageContext context) implements ExchangeRunner<Broadcast
         exchange.broadcast(),
         new BroadcastResult(
             rows,
-            stage.findCompletePartitions(),
+            stage.findBucketCounts(),
             () -> stage.deriveType(BoundingContext.ERROR_RATE),
             bounding),
         context.scope().needsEstimates()

@@ -16,6 +16,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
@@ -49,6 +50,7 @@ import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.MonthIntervals;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.RoundingErrors;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,6 +91,9 @@ public final class AggregateBounder {
 
   /** Whether the keys of a row are certain. Any other row may belong to another group. */
   private final Expression hasCertainKeys;
+
+  /** The share of a group's rows that pair two rows of one family, after a broadcast join. */
+  private final Expression sameFamilyShare;
 
   private @Nullable AggregateCall currentCall;
 
@@ -133,6 +138,25 @@ public final class AggregateBounder {
       currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
       values.put(key, boundKey(key, reduction));
     }
+    sameFamilyShare = reduceSameFamilyShare();
+  }
+
+  private Expression reduceSameFamilyShare() {
+    List<Expression> conditions =
+        rowState.sampleKeys().stream()
+            .filter(key -> !(key.familyHash() instanceof Literal))
+            .map(key -> isTrue(isEqual(key.hash(), key.familyHash())))
+            .toList();
+    if (conditions.isEmpty() || context.canExecute()) {
+      return ZERO;
+    }
+    currentCall = createPlainCall(AggregateFunction.COUNT, DataType.BIGINT);
+    Expression pairCount =
+        reduceSupport(
+            AggregateFunction.SUM,
+            keepWhere(createAnd(rowState.estimated(), createOr(conditions)), ONE));
+    return createQuotient(
+        pairCount, reduceSupport(AggregateFunction.SUM, keepWhere(rowState.estimated(), ONE)));
   }
 
   /**
@@ -217,6 +241,16 @@ public final class AggregateBounder {
 
   /** Returns the bounded groups, given the result of {@link #getPlainAggregate}. */
   public BoundedPlan boundGroups(BoundedPlan plain) {
+    return boundGroups(plain, 0);
+  }
+
+  /**
+   * The same after a join to an incomplete broadcast.
+   *
+   * @param unsharedRatio the counted units that a broadcast lacks, per unit that it has too. A pair
+   *     of one family has the weight 1, which is too low by this ratio.
+   */
+  public BoundedPlan boundGroups(BoundedPlan plain, double unsharedRatio) {
     ProjectionBuilder sides = new ProjectionBuilder(context);
     for (Placeholder item : placeholders) {
       BoundedValue value = plain.getValue(item.output());
@@ -241,9 +275,20 @@ public final class AggregateBounder {
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
+    Expression pairSupport =
+        unsharedRatio > SupportThresholds.MAX_RELATIVE_BIAS && !sameFamilyShare.equals(ZERO)
+            ? selectCase(
+                isTrue(
+                    isLess(
+                        createDouble(SupportThresholds.MAX_RELATIVE_BIAS / unsharedRatio),
+                        sameFamilyShare)),
+                ZERO,
+                ONE)
+            : ONE;
     values.forEach(
         (output, value) ->
-            boundValues.put(output, columns.bindValue(inheritSupport(value, plain))));
+            boundValues.put(
+                output, columns.bindValue(inheritSupport(value, plain).limitSupport(pairSupport))));
     for (Variable key : aggregate.keys()) {
       // An uncertain variable is no column of the plan, so its estimate needs another one.
       boundValues.computeIfPresent(

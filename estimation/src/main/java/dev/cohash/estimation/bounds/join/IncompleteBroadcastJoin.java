@@ -14,6 +14,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinKey;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
@@ -67,7 +68,9 @@ public record IncompleteBroadcastJoin(
                   UnseenRows pairs) -> {
             unseenRows.add(pairs);
             yield join.type() == JoinType.INNER
-                ? weighPairs(matches)
+                ? weighPairs(
+                    left.replaceNode(join.replaceInputs(List.of(left.node(), right.node()))),
+                    matches)
                 : addPlaceholders(
                     new UnseenMatches.WholeKeys(
                         weight,
@@ -82,28 +85,36 @@ public record IncompleteBroadcastJoin(
     return rows.replaceUnseenRows(unseenRows);
   }
 
-  private BoundedPlan weighPairs(UnseenMatches matches) {
+  /** Weights {@code pairs}, the rows of an inner join, for the matches that are missing. */
+  public BoundedPlan weighPairs(BoundedPlan pairs, UnseenMatches matches) {
     ProjectionBuilder columns = new ProjectionBuilder(context);
+    // The join may read the columns of an earlier broadcast, which placeholders lack.
+    Map<Variable, Expression> estimates = new HashMap<>();
+    Plans.getReferencedVariables(join).stream()
+        .filter(left::isUncertain)
+        .forEach(variable -> estimates.put(variable, left.getValue(variable).estimate()));
+    UnseenMatches.Families families =
+        new UnseenMatches.Families(
+            matches.families().leftHash(),
+            Expressions.substituteVariables(matches.families().rightHash(), estimates));
     RowState state =
-        columns.bindState(weighRows(left.state(), matches, createDouble(matches.matchWeight())));
+        columns.bindState(
+            weighRows(pairs.state(), families, createDouble(matches.matchWeight()), matches));
     return new BoundedPlan(
-        columns.buildPlan(join.replaceInputs(List.of(left.node(), right.node()))),
-        left.values(),
-        state,
-        List.of(),
-        List.of());
+        columns.buildPlan(pairs.node()), pairs.values(), state, pairs.unseenRows(), List.of());
   }
 
   /**
    * Multiplies the weight of each row by {@code weight}, unless its right family is also that of
    * the left row or of an earlier broadcast's row, whose absence already has a weight.
    */
-  private static RowState weighRows(RowState state, UnseenMatches matches, Expression weight) {
-    Expression rightHash = matches.families().rightHash();
+  private static RowState weighRows(
+      RowState state, UnseenMatches.Families families, Expression weight, UnseenMatches matches) {
+    Expression rightHash = families.rightHash();
     Expression isSameFamily =
         createOr(
             Stream.concat(
-                    Stream.of(matches.families().leftHash()),
+                    Stream.of(families.leftHash()),
                     state.sampleKeys().stream().map(SampleKey::hash))
                 .map(hash -> isTrue(createComparison(ScalarFunction.EQUAL, hash, rightHash)))
                 .toList());
@@ -113,7 +124,7 @@ public record IncompleteBroadcastJoin(
             List.of(
                 new SampleKey(
                     rightHash,
-                    matches.families().leftHash(),
+                    families.leftHash(),
                     SupportThresholds.fromRatio(matches.matchWeight() - 1).getMinSelectedCount())));
   }
 
@@ -186,7 +197,7 @@ public record IncompleteBroadcastJoin(
                     .replaceEstimate(estimate)));
       }
     }
-    RowState weighted = columns.bindState(weighRows(state, matches, weight));
+    RowState weighted = columns.bindState(weighRows(state, matches.families(), weight, matches));
     return new BoundedPlan(columns.buildPlan(node), values, weighted, List.of(), List.of());
   }
 

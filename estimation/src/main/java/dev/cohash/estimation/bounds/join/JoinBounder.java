@@ -256,7 +256,14 @@ public final class JoinBounder {
                 hasMatchableKeys(),
                 negatePredicate(isRightUnique ? isTrue(isJoined) : match.certain()));
     if (outputsRight) {
-      extendWithNulls(join.right().getOutputs(), right, match, mayMatchUnseen, unseenRows, columns);
+      // Only the first row stands for an unmatched left row. A further one names its possible
+      // match.
+      Match shown =
+          new Match(
+              match.possible(),
+              createOr(match.estimated(), negatePredicate(isFirst)),
+              match.certain());
+      extendWithNulls(join.right().getOutputs(), right, shown, mayMatchUnseen, unseenRows, columns);
     }
     Expression mayMatch = createOr(match.possible(), createAnd(isFirst, mayMatchUnseen));
     Expression isKept =

@@ -4,14 +4,19 @@ import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createCast;
 import static dev.cohash.common.plan.Expressions.createCoalesce;
 import static dev.cohash.common.plan.Expressions.createComparison;
+import static dev.cohash.common.plan.Expressions.createDouble;
 import static dev.cohash.common.plan.Expressions.createNot;
 import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.MINUS_INFINITY;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDifference;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAtMost;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
@@ -34,6 +39,8 @@ import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.FunctionBounder;
 import dev.cohash.estimation.bounds.value.MonthIntervals;
 import dev.cohash.estimation.bounds.value.RoundingErrors;
+import dev.cohash.estimation.bounds.value.SignChanges;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.Truth;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
@@ -41,6 +48,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Derives the estimate and the bounds of an expression from those of its variables. */
 public final class ExpressionBounder {
@@ -49,6 +57,9 @@ public final class ExpressionBounder {
 
   /** For each call that selects a branch, the rows in which the bounds allow several. */
   private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
+
+  /** For each quotient by an estimate, its support: 0 in the rows whose divisor may be near 0. */
+  private final Map<Expression, Expression> divisorSupports = new HashMap<>();
 
   /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
   private Expression guard = Literal.TRUE;
@@ -101,7 +112,9 @@ public final class ExpressionBounder {
     return value != null
         ? value.support()
         : BoundedValue.findLeastSupport(
-            Expressions.getOperands(expression).stream().map(this::findSupport));
+            Stream.concat(
+                Stream.ofNullable(divisorSupports.get(expression)),
+                Expressions.getOperands(expression).stream().map(this::findSupport)));
   }
 
   /** A formula that has an estimate of its own is validated as a whole. */
@@ -277,6 +290,11 @@ public final class ExpressionBounder {
           undecidedSteps.put(
               call, mayOverlap(List.of(arguments.getFirst(), BoundedValue.createCertain(ZERO))));
       case GREATEST, LEAST -> undecidedSteps.put(call, mayOverlap(arguments));
+      case DIVIDE -> {
+        if (isUncertain(call.arguments().getLast())) {
+          arguments = List.of(arguments.getFirst(), boundDivisor(call, arguments.getLast()));
+        }
+      }
       default -> {}
     }
     List<Expression> estimates = new ArrayList<>();
@@ -306,6 +324,39 @@ public final class ExpressionBounder {
     return operands.size() > 2
         ? Literal.TRUE
         : isTrue(createAnd(isLess(first.low(), last.high()), isLess(last.low(), first.high())));
+  }
+
+  /**
+   * Records the support of {@code quotient}. A difference near 0 exceeds its margin only by an
+   * error, so it may have either sign unless it exceeds a second margin.
+   */
+  private BoundedValue boundDivisor(Call quotient, BoundedValue divisor) {
+    if (!Expressions.containsMatch(
+        quotient.arguments().getLast(),
+        operand -> SignChanges.mayChangeSign(operand) && isUncertain(operand))) {
+      Expression mayBeZero = mayOverlap(List.of(divisor, BoundedValue.createCertain(ZERO)));
+      divisorSupports.put(quotient, selectCase(mayBeZero, ZERO, ONE));
+      return divisor;
+    }
+    Expression estimate = binder.apply(ValueEncoding.encodeExpression(divisor.estimate()));
+    Expression maxWidth =
+        createProduct(
+            createDouble(
+                2 * BoundingContext.NORMAL_QUANTILE * SupportThresholds.MAX_RELATIVE_ERROR),
+            applyFunction(ScalarFunction.ABS, estimate));
+    divisorSupports.put(
+        quotient,
+        selectCase(
+            isTrue(isLess(maxWidth, createDifference(divisor.high(), divisor.low()))), ZERO, ONE));
+    Expression low =
+        binder.apply(createDifference(createSum(divisor.low(), divisor.low()), estimate));
+    Expression high =
+        binder.apply(createDifference(createSum(divisor.high(), divisor.high()), estimate));
+    Expression mayBeZero = binder.apply(isTrue(createAnd(isLess(low, ZERO), isLess(ZERO, high))));
+    return bindValue(
+        divisor.replaceBounds(
+            selectCase(mayBeZero, createLeast(low, divisor.low()), divisor.low()),
+            selectCase(mayBeZero, createGreatest(high, divisor.high()), divisor.high())));
   }
 
   /** The estimate of a row count is scaled, so only its lower bound can show a second row. */

@@ -6,7 +6,6 @@ import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -54,8 +53,11 @@ public interface Source {
     return divisor == 1 ? this : new GroupSampleSource(this, keys, divisor);
   }
 
-  /** Returns empty unless the rows are certain, and lack only those of some sampling units. */
-  default Optional<BitSet> findCompletePartitions() {
+  /**
+   * Returns the counted buckets of each partition, if the rows are certain and lack only those of
+   * some sampling units.
+   */
+  default Optional<List<Integer>> findBucketCounts() {
     return Optional.empty();
   }
 

@@ -12,6 +12,12 @@ public record SupportThresholds(double missingShare) {
   /** The same for one that is so near its threshold that only half of the samples show it. */
   private static final double MAX_SELECTION_BIAS = 2 * MAX_RELATIVE_BIAS;
 
+  /**
+   * The largest relative standard error of such an estimate. One that only the upper half of its
+   * samples shows is too high by √(2/π) times that error.
+   */
+  public static final double MAX_RELATIVE_ERROR = MAX_SELECTION_BIAS / Math.sqrt(2 / Math.PI);
+
   /** {@code ratio} is the missing size per counted size. */
   public static SupportThresholds fromRatio(double ratio) {
     return new SupportThresholds(1 - 1 / (1 + ratio));
@@ -30,12 +36,9 @@ public record SupportThresholds(double missingShare) {
     return Math.log(MAX_RELATIVE_BIAS) * (1 - missingShare) / Math.log(missingShare);
   }
 
-  /**
-   * Returns the threshold for groups of all sizes. One that only the upper half of its samples
-   * shows is too high by √(2/π) times its relative standard error, √(q/n).
-   */
+  /** Returns the threshold for groups of all sizes; n contributors have the error √(q/n). */
   public double getMinSelectedCount() {
-    return 2 / Math.PI * missingShare / (MAX_SELECTION_BIAS * MAX_SELECTION_BIAS);
+    return missingShare / (MAX_RELATIVE_ERROR * MAX_RELATIVE_ERROR);
   }
 
   /**

@@ -53,6 +53,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Bounds the window functions of one Window. */
 public final class WindowBounder {
@@ -431,7 +432,13 @@ public final class WindowBounder {
             createOr(neighbor.mayBeNull(), negatePredicate(createOr(isTrueNeighbor, isBetween))),
             neighbor.unseen(),
             neighbor.unvalidated(),
-            value.hasFullSupport() ? ONE : neighbor.support());
+            BoundedValue.findLeastSupport(
+                Stream.of(
+                    value.hasFullSupport() ? ONE : neighbor.support(),
+                    // An unseen group may precede a row in every sample, whatever the others show.
+                    input.unseenRows().stream().allMatch(rows -> rows.frequency().isSample())
+                        ? ONE
+                        : selectCase(isTrueNeighbor, ONE, ZERO))));
     return RoundingErrors.widenUnless(isTrueNeighbor, after.bindValue(result));
   }
 
