@@ -81,7 +81,7 @@ record CoverageSweep(
 
   /** Returns the results in the order of the queries and percentages. */
   List<Result> runScenario(Scenario scenario, Path directory) throws IOException {
-    try (InProcessWarehouse warehouse = scenario.loader().loadWarehouse(directory, partitionCount);
+    try (InProcessWarehouse warehouse = scenario.loadWarehouse(directory, partitionCount);
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       List<Future<Result>> results = new ArrayList<>();
       scenario
@@ -89,8 +89,14 @@ record CoverageSweep(
           .forEach(
               (name, sql) -> {
                 Supplier<InProcessWarehouse.RepeatedQuery> query =
-                    Suppliers.memoize(() -> warehouse.prepareQuery(sql));
-                Supplier<ResultTable> truth = Suppliers.memoize(() -> query.get().computeTruth());
+                    Suppliers.memoize(() -> scenario.prepareQuery(warehouse, sql));
+                Supplier<ResultTable> truth =
+                    Suppliers.memoize(
+                        () ->
+                            (scenario.settings().isEmpty()
+                                    ? query.get()
+                                    : warehouse.prepareQuery(sql))
+                                .computeTruth());
                 percents.forEach(
                     percent ->
                         results.add(
@@ -146,7 +152,7 @@ record CoverageSweep(
     int missCount =
         (int)
             Math.round(drawCount * Math.max(1 - tally.getCoverage(), tally.getWrongPresentRate()));
-    return tally.getAnswers().getViolations().isEmpty()
+    return !tally.hasViolation()
         && (!tally.listFailures().isEmpty()
             || (missCount > 0
                 && BinomialDistribution.of(drawCount, DETECTED_MISS_RATE)

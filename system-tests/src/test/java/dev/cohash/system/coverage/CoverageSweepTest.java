@@ -34,6 +34,19 @@ final class CoverageSweepTest {
     sweepScenario(Scenario.readScript(name, SEED), 1000, CoverageSweep.ALL_PERCENTS);
   }
 
+  /** The best seller takes too long for a sweep; {@link ConcentratedErrorTest} has it. */
+  static List<String> listAssumptionScripts() {
+    return Scenario.ASSUMPTION_SCRIPT_NAMES.stream()
+        .filter(name -> !name.equals("best_seller"))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAssumptionScripts")
+  void coversDataThatBreaksAnAssumption(String name) throws IOException {
+    sweepScenario(Scenario.readAssumptionScript(name, SEED), 1000, List.of(5.0, 50.0, 99.5));
+  }
+
   /** At these shares, one row or group rarely lacks anything, but one of many does. */
   @ParameterizedTest
   @CsvSource({
@@ -76,12 +89,17 @@ final class CoverageSweepTest {
 
   /** The pairs of a row with itself. */
   @ParameterizedTest
-  @CsvSource({"self_joins, [134], 100", "self_joins, [134], 8"})
-  void estimatesRowsThatAreNoPlainSample(String name, String queryNumbers, int partitionCount)
-      throws IOException {
+  @CsvSource({
+    "self_joins, [13], 100, 10",
+    "self_joins, [13], 8, 10",
+    "self_joins, 4, 100, 30",
+    "self_joins, 4, 8, 30"
+  })
+  void estimatesRowsThatAreNoPlainSample(
+      String name, String queryNumbers, int partitionCount, double lowPercent) throws IOException {
     Scenario scenario = Scenario.readScript(name, SEED).selectQueries(".*/(" + queryNumbers + ")");
 
-    assertThat(sweepScenario(scenario, partitionCount, List.of(10.0, 50.0)))
+    assertThat(sweepScenario(scenario, partitionCount, List.of(lowPercent, 50.0)))
         .isNotEmpty()
         .allSatisfy(
             result ->

@@ -39,6 +39,7 @@ final class SampleTally {
   private final boolean judgesBias;
   private final CoverageTally answers = new CoverageTally();
   private final Map<String, ColumnCounts> columns = new TreeMap<>();
+  private final List<String> falseClaims = new ArrayList<>();
 
   SampleTally(ResultTable truth) {
     this(truth, false);
@@ -52,6 +53,7 @@ final class SampleTally {
   void addAnswer(LabeledAnswer answer) {
     AnswerCheck check = new AnswerCheck(answer, truth);
     answers.addAnswer(answer, truth, check);
+    checkBoundOrder(answer.table());
     Set<ColumnCounts> judgedColumns = new HashSet<>();
     for (CheckedInterval interval : check.getIntervals()) {
       ColumnCounts counts = columns.computeIfAbsent(interval.column(), _ -> new ColumnCounts());
@@ -69,8 +71,36 @@ final class SampleTally {
                     interval.low(),
                     interval.high(),
                     truth.rows().get(interval.trueRowIndex()));
+        if (interval.low() != null && interval.low().equals(interval.high())) {
+          falseClaims.add("a zero width is wrong: " + counts.exampleMiss);
+        }
       }
     }
+  }
+
+  /** Checks every row, also one that the true result lacks. */
+  private void checkBoundOrder(ResultTable table) {
+    for (String column : truth.columnNames()) {
+      for (int rowIndex = 0;
+          rowIndex < table.rows().size() && table.columnNames().contains(column + "_low");
+          rowIndex++) {
+        String estimate = table.getValue(rowIndex, column);
+        String low = table.getValue(rowIndex, column + "_low");
+        String high = table.getValue(rowIndex, column + "_high");
+        String innerValue = estimate == null ? low : estimate;
+        if (innerValue != null
+            && !new CheckedInterval(column, rowIndex, estimate, low, high, innerValue)
+                .coversTruth()) {
+          falseClaims.add(
+              "%s is out of order: %s in [%s, %s]".formatted(column, estimate, low, high));
+        }
+      }
+    }
+  }
+
+  /** Returns whether one answer has broken a promise that is not a rate. */
+  boolean hasViolation() {
+    return !falseClaims.isEmpty() || !answers.getViolations().isEmpty();
   }
 
   CoverageTally getAnswers() {
@@ -93,6 +123,7 @@ final class SampleTally {
   /** Returns the broken promises; for few answers, also those that chance explains. */
   List<String> listFailures() {
     List<String> failures = new ArrayList<>(answers.getViolations().stream().limit(1).toList());
+    falseClaims.stream().limit(1).forEach(failures::add);
     columns.forEach(
         (name, counts) -> {
           double rate = counts.getMissRate();

@@ -13,6 +13,7 @@ import dev.cohash.system.estimation.InProcessWarehouse;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,9 +31,14 @@ import java.util.stream.Stream;
  *
  * @param queries SQL by name; a name is unique among all scenarios
  * @param judgesBias false for data with outliers, which an estimate does not scale on purpose
+ * @param settings the integers of a script's SET statements; see {@link #prepareQuery}
  */
 record Scenario(
-    String description, Loader loader, Map<String, String> queries, boolean judgesBias) {
+    String description,
+    Loader loader,
+    Map<String, String> queries,
+    boolean judgesBias,
+    Map<String, Integer> settings) {
   /** Uniform numbers u, v and w in (0, 1), from which a script derives its rows. */
   private static final String DRAWS_VIEW =
       """
@@ -77,11 +86,29 @@ record Scenario(
           "trade_contrasts",
           "united_percentiles");
 
+  /** Scripts whose data breaks an assumption that a narrower interval could rest on. */
+  static final List<String> ASSUMPTION_SCRIPT_NAMES =
+      List.of(
+          "best_seller",
+          "biased_values",
+          "broadcast_keys",
+          "costly_buckets",
+          "costly_partitions",
+          "equal_rows",
+          "large_row",
+          "many_estimates",
+          "sampled_groups",
+          "selected_group",
+          "unequal_keys");
+
+  private static final Pattern RANDOM_INTEGER = Pattern.compile("\\{(\\d+)\\.\\.(\\d+)}");
+  private static final Pattern SETTING = Pattern.compile("SET (\\w+) = (\\d+)");
+
   private static final Set<String> SCRIPTS_WITHOUT_OUTLIERS =
       Set.of("broadcast_joins", "first_rows", "nested_queries", "self_joins");
 
   Scenario(String description, Loader loader, Map<String, String> queries) {
-    this(description, loader, queries, false);
+    this(description, loader, queries, false, Map.of());
   }
 
   /** Creates the warehouse in an empty directory. */
@@ -94,6 +121,11 @@ record Scenario(
     return parseScript(name, readResource(name), seed);
   }
 
+  /** Reads one of {@link #ASSUMPTION_SCRIPT_NAMES}. */
+  static Scenario readAssumptionScript(String name, long seed) throws IOException {
+    return parseScript(name, readResource("assumptions/" + name), seed);
+  }
+
   private static String readResource(String name) throws IOException {
     return Resources.toString(
         Resources.getResource("coverage/" + name + ".sql"), StandardCharsets.UTF_8);
@@ -101,7 +133,7 @@ record Scenario(
 
   /**
    * {@code script} has CREATE, INSERT and DELETE statements, which may read {@code draws}, and
-   * queries.
+   * queries. Each {@code {LOW..HIGH}} in it is an integer that {@code seed} determines.
    */
   static Scenario parseScript(String name, String script, long seed) {
     List<String> statements = new ArrayList<>();
@@ -109,8 +141,12 @@ record Scenario(
       statements.add(DRAWS_VIEW.replace("$seed", String.valueOf(seed)));
     }
     Map<String, String> queries = new LinkedHashMap<>();
-    for (String sql : splitStatements(script)) {
-      if (sql.matches("(?is)(SELECT|WITH)\\b.*")) {
+    Map<String, Integer> settings = new LinkedHashMap<>();
+    for (String sql : splitStatements(drawIntegers(script, new SplittableRandom(seed)))) {
+      Matcher setting = SETTING.matcher(sql);
+      if (setting.matches()) {
+        settings.put(setting.group(1), Integer.parseInt(setting.group(2)));
+      } else if (sql.matches("(?is)(SELECT|WITH)\\b.*")) {
         queries.put(name + "/" + (queries.size() + 1), sql);
       } else if (!sql.matches("(?is)SET\\b.*")) {
         statements.add(sql);
@@ -121,7 +157,41 @@ record Scenario(
         (directory, partitionCount) ->
             new InProcessWarehouse(directory, partitionCount, statements),
         queries,
-        SCRIPTS_WITHOUT_OUTLIERS.contains(name));
+        SCRIPTS_WITHOUT_OUTLIERS.contains(name) || settings.containsKey("judges_bias"),
+        settings);
+  }
+
+  private static String drawIntegers(String script, SplittableRandom random) {
+    return RANDOM_INTEGER
+        .matcher(script)
+        .replaceAll(
+            range ->
+                String.valueOf(
+                    random.nextInt(
+                        Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)) + 1)));
+  }
+
+  /** The setting {@code partitions} replaces {@code defaultPartitionCount}. */
+  InProcessWarehouse loadWarehouse(Path directory, int defaultPartitionCount) throws IOException {
+    return loader.loadWarehouse(
+        directory, settings.getOrDefault("partitions", defaultPartitionCount));
+  }
+
+  /**
+   * Applies the settings {@code costly_keys}, {@code timeout_ms} and {@code group_sample_bytes}.
+   */
+  InProcessWarehouse.RepeatedQuery prepareQuery(InProcessWarehouse warehouse, String sql) {
+    InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
+    settings.forEach(
+        (name, value) -> {
+          switch (name) {
+            case "costly_keys" -> query.setCostlyKeys(LongStream.range(-value, 0).boxed().toList());
+            case "timeout_ms" -> query.setTimeout(Duration.ofMillis(value));
+            case "group_sample_bytes" -> query.sampleGroups(value);
+            default -> {}
+          }
+        });
+    return query;
   }
 
   static Scenario createRetail(RetailSpec spec, int batchCount, List<PricingQuery> queries) {
@@ -195,7 +265,11 @@ record Scenario(
           new RandomNestedQuery(new SplittableRandom(seed * 1000 + index)).generateSql());
     }
     return new Scenario(
-        "nested queries " + seed, readScript("nested_queries", seed).loader, queries, true);
+        "nested queries " + seed,
+        readScript("nested_queries", seed).loader,
+        queries,
+        true,
+        Map.of());
   }
 
   /** {@code generateSql} receives the generator and the index of each query. */
@@ -216,7 +290,11 @@ record Scenario(
   /** Returns this scenario with the queries whose names match {@code pattern}. */
   Scenario selectQueries(String pattern) {
     return new Scenario(
-        description, loader, Maps.filterKeys(queries, name -> name.matches(pattern)));
+        description,
+        loader,
+        Maps.filterKeys(queries, name -> name.matches(pattern)),
+        judgesBias,
+        settings);
   }
 
   static List<String> splitStatements(String script) {

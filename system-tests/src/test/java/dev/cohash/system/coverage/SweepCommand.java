@@ -44,6 +44,7 @@ final class SweepCommand implements Callable<Integer> {
       arity = "1..*",
       description = {
         "scripts: the scripts in src/test/resources/coverage.",
+        "assumptions: random data that breaks what narrower intervals might assume.",
         "pricing: the pricing mix.",
         "questions: lifts, regressions, margins and other derived figures on the retail data.",
         "retail: the pricing mix and each SQL construct.",
@@ -159,6 +160,11 @@ final class SweepCommand implements Callable<Integer> {
           scenarios.add(Scenario.readScript(name, seed));
         }
       }
+      case "assumptions" -> {
+        for (String name : Scenario.ASSUMPTION_SCRIPT_NAMES) {
+          scenarios.add(Scenario.readAssumptionScript(name, seed));
+        }
+      }
       case "retail" ->
           scenarios.add(Scenario.createRetail(retail, batchCount, Scenario.listRetailQueries()));
       case "pricing" ->
@@ -203,12 +209,11 @@ final class SweepCommand implements Callable<Integer> {
   }
 
   private void explainQueries(Scenario scenario, Path directory) throws IOException {
-    try (InProcessWarehouse warehouse =
-        scenario.loader().loadWarehouse(directory, partitionCount)) {
+    try (InProcessWarehouse warehouse = scenario.loadWarehouse(directory, partitionCount)) {
       for (String sql : scenario.queries().values()) {
         System.out.println(sql + "\n" + String.join("\n", warehouse.explainQuery(sql)));
-        InProcessWarehouse.RepeatedQuery query = warehouse.prepareQuery(sql);
-        query.computeTruth().rows().stream()
+        InProcessWarehouse.RepeatedQuery query = scenario.prepareQuery(warehouse, sql);
+        warehouse.computeTruth(sql).rows().stream()
             .limit(10)
             .forEach(row -> System.out.println("true: " + row));
         for (double percent : percents) {

@@ -108,8 +108,10 @@ final class InProcessNodes {
     return buckets;
   }
 
-  /** Runs on {@code buckets}, a result of {@link #drawBuckets}; the others are late. */
-  FragmentResult runBuckets(Fragment fragment, List<List<Integer>> buckets) {
+  /**
+   * Runs on {@code buckets}, a result of {@link #drawBuckets}; the others are late, or abandoned.
+   */
+  FragmentResult runBuckets(Fragment fragment, List<List<Integer>> buckets, int[] abandonedCounts) {
     if (!Plans.containsMatch(fragment.plan(), PlanNode.ForEachPartition.class::isInstance)) {
       return runFragment(fragment, Map.of());
     }
@@ -117,18 +119,30 @@ final class InProcessNodes {
     List<Batch> results = new ArrayList<>();
     List<SamplingUnit> units = new ArrayList<>();
     BitSet late = new BitSet();
+    BitSet cutOff = new BitSet();
     for (int partition = 0; partition < partitionCount; partition++) {
       List<Integer> counted = buckets.get(partition);
       late.set(partition, counted.size() < Buckets.COUNT);
+      int abandonedCount = abandonedCounts[partition];
+      cutOff.set(partition, abandonedCount > 0);
       for (List<Integer> unit :
           Lists.partition(counted, Math.max(1, counted.size() / fragment.minUnitsPerPartition()))) {
         results.add(
             prepared.execute(
                 new SingleUnit(List.of(snapshots.apply(partition)).iterator(), unit.iterator())));
-        units.add(new SamplingUnit(partition, unit.size()));
+        units.add(new SamplingUnit(partition, unit.size(), abandonedCount));
+        abandonedCount = 0;
       }
     }
-    return new FragmentResult(results, units, Map.of(MissingReason.LATE, late), partitionCount, 0);
+    late.andNot(cutOff);
+    return new FragmentResult(
+        results,
+        units,
+        cutOff.isEmpty()
+            ? Map.of(MissingReason.LATE, late)
+            : Map.of(MissingReason.LATE, late, MissingReason.CUT_OFF, cutOff),
+        partitionCount,
+        0);
   }
 
   private record SingleUnit(Iterator<PartitionSnapshot> partition, Iterator<Integer> buckets)

@@ -11,6 +11,7 @@ import dev.cohash.bench.depth.FileWorkload;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.DistributionKeys;
+import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.format.TextFormat;
@@ -63,6 +64,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -394,6 +396,8 @@ public final class InProcessWarehouse implements AutoCloseable {
     private Function<QueryExecutor, Answer> computation = QueryExecutor::computeAnswer;
     private BiFunction<Fragment, FragmentResult, FragmentResult> holder = (_, result) -> result;
 
+    private long[] costlyKeyHashes = {};
+
     private RepeatedQuery(QueryPlan logicalPlan, Manifest statistics) {
       plan = Planner.planQuery(logicalPlan, getCatalog(), statistics, () -> {});
     }
@@ -403,8 +407,17 @@ public final class InProcessWarehouse implements AutoCloseable {
     }
 
     /** Sets the time for which the query plans its rounds; nothing enforces it. */
-    void setTimeout(Duration timeout) {
+    public void setTimeout(Duration timeout) {
       this.timeout = timeout;
+    }
+
+    /**
+     * Makes {@link #runSample} cut off every started unit that has one of the root {@code keys}.
+     */
+    public void setCostlyKeys(List<Long> keys) {
+      costlyKeyHashes =
+          PartitionHash.hashKeys(
+              Batch.fromRows(List.of(DataType.BIGINT), keys.stream().map(List::of).toList()));
     }
 
     /**
@@ -465,12 +478,48 @@ public final class InProcessWarehouse implements AutoCloseable {
     /** Runs on a random {@code percent} of the partitions, or of the buckets of large ones. */
     public LabeledAnswer runSample(double percent, SplittableRandom random) {
       if (!hasLargePartitions()) {
-        return runQuery(Map.of(MissingReason.DOWN, drawMissingPartitions(percent, random)));
+        BitSet down = drawMissingPartitions(percent, random);
+        BitSet cutOff = new BitSet();
+        Arrays.stream(costlyKeyHashes)
+            .forEach(hash -> cutOff.set(PartitionHash.getPartition(hash, partitionCount)));
+        // Other partitions replace the cut-off ones, which keeps the sample above its minimum.
+        List<Integer> spare =
+            down.stream().filter(index -> !cutOff.get(index)).boxed().collect(Collectors.toList());
+        cutOff.andNot(down);
+        for (int index = 0; index < cutOff.cardinality() && !spare.isEmpty(); index++) {
+          down.clear(spare.remove(/* index */ random.nextInt(spare.size())));
+        }
+        Map<MissingReason, BitSet> missing =
+            cutOff.isEmpty()
+                ? Map.of(MissingReason.DOWN, down)
+                : Map.of(MissingReason.DOWN, down, MissingReason.CUT_OFF, cutOff);
+        // The load version selects a sample of rows, so each draw pretends to have another.
+        Manifest versioned =
+            timeout.isZero()
+                ? new Manifest(
+                    down.hashCode() & Integer.MAX_VALUE,
+                    manifest.partitions(),
+                    manifest.replicated(),
+                    manifest.splitRows())
+                : manifest;
+        return labelAnswer(
+            executeQuery(
+                AnswerMode.BEST_EFFORT,
+                createRunner(fragment -> nodes.runFragment(fragment, missing)),
+                versioned));
       }
       List<List<Integer>> buckets = nodes.drawBuckets(percent, random);
+      int[] abandonedCounts = new int[partitionCount];
+      for (long hash : costlyKeyHashes) {
+        int partition = PartitionHash.getPartition(hash, partitionCount);
+        if (buckets.get(partition).removeIf(bucket -> bucket == PartitionHash.getBucket(hash))) {
+          abandonedCounts[partition]++;
+        }
+      }
       return labelAnswer(
           executeFragments(
-              AnswerMode.BEST_EFFORT, fragment -> nodes.runBuckets(fragment, buckets)));
+              AnswerMode.BEST_EFFORT,
+              fragment -> nodes.runBuckets(fragment, buckets, abandonedCounts)));
     }
 
     /**
@@ -506,7 +555,8 @@ public final class InProcessWarehouse implements AutoCloseable {
                   partitionCount,
                   (int) Math.ceil(partitionCount * percent / 100),
                   down,
-                  random)));
+                  random),
+              manifest));
     }
 
     public LabeledAnswer runQuery(Map<MissingReason, BitSet> missing) {
@@ -534,20 +584,22 @@ public final class InProcessWarehouse implements AutoCloseable {
     }
 
     private Answer executeFragments(AnswerMode mode, Function<Fragment, FragmentResult> results) {
-      return executeQuery(
-          mode,
-          (fragment, _) ->
-              CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment))));
+      return executeQuery(mode, createRunner(results), manifest);
     }
 
-    private Answer executeQuery(AnswerMode mode, FragmentRunner runner) {
+    private FragmentRunner createRunner(Function<Fragment, FragmentResult> results) {
+      return (fragment, _) ->
+          CompletableFuture.completedFuture(holder.apply(fragment, results.apply(fragment)));
+    }
+
+    private Answer executeQuery(AnswerMode mode, FragmentRunner runner, Manifest statistics) {
       long deadlineNanos = System.nanoTime() + timeout.toNanos();
       QueryExecutor executor =
           new QueryExecutor(
               plan,
               new QueryEnvironment(
                   getCatalog(),
-                  manifest,
+                  statistics,
                   runner,
                   deadlineNanos,
                   mode,

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.Iterators;
+import dev.cohash.common.query.MissingReason;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -48,7 +52,13 @@ final class SampleKeyTest {
                 "INSERT INTO products SELECT i, 'SKU-' || i, i / 5 FROM generate_series(0, 999) AS g (i)",
                 "INSERT INTO prices SELECT i % 1000, i / 1000, 5, 'SKU-' || i % 1000 FROM generate_series(0, 19999) AS g (i)",
                 "INSERT INTO sales SELECT i + 100000, i % 1000, i / 1000 % 20, i % 4999 FROM generate_series(0, 99999) AS g (i)",
-                "INSERT INTO visits SELECT i % 5000, i % 5000 FROM generate_series(0, 9999) AS g (i)"));
+                "INSERT INTO visits SELECT i % 5000, i % 5000 FROM generate_series(0, 9999) AS g (i)",
+                "CREATE TABLE brands (brand integer PRIMARY KEY, margin integer)",
+                "INSERT INTO brands SELECT i, 1 FROM generate_series(0, 199) AS g (i)",
+                "CREATE TABLE days (id integer PRIMARY KEY, day integer NOT NULL)",
+                "INSERT INTO days SELECT i, i % 4 FROM generate_series(0, 1999) AS g (i)",
+                "CREATE TABLE clicks (customer_id bigint, session integer, step integer) COLOCATE WITH customers (customer_id)",
+                "INSERT INTO clicks SELECT NULL, i / 3, i % 3 FROM generate_series(0, 17999) AS g (i)"));
   }
 
   @AfterAll
@@ -62,6 +72,8 @@ final class SampleKeyTest {
         "SELECT sum(refund) FROM returns JOIN orders ON orders.id = order_id WHERE store_id = 3",
         "SELECT count(*) FROM returns WHERE EXISTS (SELECT 1 FROM orders WHERE id = order_id AND store_id = 3)",
         "SELECT count(*) FROM visits JOIN profiles ON owner = account WHERE score = 1",
+        "SELECT count(*) FROM clicks a JOIN clicks b ON a.session = b.session AND a.step < b.step",
+        "SELECT sum(margin) FROM sales JOIN products USING (product_id) JOIN brands USING (brand) WHERE sale_id % 7 = 0",
         "SELECT count(*) FROM visits WHERE NOT EXISTS (SELECT 1 FROM profiles WHERE owner = account)",
         "SELECT count(*) FILTER (WHERE owner IS NULL) FROM visits LEFT JOIN profiles ON owner = account",
         "SELECT count(*) FROM sales JOIN products USING (product_id) WHERE brand < 150",
@@ -86,6 +98,64 @@ final class SampleKeyTest {
       })
   void hidesATotalOfFewBroadcastKeys(String sql) {
     assertThat(listShownValues(sql, 40, 20)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(n) FROM g",
+        "SELECT count(*) FROM g",
+        "SELECT sum(n) OVER (), product_id FROM g",
+        "SELECT sum(n) FROM (SELECT count(*) AS n FROM sales LEFT JOIN products USING (product_id) WHERE brand < 150 GROUP BY sale_id / 3) AS t",
+        "SELECT sum(n) FROM (SELECT sum(brand) AS n FROM sales LEFT JOIN products USING (product_id) GROUP BY product_id) AS t",
+        "SELECT sum(n) FROM (SELECT count(*) AS n FROM sales s WHERE NOT EXISTS (SELECT 1 FROM products p WHERE p.product_id = s.product_id AND brand < 100) GROUP BY product_id) AS t",
+        "SELECT count(*) FROM sales JOIN products USING (product_id) WHERE sale_id % 50 = 0 AND NOT EXISTS (SELECT 1 FROM brands b WHERE b.brand = products.brand AND b.brand % 2 = 0)"
+      })
+  void hidesATotalThatNoWeightMakesUpFor(String sql) {
+    String groups =
+        "WITH g AS (SELECT product_id, count(*) AS n FROM sales JOIN products USING (product_id) GROUP BY 1) ";
+    assertThat(listShownValues(groups + sql, 50, 3)).isEmpty();
+  }
+
+  @Test
+  void hidesPairsOfOneFamilyIfOnlyTheBroadcastLacksPartitions() {
+    assertThat(
+            runWithIncompleteBroadcast(
+                    "SELECT sum(refund) FROM returns JOIN orders ON orders.id = order_id")
+                .getFirst())
+        .isNull();
+    assertThat(
+            parseValue(
+                runWithIncompleteBroadcast(
+                    "SELECT count(*) FROM sales JOIN products USING (product_id) WHERE brand < 150")))
+        .isCloseTo(75_000, withinPercentage(10));
+  }
+
+  private static List<@Nullable String> runWithIncompleteBroadcast(String sql) {
+    Iterator<Map<MissingReason, BitSet>> rounds =
+        List.of(
+                Map.of(
+                    MissingReason.DOWN,
+                    warehouse.drawMissingPartitions(50, new SplittableRandom(1))))
+            .iterator();
+    return warehouse
+        .prepareQuery(sql)
+        .runRounds(() -> Iterators.getNext(rounds, Map.of()))
+        .table()
+        .rows()
+        .getFirst();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT day, count(*) FROM days GROUP BY ROLLUP (day)",
+        "SELECT product_id, count(*) FROM sales JOIN products USING (product_id) WHERE product_id < 10 GROUP BY ROLLUP (product_id)"
+      })
+  void listsEachGroupOfARollupOnce(String sql) {
+    assertThat(warehouse.prepareQuery(sql).runSample(50, new SplittableRandom(1)).table().rows())
+        .extracting(List::getFirst)
+        .doesNotHaveDuplicates();
   }
 
   @Test
