@@ -2,6 +2,7 @@ package dev.cohash.engine;
 
 import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 
+import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.PlanNode;
 
 /**
@@ -12,7 +13,7 @@ final class ChunkBufferEstimator {
   /** A value and a NULL flag for each row. */
   private static final long COLUMN_BYTES = CHUNK_SIZE * (Long.BYTES + 1L);
 
-  /** The heap outside the memory pool covers this many columns of every execution. */
+  /** The heap outside the memory pool covers this many columns of each of a few executions. */
   private static final int UNCHARGED_COLUMN_COUNT = 128;
 
   private ChunkBufferEstimator() {}
@@ -22,8 +23,9 @@ final class ChunkBufferEstimator {
    * buffers, so the result leaves room in the pool, and a plan's width alone refuses no query.
    */
   static long estimateChargedBytes(PlanNode plan, long poolBytes) {
+    int unchargedCount = QueryComputation.allowsUnchargedBuffers() ? UNCHARGED_COLUMN_COUNT : 0;
     return Math.clamp(
-        (countBufferedColumns(plan) - UNCHARGED_COLUMN_COUNT) * COLUMN_BYTES, 0, poolBytes / 4);
+        (countBufferedColumns(plan) - unchargedCount) * COLUMN_BYTES, 0, poolBytes / 4);
   }
 
   private static long countBufferedColumns(PlanNode node) {

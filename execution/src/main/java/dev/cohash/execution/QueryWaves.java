@@ -64,6 +64,32 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     }
   }
 
+  /** The latest execution of the last wave. */
+  private static final class LastWave {
+    final DispatchedQuery rounds;
+
+    /** Null once {@link #rounds} is closed, since it references rows that are no longer charged. */
+    private volatile @Nullable Execution execution;
+
+    private volatile ExecutionPhase finalPhase = ExecutionPhase.OTHER;
+
+    LastWave(Execution execution) {
+      this.execution = execution;
+      rounds = execution.rounds();
+    }
+
+    ExecutionPhase getPhase() {
+      Execution current = execution;
+      return current == null ? finalPhase : current.executor().getPhase();
+    }
+
+    void releaseMemory() {
+      finalPhase = getPhase();
+      execution = null;
+      rounds.close();
+    }
+  }
+
   private final QueryDispatcher dispatcher;
   private final ClusterState state;
   private final Demand demand;
@@ -74,7 +100,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   private final CompletableFuture<SqlException> cancellation = new CompletableFuture<>();
   private final CompletableFuture<Void> exchangeRequest = new CompletableFuture<>();
   private final CountDownLatch firstWaveEnd = new CountDownLatch(1);
-  private volatile @Nullable Execution lastWave;
+  private volatile @Nullable LastWave lastWave;
   private @Nullable ScheduledQuery<Answer> scheduledQuery;
 
   /** {@code readsPartitions} is false for a query over only replicated tables or constants. */
@@ -135,11 +161,19 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     if (wave instanceof Wave.First first) {
       long maxSampleBytes =
           first.isUrgent() ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
-      return openExecution(wave, activityListener)
+      Execution execution = openExecution(wave, activityListener);
+      DispatchedQuery rounds = execution.rounds();
+      return execution
           .startTask(
               executor ->
                   assessAnswer(executor.computeSmallestAnswer(maxSampleBytes, first.isUrgent())))
-          .whenComplete((_, _) -> firstWaveEnd.countDown());
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  rounds.close(); // The last wave may need its memory.
+                }
+                firstWaveEnd.countDown();
+              });
     }
     // The second execution has its own memory account, since the first one's may be revoked.
     return startLastWave(wave, activityListener, QueryExecutor::computeAnswer)
@@ -158,16 +192,17 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     }
     Execution execution = openExecution(wave, activityListener);
     execution.executor().setExchangeBarrier(this::awaitFirstWave);
-    lastWave = execution;
+    LastWave started = new LastWave(execution);
+    lastWave = started;
     return execution
         .startTask(executor -> assessAnswer(computation.apply(executor)))
         .whenComplete(
             (_, failure) -> {
               if (failure != null
-                  && (getPhase() != ExecutionPhase.LARGE_FINAL_PLAN
+                  && (started.getPhase() != ExecutionPhase.LARGE_FINAL_PLAN
                       || (failure.getCause() instanceof SqlException error
                           && SizeErrors.isSizeError(error)))) {
-                execution.rounds().close(); // The next execution may need its memory.
+                started.releaseMemory(); // The next execution may need its memory.
               }
             });
   }
@@ -194,24 +229,27 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
 
   @Override
   public CompletableFuture<Optional<WaveAnswer<Answer>>> startGroupSample() {
-    return requireNonNull(lastWave)
-        .startTask(
-            executor ->
-                executor.hasPercentile()
-                    ? Optional.empty()
-                    : executor
-                        .computeFallback(GroupSampler.DEFAULT_BYTE_COUNT)
-                        .map(QueryWaves::assessAnswer));
+    Execution execution = requireNonNull(lastWave).execution;
+    if (execution == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return execution.startTask(
+        executor ->
+            executor.hasPercentile()
+                ? Optional.empty()
+                : executor
+                    .computeFallback(GroupSampler.DEFAULT_BYTE_COUNT)
+                    .map(QueryWaves::assessAnswer));
   }
 
   @Override
   public void stopLastWave() {
-    requireNonNull(lastWave).rounds().cancelQuery();
+    requireNonNull(lastWave).rounds.cancelQuery();
   }
 
   @Override
   public ExecutionPhase getPhase() {
-    return requireNonNull(lastWave).executor().getPhase();
+    return requireNonNull(lastWave).getPhase();
   }
 
   @Override

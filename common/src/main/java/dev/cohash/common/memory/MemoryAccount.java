@@ -4,6 +4,8 @@ import static dev.cohash.common.memory.MemoryPool.createLimitError;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  * and operators. A charge counts in every ancestor, and closing an account releases its subtree.
  *
  * <p>An owner that has an alternative, such as withholding credit from a sender, calls {@link
- * #tryReserveBytes}, which never blocks. Any other calls {@link #reserveBytes}. Thread-safe.
+ * #tryReserveBytes}, which never blocks. Any other calls {@link #reserveBytes}, or {@link
+ * #tryClaimBytes} if it must not block. Thread-safe.
  */
 public final class MemoryAccount implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
   /** A request revokes an account after this many polls, about a quarter second. */
   private static final int MAX_POLL_COUNT = 125;
+
+  /** A request waits this many polls, about 2 s, for the bytes of accounts that are revoked. */
+  private static final int MAX_STOP_POLL_COUNT = 8 * MAX_POLL_COUNT;
 
   private static final int MAX_WAITING_SHARE_DIVISOR = 64;
 
@@ -83,15 +89,42 @@ public final class MemoryAccount implements AutoCloseable {
    */
   public boolean tryReserveBytes(long byteCount) {
     synchronized (pool.lock) {
-      if (byteCount > pool.getAvailableBytes()) {
+      if (byteCount > Math.max(0, pool.getAvailableBytes())) {
         return false;
       }
-      if (isOpen()) {
-        // First, since it allocates and so may fail.
-        pool.chargedAccounts.add(root);
-        addBytes(byteCount);
-      }
+      chargeBytes(byteCount);
       return true;
+    }
+  }
+
+  /**
+   * Reserves {@code byteCount} bytes without blocking. If they are not available, it revokes the
+   * largest accounts, and exceeds the capacity of the pool until those have closed. Returns false
+   * if this account's root is the one to revoke, or if the pool permits no further excess.
+   */
+  public boolean tryClaimBytes(long byteCount) {
+    List<Runnable> listeners = new ArrayList<>();
+    try {
+      synchronized (pool.lock) {
+        if (tryReserveBytes(byteCount)) {
+          return true;
+        }
+        if (root.isRevoked || root.isClosing || !pool.permitsExcess(root, byteCount)) {
+          return false;
+        }
+        for (MemoryAccount largest = pool.selectAccountToRevoke(root, byteCount, true);
+            largest != null;
+            largest = pool.selectAccountToRevoke(root, byteCount, true)) {
+          if (largest.equals(root)) {
+            return false;
+          }
+          listeners.add(largest.markRevoked());
+        }
+        chargeBytes(byteCount);
+        return true;
+      }
+    } finally {
+      listeners.forEach(OutOfMemoryHandler::runSharedAction);
     }
   }
 
@@ -110,7 +143,8 @@ public final class MemoryAccount implements AutoCloseable {
                 .formatted(root.heldBytes + byteCount, pool.getCapacityBytes()));
       }
       if (pollCount % MAX_POLL_COUNT == 0) {
-        OutOfMemoryHandler.runSharedAction(revokeLargest(byteCount));
+        OutOfMemoryHandler.runSharedAction(
+            revokeLargest(byteCount, pollCount % MAX_STOP_POLL_COUNT != 0));
       }
       checkRevocation();
       checkpoint.run();
@@ -119,16 +153,16 @@ public final class MemoryAccount implements AutoCloseable {
   }
 
   /**
-   * As {@link #reserveBytes}, for data that is already on the heap. A large request fails instead
-   * of waiting, because the data of many waiting requests would exhaust the heap.
+   * As {@link #reserveBytes}, for data that is already on the heap. A large request does not wait,
+   * because the data of many waiting requests would exhaust the heap.
    */
   public void reserveAllocatedBytes(long byteCount, Runnable checkpoint) {
     if (byteCount <= pool.getCapacityBytes() / MAX_WAITING_SHARE_DIVISOR) {
       reserveBytes(byteCount, checkpoint);
-    } else if (!tryReserveBytes(byteCount)) {
+    } else if (!tryClaimBytes(byteCount)) {
       throw createLimitError(
           "a result of %d bytes does not fit into the %d free bytes of query memory of a process"
-              .formatted(byteCount, pool.getAvailableBytes()));
+              .formatted(byteCount, Math.max(0, pool.getAvailableBytes())));
     }
   }
 
@@ -208,6 +242,15 @@ public final class MemoryAccount implements AutoCloseable {
     return !isClosed && (parent == null || parent.isOpen());
   }
 
+  /** Requires the pool's lock. */
+  private void chargeBytes(long byteCount) {
+    if (isOpen()) {
+      // First, since it allocates and so may fail.
+      pool.chargedAccounts.add(root);
+      addBytes(byteCount);
+    }
+  }
+
   private void addBytes(long byteCount) {
     synchronized (pool.lock) {
       for (MemoryAccount account = this; account != null; account = account.parent) {
@@ -221,9 +264,9 @@ public final class MemoryAccount implements AutoCloseable {
   }
 
   /** Returns the listener to run. */
-  private Runnable revokeLargest(long requestedBytes) {
+  private Runnable revokeLargest(long requestedBytes, boolean awaitsRevoked) {
     synchronized (pool.lock) {
-      MemoryAccount largest = pool.selectAccountToRevoke(root, requestedBytes);
+      MemoryAccount largest = pool.selectAccountToRevoke(root, requestedBytes, awaitsRevoked);
       return largest == null ? () -> {} : largest.markRevoked();
     }
   }

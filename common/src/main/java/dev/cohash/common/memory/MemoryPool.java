@@ -28,6 +28,9 @@ public final class MemoryPool {
   private static final MemoryPool PROCESS_POOL =
       new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
 
+  /** Claims exceed the capacity by at most the capacity divided by this. */
+  private static final int MAX_EXCESS_DIVISOR = 4;
+
   /** Guards all changes to this pool and its accounts. */
   final Object lock = new Object();
 
@@ -66,6 +69,7 @@ public final class MemoryPool {
     return capacityBytes / 4;
   }
 
+  /** Is negative while {@link MemoryAccount#tryClaimBytes} has exceeded the capacity. */
   public long getAvailableBytes() {
     return capacityBytes - reservedBytes;
   }
@@ -93,15 +97,35 @@ public final class MemoryPool {
   }
 
   /**
+   * Returns whether {@code requester} may exceed the capacity by a claim of {@code requestedBytes}.
+   * A role that holds over half of the pool leaves half of the excess to others. Requires the lock.
+   */
+  boolean permitsExcess(MemoryAccount requester, long requestedBytes) {
+    long roleBytes =
+        chargedAccounts.stream()
+            .filter(account -> account.getRoleKey().equals(requester.getRoleKey()))
+            .mapToLong(MemoryAccount::getReservedBytes)
+            .sum();
+    long maxExcessBytes =
+        capacityBytes / MAX_EXCESS_DIVISOR / (roleBytes > capacityBytes / 2 ? 2 : 1);
+    return requestedBytes - getAvailableBytes() <= maxExcessBytes;
+  }
+
+  /**
    * Returns the root account to revoke for a request that does not fit, or null if closing accounts
    * will free enough. The request counts as held by {@code requester}, which loses a tie. Requires
    * the lock.
+   *
+   * @param awaitsRevoked whether revoked accounts count as closing
    */
-  @Nullable MemoryAccount selectAccountToRevoke(MemoryAccount requester, long requestedBytes) {
+  @Nullable MemoryAccount selectAccountToRevoke(
+      MemoryAccount requester, long requestedBytes, boolean awaitsRevoked) {
     long closingBytes = 0;
     Set<MemoryAccount> candidates = new LinkedHashSet<>(Set.of(requester));
     for (MemoryAccount account : chargedAccounts) {
-      closingBytes += account.isClosing() ? account.getReservedBytes() : 0;
+      if (account.isClosing() || (awaitsRevoked && account.isRevoked())) {
+        closingBytes += account.getReservedBytes();
+      }
       if (!account.isRevoked()) {
         candidates.add(account);
       }

@@ -21,6 +21,9 @@ public final class QueryComputation {
   /** A full pool must fail no light query. */
   private static final long UNCHARGED_COPY_BYTES = 1 << 20;
 
+  /** The heap outside the memory pool has room for the first buffers of this many threads. */
+  private static final int MAX_UNCHARGED_THREAD_COUNT = 16;
+
   /** Not a thread-local variable, whose first read allocates. */
   private static final Map<Thread, QueryComputation> RUNNING = new ConcurrentHashMap<>();
 
@@ -107,6 +110,14 @@ public final class QueryComputation {
   public static boolean isHeapUnderPressure() {
     HeapGuard heapGuard = guard;
     return heapGuard != null && heapGuard.isUnderPressure();
+  }
+
+  /**
+   * Returns whether an execution that starts now may allocate its first buffers without a charge.
+   * An overloaded process has hundreds of suspended executions, whose buffers would fill the heap.
+   */
+  public static boolean allowsUnchargedBuffers() {
+    return RUNNING.size() <= MAX_UNCHARGED_THREAD_COUNT;
   }
 
   /**

@@ -86,6 +86,46 @@ class MemoryPoolTest {
   }
 
   @Test
+  void claimRevokesTheLargestAccountAndExceedsTheCapacity() {
+    AtomicBoolean isRevoked = new AtomicBoolean();
+    MemoryAccount largest = pool.openAccount(null, () -> isRevoked.set(true));
+    largest.reserveBytes(60, () -> {});
+    first.reserveBytes(35, () -> {});
+
+    assertThat(second.tryClaimBytes(10)).isTrue();
+    assertThat(second.tryClaimBytes(10)).isTrue();
+
+    assertThat(isRevoked).isTrue();
+    first.checkRevocation();
+    assertThat(pool.getAvailableBytes()).isEqualTo(-15);
+    assertThat(second.tryClaimBytes(11)).isFalse();
+  }
+
+  @Test
+  void claimOfTheLargestAccountFails() {
+    first.reserveBytes(60, () -> {});
+    second.reserveBytes(35, () -> {});
+
+    assertThat(first.tryClaimBytes(10)).isFalse();
+
+    second.checkRevocation();
+    assertThat(pool.getAvailableBytes()).isEqualTo(5);
+  }
+
+  @Test
+  void requestWaitsForARevokedAccountInsteadOfRevokingAnother() {
+    first.reserveBytes(60, () -> {});
+    second.reserveBytes(35, () -> {});
+    AtomicInteger pollCount = new AtomicInteger();
+
+    pool.openAccount()
+        .reserveBytes(10, () -> first.releaseBytes(pollCount.incrementAndGet() > 300 ? 60 : 0));
+
+    assertThat(first.isRevoked()).isTrue();
+    assertThat(second.isRevoked()).isFalse();
+  }
+
+  @Test
   void chargeCountsInEveryAncestor() {
     MemoryAccount execution = first.openChild();
     MemoryAccount operator = execution.openChild();

@@ -9,11 +9,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges the encoded results of one task to a {@link MemoryPool}, without waiting. Confined to the
- * event loop.
+ * Charges the encoded results of one task to a {@link MemoryPool}, without waiting. If the pool is
+ * full, its largest holder fails. Confined to the event loop.
  */
 public final class ResultMemory {
-  /** Smaller results are not charged, so that a full pool fails no light query. */
+  /** This much is charged only if it is available, so that a full pool fails no light query. */
   private static final long FREE_BYTES = 256 << 10;
 
   private final MemoryAccount account;
@@ -42,20 +42,24 @@ public final class ResultMemory {
 
   /** Sets the size of the results; returns an error, and changes nothing, if they do not fit. */
   public @Nullable RemoteError setByteCount(long byteCount) {
-    long addedBytes = Math.max(0, byteCount - FREE_BYTES) - account.getReservedBytes();
-    if (addedBytes < 0) {
+    long addedBytes = byteCount - account.getReservedBytes();
+    if (addedBytes <= 0) {
       account.releaseBytes(-addedBytes);
-    } else if (addedBytes > 0 && (account.isRevoked() || !account.tryReserveBytes(addedBytes))) {
-      return createError(byteCount);
+      return null;
     }
-    return null;
+    boolean fits =
+        account.isRevoked()
+            ? byteCount <= FREE_BYTES
+            : account.tryReserveBytes(addedBytes)
+                || account.tryClaimBytes(Math.max(0, addedBytes - FREE_BYTES));
+    return fits ? null : createError(byteCount);
   }
 
   private void reportRevocation(Consumer<RemoteError> listener) {
     if (account.getReservedBytes() > 0) {
       // Other requests wait for these bytes, instead of revoking a second query.
       account.announceClose();
-      listener.accept(createError(account.getReservedBytes() + FREE_BYTES));
+      listener.accept(createError(account.getReservedBytes()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.cohash.dispatch.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.analysis.PartitionPruner;
 import dev.cohash.common.analysis.PropertyDeriver;
@@ -10,6 +11,7 @@ import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.Manifest;
+import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Fragment;
@@ -106,9 +108,24 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     context =
         new ExecutionContext(
             () -> isCanceled,
-            MemoryPool.getProcessPool().openAccount(demand.user(), () -> {}),
+            MemoryPool.getProcessPool()
+                .openAccount(demand.user(), () -> eventLoop.execute(this::handleRevocation)),
             MERGE_THREADS,
             MERGE_THREADS.getParallelism());
+  }
+
+  /** A query that waits for the nodes passes no checkpoint, at which it would fail. */
+  private void handleRevocation() {
+    try {
+      context.memory().checkRevocation();
+    } catch (SqlException error) {
+      failRounds(error);
+    }
+  }
+
+  private void failRounds(SqlException error) {
+    rounds.failQuery(error);
+    Optional.ofNullable(shuffles).ifPresent(open -> open.failShuffles(error));
   }
 
   /** Returns the resources of this query's merges and final plan, which end with the query. */
@@ -147,7 +164,12 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
     long chargedBytes = Math.max(0, 2L * encoded.length - UNCHARGED_FRAGMENT_BYTES);
     context.memory().reserveAllocatedBytes(chargedBytes, this::checkCancellation);
     return runRound(new Round(fragment, encoded, deadlineNanos), List.of(), null)
-        .whenComplete((_, _) -> context.memory().releaseBytes(chargedBytes));
+        .whenComplete(
+            (result, _) -> {
+              // Held rows keep the fragment, to repeat the round.
+              boolean keepsFragment = result != null && result.heldRows() != null;
+              context.memory().releaseBytes(keepsFragment ? chargedBytes / 2 : chargedBytes);
+            });
   }
 
   /**
@@ -184,6 +206,13 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                   rounds.shareResults(
                       signature, round.encodedFragment().length, finished.results()));
     }
+    MemoryAccount encodedMemory = context.memory().openChild();
+    CompletableFuture<Outcome> charged =
+        outcome.thenApply(
+            finished -> {
+              claimRows(encodedMemory, Lists.transform(finished.results(), PartialResult::rows));
+              return finished;
+            });
     eventLoop.execute(
         () ->
             rounds.addRound(
@@ -193,14 +222,32 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                 round.deadlineNanos(),
                 usesPrefix ? rounds.findSharedResults(signature) : earlierResults,
                 outcome));
-    return outcome.thenApplyAsync(
-        finished ->
-            decodeOutcome(
-                round,
-                replaced == null ? finished : finished.addEarlier(replaced.outcome),
-                isReplicatedOnly,
-                replaced),
-        decoder);
+    return charged
+        .thenApplyAsync(
+            finished ->
+                decodeOutcome(
+                    round,
+                    replaced == null ? finished : finished.addEarlier(replaced.outcome),
+                    isReplicatedOnly,
+                    replaced),
+            decoder)
+        .whenComplete(
+            (result, _) -> {
+              // Held rows keep their outcome, to repeat the round.
+              if (result == null || result.heldRows() == null) {
+                encodedMemory.close();
+              }
+            });
+  }
+
+  /** Takes over the charge for {@code encodedRows} from their round, without blocking. */
+  private static void claimRows(MemoryAccount memory, List<byte[]> encodedRows) {
+    long byteCount = encodedRows.stream().mapToLong(rows -> rows.length).sum();
+    if (!memory.tryClaimBytes(Math.max(0, byteCount - UNCHARGED_FRAGMENT_BYTES))) {
+      throw MemoryPool.createLimitError(
+          "partial results of %d bytes do not fit into the %d bytes of query memory of a process"
+              .formatted(byteCount, memory.getPool().getCapacityBytes()));
+    }
   }
 
   private PartitionSet findPrunable(Fragment fragment) {
@@ -279,7 +326,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private List<Batch> decodeRows(List<byte[]> encodedRows) {
     context
         .memory()
-        .reserveAllocatedBytes(
+        .reserveBytes(
             encodedRows.stream().mapToLong(Batch::getDecodedByteCount).sum(),
             new ExecutionLimits(context.cancellation(), context.memory())::checkCancellation);
     return QueryComputation.runComputation(
@@ -287,8 +334,19 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   }
 
   CompletableFuture<Batch> decodeResult(byte[] encodedRows) {
-    return CompletableFuture.supplyAsync(
-        () -> decodeRows(List.of(encodedRows)).getFirst(), decoder);
+    return decodeLater(List.of(encodedRows), () -> decodeRows(List.of(encodedRows)).getFirst());
+  }
+
+  /** Runs {@code decoding}, which may wait for memory, with {@code encodedRows} charged. */
+  private <T> CompletableFuture<T> decodeLater(List<byte[]> encodedRows, Supplier<T> decoding) {
+    MemoryAccount encodedMemory = context.memory().openChild();
+    try {
+      claimRows(encodedMemory, encodedRows);
+    } catch (SqlException error) {
+      return CompletableFuture.failedFuture(error);
+    }
+    return CompletableFuture.supplyAsync(decoding, decoder)
+        .whenComplete((_, _) -> encodedMemory.close());
   }
 
   /** See {@link QueryRounds#avoidNodes}. Call it on the event loop. */
@@ -331,12 +389,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
    */
   public void cancelQuery() {
     isCanceled = true;
-    eventLoop.execute(
-        () -> {
-          SqlException cancellation = createCancellation();
-          rounds.failQuery(cancellation);
-          Optional.ofNullable(shuffles).ifPresent(open -> open.failShuffles(cancellation));
-        });
+    eventLoop.execute(() -> failRounds(createCancellation()));
   }
 
   /** Runs a part of this query, which fails once the query is canceled or needs too much memory. */
@@ -462,7 +515,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
                   ownerPlan, pieces.isEmpty() ? List.of() : List.of(pieces.get(index)));
       return Futures.composeOn(
               eventLoop, () -> rounds.mergeRanges(tasks, layout, sampleDivisor, owners))
-          .thenApplyAsync(this::decodeRanges, decoder);
+          .thenCompose(result -> decodeLater(result.rows(), () -> decodeRanges(result)));
     }
 
     private List<Batch> decodeRanges(RangeDispatch.Result result) {

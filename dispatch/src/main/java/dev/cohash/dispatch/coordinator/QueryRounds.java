@@ -216,8 +216,8 @@ final class QueryRounds {
     CompletableFuture<RangeDispatch.Result> merge =
         new RangeDispatch(requester, layout, task, budget, owners, failedLinks)
             .startDispatch(sampleDivisor);
-    rangeMerges.removeIf(CompletableFuture::isDone);
     rangeMerges.add(merge);
+    var _ = merge.whenComplete((_, _) -> rangeMerges.remove(merge));
     return merge.thenApply(
         result -> {
           lostHolders.addAll(result.lostHolders());
@@ -230,7 +230,7 @@ final class QueryRounds {
     if (failure == null) {
       failure = exception;
       List.copyOf(rounds).forEach(Round::finishRound);
-      rangeMerges.forEach(merge -> merge.completeExceptionally(exception));
+      List.copyOf(rangeMerges).forEach(merge -> merge.completeExceptionally(exception));
       if (leases != null) {
         leases.releaseResults();
       }
@@ -277,6 +277,7 @@ final class QueryRounds {
     private final List<PartialResult> earlierResults;
     private final CompletableFuture<Outcome> future;
     private @Nullable Dispatch dispatch;
+    private @Nullable Supplier<List<PartialResult>> leasedResults;
     private EventLoop.Timer timer = () -> {};
 
     Round(
@@ -317,7 +318,8 @@ final class QueryRounds {
         if (leases == null) {
           leases = new ResultLeases(context, queryId);
         }
-        leases.addRound(tree::getResults);
+        leasedResults = tree::getResults;
+        leases.addRound(leasedResults);
         dispatch = tree;
       }
       dispatch.startDispatch();
@@ -388,6 +390,9 @@ final class QueryRounds {
       }
       timer.cancelTimer();
       updateActivity();
+      if (leasedResults != null) {
+        requireNonNull(leases).finishRound(leasedResults);
+      }
       Outcome outcome = requireNonNull(dispatch).closeDispatch();
       RemoteError error = dispatch.getError();
       if (failure != null) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Keeps the held results of one query on their nodes until it ends. Confined to the event loop. */
 final class ResultLeases {
@@ -17,8 +18,11 @@ final class ResultLeases {
   private final QueryContext query;
   private final long queryId;
 
-  /** The current results of each round, which may still run. */
+  /** The current results of each running round. */
   private final List<Supplier<List<PartialResult>>> rounds = new ArrayList<>();
+
+  /** The held results of the rounds that have ended, without any rows. */
+  private final List<PartialResult> finishedResults = new ArrayList<>();
 
   private EventLoop.Timer timer = () -> {};
 
@@ -30,6 +34,18 @@ final class ResultLeases {
 
   void addRound(Supplier<List<PartialResult>> results) {
     rounds.add(results);
+  }
+
+  /** Stops referencing the round of {@code results}, whose rows are no longer charged. */
+  void finishRound(Supplier<List<PartialResult>> results) {
+    rounds.remove(results);
+    for (PartialResult result : results.get()) {
+      if (!result.held().isEmpty()) {
+        finishedResults.add(
+            new PartialResult(
+                result.partitions(), List.of(), result.cutOff(), new byte[0], result.held(), null));
+      }
+    }
   }
 
   void releaseResults() {
@@ -53,8 +69,8 @@ final class ResultLeases {
 
   private void sendLeases(boolean isRenewal) {
     List<PartialResult> results =
-        rounds.stream()
-            .flatMap(round -> round.get().stream())
+        Stream.concat(
+                finishedResults.stream(), rounds.stream().flatMap(round -> round.get().stream()))
             .filter(result -> !result.held().isEmpty())
             .toList();
     for (MergeLayout.CellHolders holders : new MergeLayout(query.topology(), results).getCells()) {

@@ -103,16 +103,17 @@ final class GenerationContext {
     var _ = createFuture().whenComplete((_, _) -> listener.run());
   }
 
-  /** Fails the generation with SQLSTATE 54000 unless {@code byteCount} bytes are available. */
+  /** If the pool is full, fails its largest holder with SQLSTATE 54000, which may be this one. */
   void reserveBytes(long byteCount) {
-    if (byteCount > 0 && !account.tryReserveBytes(byteCount)) {
+    if (byteCount > 0 && !hasFailed() && !account.tryClaimBytes(byteCount)) {
       failGeneration(
           MemoryPool.createLimitError(
               "an exchange needs at least %d bytes of memory on node %d, and only %d are available"
                   .formatted(
                       account.getReservedBytes() + byteCount,
                       environment.nodeId(),
-                      account.getReservedBytes() + account.getPool().getAvailableBytes())));
+                      account.getReservedBytes()
+                          + Math.max(0, account.getPool().getAvailableBytes()))));
     }
   }
 

@@ -37,7 +37,7 @@ final class HeldQuery {
 
   /** Charges rows that are on the heap. If they do not fit, sets {@link #error}. */
   void reserveBytes(long byteCount) {
-    if (!memory.tryReserveBytes(byteCount)) {
+    if (!memory.tryClaimBytes(byteCount)) {
       failForMemory();
     }
   }

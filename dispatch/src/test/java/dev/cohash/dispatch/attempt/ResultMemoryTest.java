@@ -35,6 +35,22 @@ class ResultMemoryTest {
     assertThat(results.setByteCount(MIB)).isNotNull();
   }
 
+  @Test
+  void resultInAFullPoolRevokesALargerQuery() {
+    MemoryAccount largeQuery = pool.openAccount();
+    largeQuery.reserveBytes(10 * MIB, () -> {});
+    assertThat(results.setByteCount(MIB / 8)).isNull();
+    assertThat(largeQuery.isRevoked()).isFalse();
+    assertThat(results.setByteCount(MIB)).isNull();
+    assertThat(largeQuery.isRevoked()).isTrue();
+  }
+
+  @Test
+  void smallResultIsChargedWhileThePoolHasRoom() {
+    assertThat(results.setByteCount(MIB / 8)).isNull();
+    assertThat(pool.getAvailableBytes()).isEqualTo(10 * MIB - MIB / 8);
+  }
+
   private void failTask(RemoteError error) {
     errors.add(error);
     results.setByteCount(0);

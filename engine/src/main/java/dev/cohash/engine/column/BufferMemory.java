@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * owners have no reference to its {@link ExecutionLimits}. Confined to the executing thread.
  */
 public final class BufferMemory {
-  /** The heap outside the memory pool covers this much for every operator tree. */
+  /** The heap outside the memory pool covers this much for each of a few operator trees. */
   private static final long UNCHARGED_BYTES =
       Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 256);
 
@@ -17,7 +17,7 @@ public final class BufferMemory {
 
   private final ExecutionLimits limits;
   private long usedBytes;
-  private long coveredBytes = UNCHARGED_BYTES;
+  private long coveredBytes = QueryComputation.allowsUnchargedBuffers() ? UNCHARGED_BYTES : 0;
 
   /** The buffers stay charged until {@code limits} is closed. */
   public BufferMemory(ExecutionLimits limits) {

@@ -11,6 +11,7 @@ import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.column.ExecutionLimits;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -25,12 +26,17 @@ final class ResultStream {
   /** The most pages that are requested and not yet consumed. */
   private static final int PREFETCH_COUNT = 4;
 
+  /** The usual size of a page, which is charged from before its request. */
+  private static final long PAGE_BYTES = 2 << 20;
+
   private final Iterator<Supplier<CompletableFuture<byte[]>>> unreadPages;
   private final Queue<CompletableFuture<byte[]>> reads = new ArrayDeque<>();
   private final ExecutionContext context;
+  private final ExecutionLimits limits;
 
   ResultStream(List<Supplier<CompletableFuture<byte[]>>> pages, ExecutionContext context) {
     this.context = context;
+    limits = new ExecutionLimits(context.cancellation(), context.memory());
     unreadPages = pages.iterator();
   }
 
@@ -53,14 +59,24 @@ final class ResultStream {
   }
 
   private final class PageIterator extends AbstractIterator<Batch> {
+    /** For the page that was returned last, which the caller has consumed by its next call. */
+    private long consumedBytes;
+
     @Override
     protected @Nullable Batch computeNext() {
+      limits.releaseBytes(consumedBytes);
       while (reads.size() < PREFETCH_COUNT && unreadPages.hasNext()) {
+        limits.reserveBytes(PAGE_BYTES);
         reads.add(unreadPages.next().get());
       }
-      return reads.isEmpty()
-          ? endOfData()
-          : Batch.fromBytes(QueryFutures.awaitResult(reads.remove()));
+      if (reads.isEmpty()) {
+        return endOfData();
+      }
+      byte[] page = QueryFutures.awaitResult(reads.remove());
+      long decodedBytes = Batch.getDecodedByteCount(page);
+      limits.reserveBytes(decodedBytes);
+      consumedBytes = PAGE_BYTES + decodedBytes;
+      return Batch.fromBytes(page);
     }
   }
 
