@@ -41,13 +41,13 @@ public final class Checkpoints {
     /** Nested scopes are one computation. Null if this process has no throttle. */
     final CoreThrottle.@Nullable Computation computation;
 
-    Scope(Runnable check) {
+    Scope(CoreThrottle.Owner owner, Runnable check) {
       this.check = check;
       CoreThrottle throttle = coreThrottle;
       if (CURRENT_SCOPE.isBound()) {
         computation = CURRENT_SCOPE.get().computation;
       } else {
-        computation = throttle == null ? null : throttle.startComputation();
+        computation = throttle == null ? null : throttle.startComputation(owner);
       }
     }
   }
@@ -76,12 +76,22 @@ public final class Checkpoints {
    */
   public static <T extends @Nullable Object> T runWithCheck(
       Runnable check, Supplier<T> computation) {
-    Scope scope = new Scope(check);
+    return runWithCheck(CoreThrottle.Owner.UNKNOWN, check, computation);
+  }
+
+  /** As {@link #runWithCheck}. Unless it is nested in one, it takes the turns of {@code owner}. */
+  public static <T extends @Nullable Object> T runWithCheck(
+      CoreThrottle.Owner owner, Runnable check, Supplier<T> computation) {
+    Scope scope = new Scope(owner, check);
     scheduleTick();
     try {
       return ScopedValue.where(CURRENT_SCOPE, scope).call(computation::get);
     } catch (AbortException abort) {
       throw abort.reason;
+    } finally {
+      if (scope.computation != null && !CURRENT_SCOPE.isBound()) {
+        scope.computation.close();
+      }
     }
   }
 
@@ -91,7 +101,9 @@ public final class Checkpoints {
       return computation;
     }
     Runnable check = CURRENT_SCOPE.get().check;
-    return () -> runWithCheck(check, computation);
+    CoreThrottle.Computation turns = CURRENT_SCOPE.get().computation;
+    CoreThrottle.Owner owner = turns == null ? CoreThrottle.Owner.UNKNOWN : turns.getOwner();
+    return () -> runWithCheck(owner, check, computation);
   }
 
   /**

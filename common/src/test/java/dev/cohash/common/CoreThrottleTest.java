@@ -60,6 +60,32 @@ class CoreThrottleTest {
         .isInstanceOf(CancellationException.class);
   }
 
+  @Test
+  void unqueuedComputationsTakeTurnsFromTheirStart() {
+    assertThat(countReservedMillis("analyst", 104)).isEqualTo(250);
+  }
+
+  @Test
+  void backlogOfOneRoleDelaysNoOther() {
+    assertThat(countReservedMillis("analyst", 300)).isGreaterThan(500);
+    assertThat(countReservedMillis("dashboard", 2)).isZero();
+    assertThat(countReservedMillis("reports", 41)).isBetween(150L, 300L);
+  }
+
+  /** Starts unqueued computations at one instant, and returns how long the last one waits. */
+  private long countReservedMillis(String roleName, int count) {
+    long startNanos = nowNanos;
+    for (int index = 0; index < count; index++) {
+      sleptNanos = 0;
+      CoreThrottle.Computation computation =
+          throttle.startComputation(new CoreThrottle.Owner(roleName, false));
+      computation.awaitSlice(() -> {});
+      computation.awaitSlice(() -> {});
+      nowNanos = startNanos;
+    }
+    return Duration.ofNanos(sleptNanos).toMillis();
+  }
+
   /** Each has passed 20 checks. */
   private List<CoreThrottle.Computation> startComputations(int count) {
     List<CoreThrottle.Computation> computations =

@@ -3,6 +3,7 @@ package dev.cohash.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.CoreThrottle;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.query.QueryFutures;
@@ -58,9 +59,10 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   /** With less time, exchanges wait for the first wave. */
   private static final Duration MIN_TIME_FOR_CONCURRENT_WAVES = Duration.ofSeconds(15);
 
-  private record Execution(DispatchedQuery rounds, QueryExecutor executor) {
+  private record Execution(
+      DispatchedQuery rounds, CoreThrottle.Owner owner, QueryExecutor executor) {
     <T> CompletableFuture<T> startTask(Function<QueryExecutor, T> task) {
-      return QueryThreads.startTask(() -> rounds.runComputation(() -> task.apply(executor)));
+      return QueryThreads.startTask(() -> rounds.runComputation(owner, () -> task.apply(executor)));
     }
   }
 
@@ -103,12 +105,16 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   private volatile @Nullable LastWave lastWave;
   private @Nullable ScheduledQuery<Answer> scheduledQuery;
 
-  /** {@code readsPartitions} is false for a query over only replicated tables or constants. */
+  /**
+   * @param readsPartitions false for a query over only replicated tables or constants
+   * @param scannedRowCount see {@link ScanSize}
+   */
   public QueryWaves(
       QueryDispatcher dispatcher,
       ClusterState state,
       Demand demand,
       boolean readsPartitions,
+      long scannedRowCount,
       ExecutorFactory executorFactory) {
     this.dispatcher = dispatcher;
     this.state = state;
@@ -119,7 +125,8 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
             ? new ScanSize(
                 state.catalog().partitionCount(),
                 state.manifest().getEntry(0).statistics().countRows(),
-                state.nodes().size())
+                state.nodes().size(),
+                scannedRowCount)
             : new ScanSize(0, 0, 0);
   }
 
@@ -223,6 +230,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     boolean isUrgent = wave instanceof Wave.First first && first.isUrgent();
     return new Execution(
         rounds,
+        new CoreThrottle.Owner(demand.user(), scanSize.partitionCount() > 0),
         executorFactory.createExecutor(
             rounds, isUrgent ? URGENT_MISSING_GROUP_COUNT : Integer.MAX_VALUE));
   }

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Opens load batches on one coordinator, and bounds the threads and memory that they share. */
@@ -79,8 +80,13 @@ public final class LoadService implements AutoCloseable {
 
   /** Opens a batch, whose methods fail with SQLSTATE 57014 once {@code isCancelled} is true. */
   public LoadBatch openBatch(BooleanSupplier isCancelled) {
+    return openBatch(null, isCancelled);
+  }
+
+  /** Opens a batch whose jobs use the memory and cores of {@code roleName} on the nodes. */
+  public LoadBatch openBatch(@Nullable String roleName, BooleanSupplier isCancelled) {
     hasOpenedBatch = true;
-    return new LoadBatch(createContext(this::submitTask, isCancelled));
+    return new LoadBatch(createContext(this::submitTask, isCancelled, roleName));
   }
 
   /**
@@ -150,6 +156,11 @@ public final class LoadService implements AutoCloseable {
   }
 
   private LoadContext createContext(Executor executor, BooleanSupplier isCancelled) {
+    return createContext(executor, isCancelled, null);
+  }
+
+  private LoadContext createContext(
+      Executor executor, BooleanSupplier isCancelled, @Nullable String roleName) {
     return new LoadContext(
         metadata,
         transport,
@@ -160,7 +171,8 @@ public final class LoadService implements AutoCloseable {
         transferKibibytes,
         AVAILABILITY_TIMEOUT,
         isCancelled,
-        new ConcurrentHashMap<>());
+        new ConcurrentHashMap<>(),
+        roleName);
   }
 
   @Override

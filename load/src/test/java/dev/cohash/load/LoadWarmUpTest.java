@@ -45,7 +45,8 @@ class LoadWarmUpTest {
               new Semaphore(0),
               Duration.ZERO,
               () -> false,
-              Map.of()));
+              Map.of(),
+              null));
 
       assertThat(metadata.getLastKnownState().getLoadVersion()).isZero();
       assertThat(spoolDirectory).isEmptyDirectory();

@@ -28,6 +28,15 @@ public final class MemoryAccount implements AutoCloseable {
 
   private static final int MAX_WAITING_SHARE_DIVISOR = 64;
 
+  /** A query is light while it holds at most the capacity divided by this. */
+  private static final int LIGHT_QUERY_DIVISOR = 128;
+
+  /** Light queries exceed the capacity by at most the capacity divided by this. */
+  private static final int LIGHT_EXCESS_DIVISOR = 16;
+
+  /** Claims may exceed it further, since the accounts that they revoke soon close. */
+  private static final int CLAIM_EXCESS_DIVISOR = 4;
+
   private final MemoryPool pool;
   private final @Nullable MemoryAccount parent;
   private final MemoryAccount root;
@@ -109,7 +118,9 @@ public final class MemoryAccount implements AutoCloseable {
         if (tryReserveBytes(byteCount)) {
           return true;
         }
-        if (root.isRevoked || root.isClosing || !pool.permitsExcess(root, byteCount)) {
+        if (root.isRevoked
+            || root.isClosing
+            || !pool.permitsExcess(root, byteCount, CLAIM_EXCESS_DIVISOR)) {
           return false;
         }
         for (MemoryAccount largest = pool.selectAccountToRevoke(root, byteCount, true);
@@ -141,6 +152,9 @@ public final class MemoryAccount implements AutoCloseable {
         throw createLimitError(
             "query needs at least %d bytes of memory in one process; the limit is %d bytes"
                 .formatted(root.heldBytes + byteCount, pool.getCapacityBytes()));
+      }
+      if (pollCount % MAX_POLL_COUNT == 1 && tryReserveLightBytes(byteCount)) {
+        return;
       }
       if (pollCount % MAX_POLL_COUNT == 0) {
         OutOfMemoryHandler.runSharedAction(
@@ -240,6 +254,20 @@ public final class MemoryAccount implements AutoCloseable {
 
   private boolean isOpen() {
     return !isClosed && (parent == null || parent.isOpen());
+  }
+
+  /** A light query exceeds the capacity, since it would lose each race against many waiters. */
+  private boolean tryReserveLightBytes(long byteCount) {
+    synchronized (pool.lock) {
+      boolean isPermitted =
+          root.heldBytes + byteCount <= pool.getCapacityBytes() / LIGHT_QUERY_DIVISOR
+              && !root.isRevoked
+              && pool.permitsExcess(root, byteCount, LIGHT_EXCESS_DIVISOR);
+      if (isPermitted) {
+        chargeBytes(byteCount);
+      }
+      return isPermitted;
+    }
   }
 
   /** Requires the pool's lock. */

@@ -28,9 +28,6 @@ public final class MemoryPool {
   private static final MemoryPool PROCESS_POOL =
       new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
 
-  /** Claims exceed the capacity by at most the capacity divided by this. */
-  private static final int MAX_EXCESS_DIVISOR = 4;
-
   /** Guards all changes to this pool and its accounts. */
   final Object lock = new Object();
 
@@ -69,7 +66,7 @@ public final class MemoryPool {
     return capacityBytes / 4;
   }
 
-  /** Is negative while {@link MemoryAccount#tryClaimBytes} has exceeded the capacity. */
+  /** Is negative while claims or light queries exceed the capacity. */
   public long getAvailableBytes() {
     return capacityBytes - reservedBytes;
   }
@@ -97,17 +94,17 @@ public final class MemoryPool {
   }
 
   /**
-   * Returns whether {@code requester} may exceed the capacity by a claim of {@code requestedBytes}.
-   * A role that holds over half of the pool leaves half of the excess to others. Requires the lock.
+   * Returns whether {@code requester} may reserve {@code requestedBytes}, if the excess is limited
+   * to the capacity divided by {@code excessDivisor}. A role that holds over half of the pool
+   * leaves half of the excess to others. Requires the lock.
    */
-  boolean permitsExcess(MemoryAccount requester, long requestedBytes) {
+  boolean permitsExcess(MemoryAccount requester, long requestedBytes, int excessDivisor) {
     long roleBytes =
         chargedAccounts.stream()
             .filter(account -> account.getRoleKey().equals(requester.getRoleKey()))
             .mapToLong(MemoryAccount::getReservedBytes)
             .sum();
-    long maxExcessBytes =
-        capacityBytes / MAX_EXCESS_DIVISOR / (roleBytes > capacityBytes / 2 ? 2 : 1);
+    long maxExcessBytes = capacityBytes / excessDivisor / (roleBytes > capacityBytes / 2 ? 2 : 1);
     return requestedBytes - getAvailableBytes() <= maxExcessBytes;
   }
 

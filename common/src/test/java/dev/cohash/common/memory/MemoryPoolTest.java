@@ -102,6 +102,22 @@ class MemoryPoolTest {
   }
 
   @Test
+  void lightQueryDoesNotWaitBehindManyOfAnotherRole() {
+    MemoryPool largePool = new MemoryPool(1_280);
+    Runnable noWait =
+        () -> {
+          throw new CancellationException();
+        };
+    for (int index = 0; index < 132; index++) {
+      largePool.openAccount("analyst", () -> {}).reserveBytes(10, noWait);
+    }
+
+    assertThatThrownBy(() -> largePool.openAccount("analyst", () -> {}).reserveBytes(10, noWait))
+        .isInstanceOf(CancellationException.class);
+    largePool.openAccount("dashboard", () -> {}).reserveBytes(10, noWait);
+  }
+
+  @Test
   void claimOfTheLargestAccountFails() {
     first.reserveBytes(60, () -> {});
     second.reserveBytes(35, () -> {});

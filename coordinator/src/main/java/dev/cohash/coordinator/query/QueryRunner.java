@@ -3,6 +3,7 @@ package dev.cohash.coordinator.query;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.cohash.common.Checkpoints;
+import dev.cohash.common.CoreThrottle;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Role;
 import dev.cohash.common.error.SqlException;
@@ -196,6 +197,11 @@ public final class QueryRunner {
     ClusterState state = query.read().state();
     return Planner.estimateRowCount(
         query.plan(), state.catalog(), state.manifest(), this::checkCancellation);
+  }
+
+  /** Returns the account for the inputs of the write of {@code query}. The caller closes it. */
+  public WriteInputMemory openInputMemory(PlannedQuery query) {
+    return new WriteInputMemory(memory, query.deadlineNanos(), this::checkCancellation);
   }
 
   /**
@@ -478,8 +484,9 @@ public final class QueryRunner {
         loginRole);
   }
 
-  private static <T> T runPlanningStep(Runnable check, Supplier<T> step) {
-    return QueryComputation.runComputation(() -> Checkpoints.runWithCheck(check, step));
+  private <T> T runPlanningStep(Runnable check, Supplier<T> step) {
+    return QueryComputation.runComputation(
+        () -> Checkpoints.runWithCheck(new CoreThrottle.Owner(user, false), check, step));
   }
 
   /**
@@ -623,12 +630,19 @@ public final class QueryRunner {
             samplePercent / 100,
             !QueryExecutor.allowsApproximation(plan, mode),
             QueryBudget.fromDeadline(deadlineNanos));
+    long scannedRowCount =
+        demand.requiresExact() && plan.readsUserTable()
+            ? runPlanningStep(
+                this::checkCancellation,
+                () -> new ScanEstimator(catalog, state.manifest()).estimateRowCount(plan.root()))
+            : Long.MAX_VALUE;
     try (QueryWaves waves =
         new QueryWaves(
             dispatcher,
             state,
             demand,
             QueryExecutor.readsPartitions(plan.root(), catalog),
+            scannedRowCount,
             executorFactory)) {
       runningQuery = waves;
       checkCancellation();

@@ -15,6 +15,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.query.ResultRows;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.coordinator.query.QueryRunner;
+import dev.cohash.coordinator.query.WriteInputMemory;
 import dev.cohash.coordinator.transaction.Transaction;
 import dev.cohash.execution.stage.WriterStage;
 import dev.cohash.load.LoadBatch;
@@ -138,36 +139,41 @@ record WriteExecutor(
     if (stage == null) {
       return applyResult(table, source, changes, query, gatherRows(query));
     }
-    return queryRunner.runNodeWrite(
-        query,
-        progressListener -> {
-          WriterStage.Inputs inputs;
-          try {
-            inputs =
-                QueryComputation.runComputation(
-                    () -> stage.runInputs(input -> executeInput(query, input)));
-          } catch (SqlException e) {
-            if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || !canGather) {
-              throw e;
+    try (WriteInputMemory memory = queryRunner.openInputMemory(query)) {
+      return queryRunner.runNodeWrite(
+          query,
+          progressListener -> {
+            WriterStage.Inputs inputs;
+            try {
+              inputs =
+                  memory.computeInputs(
+                      () ->
+                          QueryComputation.runComputation(
+                              () -> stage.runInputs(input -> executeInput(query, input))));
+            } catch (SqlException e) {
+              if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED || !canGather) {
+                throw e;
+              }
+              // An exact query exchanges an input that is too large to broadcast.
+              return applyResult(table, source, changes, query, gatherRows(query));
             }
-            // An exact query exchanges an input that is too large to broadcast.
-            return applyResult(table, source, changes, query, gatherRows(query));
-          }
-          NodeWrite write =
-              new NodeWrite(
-                  table,
-                  changes,
-                  inputs.fragment(),
-                  inputs.coordinatorRows(),
-                  query.plan().keyIndexes(),
-                  ValueLengthCheck.listLimitedColumns(source.root(), changes),
-                  transaction.getStatus() != TransactionStatus.IDLE || execution.inStatementList(),
-                  readsPinnedVersion);
-          return batch.writeOnNodes(
-              write,
-              query.read().state().manifest(),
-              progressListener.andThen(rowCount -> checkDeadline(query, rowCount)));
-        });
+            NodeWrite write =
+                new NodeWrite(
+                    table,
+                    changes,
+                    inputs.fragment(),
+                    inputs.coordinatorRows(),
+                    query.plan().keyIndexes(),
+                    ValueLengthCheck.listLimitedColumns(source.root(), changes),
+                    transaction.getStatus() != TransactionStatus.IDLE
+                        || execution.inStatementList(),
+                    readsPinnedVersion);
+            return batch.writeOnNodes(
+                write,
+                query.read().state().manifest(),
+                progressListener.andThen(rowCount -> checkDeadline(query, rowCount)));
+          });
+    }
   }
 
   /** Empty also if rows are lost, for which the query then fails. */

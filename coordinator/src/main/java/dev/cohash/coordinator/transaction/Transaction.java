@@ -245,7 +245,7 @@ public final class Transaction {
 
   public LoadBatch getBatch() {
     if (batch == null) {
-      LoadBatch openedBatch = loader.openBatch(isCancelled);
+      LoadBatch openedBatch = loader.openBatch(loginRole.name(), isCancelled);
       batch = openedBatch;
       openedBatch.setCatalogOverlay(schemaChanges.getOverlay());
       attempt

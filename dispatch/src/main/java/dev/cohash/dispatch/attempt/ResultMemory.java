@@ -16,6 +16,9 @@ public final class ResultMemory {
   /** This much is charged only if it is available, so that a full pool fails no light query. */
   private static final long FREE_BYTES = 256 << 10;
 
+  /** Smaller results take less than the objects of their task, whose number is limited. */
+  private static final long MIN_CHARGED_BYTES = 1 << 10;
+
   private final MemoryAccount account;
 
   private final String description;
@@ -42,7 +45,7 @@ public final class ResultMemory {
 
   /** Sets the size of the results; returns an error, and changes nothing, if they do not fit. */
   public @Nullable RemoteError setByteCount(long byteCount) {
-    long addedBytes = byteCount - account.getReservedBytes();
+    long addedBytes = (byteCount < MIN_CHARGED_BYTES ? 0 : byteCount) - account.getReservedBytes();
     if (addedBytes <= 0) {
       account.releaseBytes(-addedBytes);
       return null;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import dev.cohash.common.Checkpoints;
+import dev.cohash.common.CoreThrottle;
 import dev.cohash.common.analysis.PartitionPruner;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Catalog;
@@ -393,9 +394,10 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   }
 
   /** Runs a part of this query, which fails once the query is canceled or needs too much memory. */
-  public <T> T runComputation(Supplier<T> computation) {
+  public <T> T runComputation(CoreThrottle.Owner owner, Supplier<T> computation) {
     return QueryComputation.runComputation(
-        context.memory(), () -> Checkpoints.runWithCheck(this::checkCancellation, computation));
+        context.memory(),
+        () -> Checkpoints.runWithCheck(owner, this::checkCancellation, computation));
   }
 
   private void checkCancellation() {

@@ -5,8 +5,11 @@ package dev.cohash.dispatch.wave;
  *
  * @param partitionCount 0 if the query reads no partitioned table
  * @param partitionRowCount the rows of a typical partition
+ * @param scannedRowCount about the rows that an exact query reads; {@code Long.MAX_VALUE} if
+ *     unknown
  */
-public record ScanSize(int partitionCount, long partitionRowCount, int nodeCount) {
+public record ScanSize(
+    int partitionCount, long partitionRowCount, int nodeCount, long scannedRowCount) {
   /** In a smaller partition, the fixed cost of a fragment exceeds that of a few buckets. */
   private static final long MIN_SCAN_BOUND_ROW_COUNT = 1 << 24;
 
@@ -23,6 +26,30 @@ public record ScanSize(int partitionCount, long partitionRowCount, int nodeCount
 
   /** With more nodes, even the minimum of an answer spans over four, any of which may be slow. */
   private static final int MAX_FEW_NODE_COUNT = 400;
+
+  /** Each size class has 16 times the rows of the one before. */
+  private static final int BITS_PER_SIZE_CLASS = 4;
+
+  /** The first size class has fewer than 1,024 rows. */
+  private static final int FIRST_SIZE_CLASS_BITS = 10;
+
+  /** Up to about 4 million rows. */
+  private static final int MAX_SMALL_SIZE_CLASS = 3;
+
+  public ScanSize(int partitionCount, long partitionRowCount, int nodeCount) {
+    this(partitionCount, partitionRowCount, nodeCount, Long.MAX_VALUE);
+  }
+
+  /** Returns a number that grows with the logarithm of {@link #scannedRowCount}. */
+  int getSizeClass() {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(scannedRowCount >> FIRST_SIZE_CLASS_BITS);
+    return Math.ceilDiv(bitCount, BITS_PER_SIZE_CLASS);
+  }
+
+  /** Returns whether many such scans at once would hardly fill the memory of the nodes. */
+  boolean isSmall() {
+    return getSizeClass() <= MAX_SMALL_SIZE_CLASS;
+  }
 
   /** Returns whether each wave waits for the network and the slowest of many nodes. */
   public boolean hasManyNodes() {

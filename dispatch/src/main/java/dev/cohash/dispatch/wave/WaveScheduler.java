@@ -5,15 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.QueryBudget;
 import dev.cohash.rpc.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -71,6 +74,16 @@ public final class WaveScheduler {
 
   /** A pass visits every query, so a long queue handles several events in one pass. */
   private static final long PASS_DELAY_NANOS_PER_QUERY = 15_000;
+
+  /** With about 4 MiB each, this many queries that read no partition take half of the pool. */
+  static final long MAX_LOCAL_WAVE_COUNT =
+      Math.max(WINDOW_SIZE, MemoryPool.getProcessPool().getCapacityBytes() / (8 << 20));
+
+  /** A small exact query waits for waves that are younger than its timeout divided by this. */
+  private static final int SHORT_WAIT_DIVISOR = 4;
+
+  /** Selects the running waves that a required last wave waits for. */
+  private record RequiredWindow(int maxSizeClass, long maxAgeNanos) {}
 
   private final EventLoop eventLoop;
   private final int coreCount;
@@ -152,10 +165,10 @@ public final class WaveScheduler {
   }
 
   private void addQuery(ScheduledQuery<?> query) {
-    if (query.scanSize.partitionCount() == 0) {
+    queries.add(query);
+    if (query.scanSize.partitionCount() == 0 && queries.size() <= MAX_LOCAL_WAVE_COUNT) {
       query.startLastWave(0);
     }
-    queries.add(query);
     openCount = queries.size();
     requestPass();
   }
@@ -227,9 +240,11 @@ public final class WaveScheduler {
                   * FIRST_WAVE_CORE_NANOS
                   / coreCount);
     }
+    startLocalWaves(nowNanos);
     startFirstWaves(nowNanos);
     startLastWaves(nowNanos);
-    admission.setQueuedLoads(sumLoads(query -> query.isUnstarted() ? 1 : 0));
+    admission.setQueuedLoads(
+        sumLoads(query -> query.scanSize.partitionCount() > 0 && query.isUnstarted() ? 1 : 0));
 
     queries.stream()
         .mapToLong(query -> Math.min(TICK_NANOS, query.getEndNanos() - nowNanos))
@@ -245,6 +260,32 @@ public final class WaveScheduler {
         if (query.getLastWaveShare() > 0 && !query.isLastWaveUnstarted()) {
           window.recordLastWave(query.hasOverloadedNodes(), openCount);
         }
+      }
+    }
+  }
+
+  /** Starts the queries that read no partition. Those that wait for a node do not count. */
+  private void startLocalWaves(long nowNanos) {
+    List<ScheduledQuery<?>> due =
+        queries.stream()
+            .filter(query -> query.scanSize.partitionCount() == 0 && query.isLastWaveUnstarted())
+            .sorted(orderByCutoff(nowNanos, query -> query.demand.budget().getHalfTimeNanos()))
+            .toList();
+    if (due.isEmpty()) {
+      return;
+    }
+    RoleLoads loads =
+        sumLoads(
+            query ->
+                query.scanSize.partitionCount() == 0
+                        && query.lastWave.isActive(nowNanos, Long.MAX_VALUE)
+                        && query.lastWave.isOnCoordinator()
+                    ? 1
+                    : 0);
+    for (ScheduledQuery<?> query : due) {
+      if (loads.hasCapacity(query.demand.user(), 1, MAX_LOCAL_WAVE_COUNT)) {
+        loads.addLoad(query.demand.user(), 1);
+        query.startLastWave(0);
       }
     }
   }
@@ -320,6 +361,7 @@ public final class WaveScheduler {
   private void startLastWaves(long nowNanos) {
     Map<Boolean, List<ScheduledQuery<?>>> due =
         queries.stream()
+            .filter(query -> query.scanSize.partitionCount() > 0)
             .filter(query -> query.isLastWaveDue(nowNanos, isSaturated))
             .collect(Collectors.partitioningBy(ScheduledQuery::dependsOnLastWave));
     startRequiredWaves(requireNonNull(due.get(true)), nowNanos);
@@ -328,35 +370,60 @@ public final class WaveScheduler {
 
   /**
    * Starts last waves without which their queries fail. They cannot shrink, so they have a window
-   * of their own, in which long scans also wait for each other instead of exhausting the memory.
+   * of their own, in which long scans also wait for each other instead of exhausting the memory. A
+   * wave waits for none of a larger size class.
    */
   private void startRequiredWaves(List<ScheduledQuery<?>> due, long nowNanos) {
-    Map<Long, RoleLoads> loadsByTimeoutSeconds = new HashMap<>();
+    Map<RequiredWindow, RoleLoads> loadsByWindow = new HashMap<>();
+    Set<String> runningUsers =
+        queries.stream()
+            .filter(
+                query ->
+                    query.dependsOnLastWave()
+                        && getLastWaveLoad(query, nowNanos, Long.MAX_VALUE) > 0)
+            .map(query -> query.demand.user())
+            .collect(Collectors.toCollection(HashSet::new));
     for (ScheduledQuery<?> query :
         ImmutableList.sortedCopyOf(
             orderByCutoff(nowNanos, other -> other.demand.budget().getHalfTimeNanos()), due)) {
       RoleLoads loads =
-          loadsByTimeoutSeconds.computeIfAbsent(
-              TimeUnit.NANOSECONDS.toSeconds(query.demand.budget().getTimeoutNanos()),
-              seconds -> sumRequiredLoads(nowNanos, TimeUnit.SECONDS.toNanos(seconds + 1)));
+          loadsByWindow.computeIfAbsent(
+              selectRequiredWindow(query, runningUsers.contains(query.demand.user())),
+              required -> sumRequiredLoads(nowNanos, required));
       if (loads.hasCapacity(query.demand.user(), 1, WINDOW_SIZE)) {
         query.startLastWave(query.demand.maxFraction());
-        loadsByTimeoutSeconds.clear();
+        loadsByWindow.clear();
+        runningUsers.add(query.demand.user());
       }
     }
   }
 
-  /** The nodes let a new wave overtake those that are older than its {@code timeoutNanos}. */
-  private RoleLoads sumRequiredLoads(long nowNanos, long timeoutNanos) {
+  /**
+   * The nodes let a new wave overtake those that are older than its timeout. A small one, or the
+   * only one of its role, does not wait that long.
+   */
+  private static RequiredWindow selectRequiredWindow(
+      ScheduledQuery<?> query, boolean hasRunningWave) {
+    long timeoutNanos =
+        TimeUnit.SECONDS.toNanos(
+            TimeUnit.NANOSECONDS.toSeconds(query.demand.budget().getTimeoutNanos()) + 1);
+    return new RequiredWindow(
+        query.scanSize.getSizeClass(),
+        hasRunningWave && !query.scanSize.isSmall()
+            ? timeoutNanos
+            : Math.min(timeoutNanos / SHORT_WAIT_DIVISOR, MAX_LAST_WAVE_AGE_NANOS));
+  }
+
+  private RoleLoads sumRequiredLoads(long nowNanos, RequiredWindow required) {
     return sumLoads(
         query ->
-            query.dependsOnLastWave()
+            query.dependsOnLastWave() && query.scanSize.getSizeClass() <= required.maxSizeClass()
                 ? getLastWaveLoad(
                     query,
                     nowNanos,
                     query.lastWave.isOnNodes()
-                        ? timeoutNanos
-                        : Math.min(timeoutNanos, MAX_LAST_WAVE_AGE_NANOS))
+                        ? required.maxAgeNanos()
+                        : Math.min(required.maxAgeNanos(), MAX_LAST_WAVE_AGE_NANOS))
                 : 0);
   }
 
@@ -378,7 +445,7 @@ public final class WaveScheduler {
     RoleLoads competitors =
         sumLoads(
             query ->
-                query.isLastWaveUnstarted()
+                (query.isLastWaveUnstarted() && query.scanSize.partitionCount() > 0)
                         || getLastWaveLoad(query, nowNanos, MAX_LAST_WAVE_AGE_NANOS) > 0
                     ? 1
                     : 0);

@@ -125,6 +125,34 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void lookupWaitsForNoLargerExactScan() {
+    requiresExact = true;
+    timeout = ofSeconds(3_600);
+    scanSize = new ScanSize(4_000, 1_000, 16, 4_000_000_000L);
+    submitQueries("analyst", 30).forEach(query -> query.activityListener.accept(Activity.NODES));
+
+    scanSize = new ScanSize(4_000, 1_000, 16, 1_000_000);
+    assertThat(selectStarted(submitQueries("analyst", 30))).hasSize(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, analyst0, 1", "4000000000, loader, 1", "4000000000, analyst0, 0"})
+  void onlyAFurtherLargeScanOfARoleWaitsForLongOnes(
+      long rowCount, String user, int expectedStartCount) {
+    requiresExact = true;
+    timeout = ofSeconds(3_600);
+    scanSize = new ScanSize(4_000, 1_000, 16, rowCount);
+    for (int roleIndex = 0; roleIndex < 12; roleIndex++) {
+      submitQueries("analyst" + roleIndex, 1).getFirst().activityListener.accept(Activity.NODES);
+    }
+
+    List<FakeQuery> later = submitQueries(user, 1);
+    assertThat(selectStarted(later)).isEmpty();
+    clock.runFor(ofSeconds(3));
+    assertThat(selectStarted(later)).hasSize(expectedStartCount);
+  }
+
+  @Test
   void oldWavesDelayNoQuery() {
     timeout = ofSeconds(60);
     submitQueries("analyst", 12);
@@ -189,6 +217,23 @@ class WaveSchedulerTest {
     submitQueries("analyst", 2_000);
     scanSize = new ScanSize(0, 0, 0);
     assertThat(selectStarted(submitQueries("analyst", 100))).hasSize(100);
+  }
+
+  @Test
+  void queriesWithoutPartitionsWaitForThoseOfTheirRole() {
+    scanSize = new ScanSize(0, 0, 0);
+    int limit = (int) WaveScheduler.MAX_LOCAL_WAVE_COUNT;
+    List<FakeQuery> burst = submitQueries("analyst", limit + 10);
+    clock.runFor(ofMillis(100));
+    assertThat(selectStarted(burst)).hasSize(limit);
+
+    List<FakeQuery> others = submitQueries("dashboard", 1);
+    clock.runFor(ofMillis(100));
+    assertThat(selectStarted(others)).hasSize(1);
+
+    selectStarted(burst).forEach(query -> query.finishLastWave(1));
+    clock.runFor(ofMillis(100));
+    assertThat(selectStarted(burst)).hasSize(limit + 10);
   }
 
   @Test

@@ -13,15 +13,23 @@ public final class BufferMemory {
   private static final long UNCHARGED_BYTES =
       Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 256);
 
+  /** About the arrays of row indexes of a join and an aggregation, which they do not charge. */
+  private static final long OPERATOR_BYTES = 1 << 20;
+
   private static final ScopedValue<BufferMemory> CURRENT = ScopedValue.newInstance();
 
   private final ExecutionLimits limits;
   private long usedBytes;
-  private long coveredBytes = QueryComputation.allowsUnchargedBuffers() ? UNCHARGED_BYTES : 0;
+  private long coveredBytes;
 
   /** The buffers stay charged until {@code limits} is closed. */
   public BufferMemory(ExecutionLimits limits) {
     this.limits = limits;
+    if (QueryComputation.allowsUnchargedBuffers()) {
+      coveredBytes = UNCHARGED_BYTES;
+    } else {
+      usedBytes = OPERATOR_BYTES;
+    }
   }
 
   /** Runs {@code execution}, whose buffers on this thread are charged to this object. */

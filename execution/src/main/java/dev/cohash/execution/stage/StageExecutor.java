@@ -10,6 +10,7 @@ import dev.cohash.common.query.QueryFutures;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.engine.Engine;
 import dev.cohash.engine.ExecutionContext;
+import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.rewrite.ColumnPruner;
 import dev.cohash.estimation.round.QueryScope;
 import dev.cohash.planner.stage.RangePushdown;
@@ -26,6 +27,9 @@ import java.util.concurrent.Semaphore;
 final class StageExecutor {
   /** Leaves permits for other plans while abandoned ones are still running. */
   private static final int MIN_CONCURRENT_PLAN_COUNT = 4;
+
+  /** A full pool must fail no light query. */
+  private static final long UNCHARGED_BYTES = 256 << 10;
 
   private record HeldInput(HeldRows rows, List<Integer> rangeKeyIndexes) {}
 
@@ -57,13 +61,25 @@ final class StageExecutor {
       heldInputs.add(input);
       return new PlanNode.Gather(new PlanNode.Input(heldInputs.indexOf(input), outputs));
     }
-    PlanNode rows =
-        new PlanNode.Values(
-            outputs, Engine.mergeResults(fragment, result.partialResults(), execution));
+    Batch merged = Engine.mergeResults(fragment, result.partialResults(), execution);
+    // A single result is returned as it is, and has been charged.
+    if (result.partialResults().size() > 1) {
+      chargeRows(merged);
+    }
+    PlanNode rows = new PlanNode.Values(outputs, merged);
     if (isReplicatedPipeline(fragment.plan())) {
       replicatedPlans.put(rows, fragment.plan());
     }
     return rows;
+  }
+
+  /** Charges {@code rows}, which stay reachable until the query ends. */
+  private void chargeRows(Batch rows) {
+    ExecutionLimits limits = new ExecutionLimits(execution.cancellation(), execution.memory());
+    execution
+        .memory()
+        .reserveAllocatedBytes(
+            Math.max(0, rows.estimateHeapBytes() - UNCHARGED_BYTES), limits::checkCancellation);
   }
 
   Batch executePlan(PlanNode plan) {

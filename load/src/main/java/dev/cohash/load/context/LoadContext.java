@@ -23,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The services that one batch uses.
@@ -31,6 +32,7 @@ import java.util.function.BooleanSupplier;
  * @param transferKibibytes bounds the deltas that all batches have in flight
  * @param availabilityTimeout how long a batch waits for the nodes that it needs
  * @param stagedKeys by table id, covers the primary keys in the batch's own steps; a concurrent map
+ * @param roleName the role to which the nodes charge its jobs; null if it has none
  */
 public record LoadContext(
     MetadataService metadata,
@@ -42,7 +44,8 @@ public record LoadContext(
     Semaphore transferKibibytes,
     Duration availabilityTimeout,
     BooleanSupplier isCancelled,
-    Map<Integer, KeyRanges> stagedKeys) {
+    Map<Integer, KeyRanges> stagedKeys,
+    @Nullable String roleName) {
   public static final int MAX_TRANSFER_KIBIBYTES = 64 << 10;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -65,7 +68,8 @@ public record LoadContext(
         transferKibibytes,
         timeout,
         isCancelled,
-        stagedKeys);
+        stagedKeys,
+        roleName);
   }
 
   /** Returns how many tasks a batch submits ahead, so that no thread waits for its consumer. */

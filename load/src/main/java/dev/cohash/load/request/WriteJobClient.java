@@ -103,7 +103,7 @@ final class WriteJobClient {
       try {
         progress =
             sendRequest(
-                new RunWriteJob(assignment.nodeId(), jobId, null, pageCount, acceptsPages),
+                new RunWriteJob(assignment.nodeId(), jobId, null, pageCount, acceptsPages, null),
                 POLL_TIMEOUT);
         if (!progress.pages().isEmpty()) {
           pageCount += progress.pages().size();
@@ -126,7 +126,8 @@ final class WriteJobClient {
     context.transferKibibytes().acquireUninterruptibly(kibibytes);
     try {
       return sendRequest(
-          new RunWriteJob(assignment.nodeId(), jobId, definition, 0, false), START_TIMEOUT);
+          new RunWriteJob(assignment.nodeId(), jobId, definition, 0, false, context.roleName()),
+          START_TIMEOUT);
     } finally {
       context.transferKibibytes().release(kibibytes);
     }

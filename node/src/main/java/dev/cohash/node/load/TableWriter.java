@@ -7,7 +7,6 @@ import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.load.RowChange;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.memory.MemoryAccount;
-import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.memory.QueryComputation;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
@@ -45,7 +44,7 @@ final class TableWriter implements AutoCloseable {
   private final WriteJob job;
   private final WriteTask.Target target;
   private final ReplicatedDeltaWriter deltas;
-  private final MemoryAccount memory = MemoryPool.getProcessPool().openAccount();
+  private final MemoryAccount memory;
   private final Supplier<PreparedFragment> fragment;
   private KeyRanges keys = KeyRanges.EMPTY;
   private KeyRanges parentKeys = KeyRanges.EMPTY;
@@ -58,6 +57,7 @@ final class TableWriter implements AutoCloseable {
       ReplicatedDeltaWriter deltas) {
     this.job = job;
     this.deltas = deltas;
+    memory = job.openAccount();
     target = task.target();
     fragment =
         Suppliers.memoize(
@@ -65,7 +65,7 @@ final class TableWriter implements AutoCloseable {
                 Engine.prepareFragment(
                     OptimizedFragment.fromBytes(task.fragment()),
                     replicated,
-                    ExecutionContext.createSerial(job::hasFailed, memory)));
+                    ExecutionContext.createSerial(this::passCheckpoint, memory)));
   }
 
   RunWriteJob.Receipt writePartition(PartitionSnapshot partition) {
@@ -90,6 +90,12 @@ final class TableWriter implements AutoCloseable {
   public void close() {
     memory.close();
     deltas.close();
+  }
+
+  /** Waits for the worker's turn, and returns whether the job has failed. */
+  private boolean passCheckpoint() {
+    WriterScheduler.awaitTurn(job);
+    return job.hasFailed();
   }
 
   private synchronized void addKeys(KeyRanges addedKeys, KeyRanges addedParentKeys) {
@@ -142,7 +148,8 @@ final class TableWriter implements AutoCloseable {
     /** Allocates new arrays, since those of the last page may be queued for the coordinator. */
     private void beginPage() {
       pageMemory = workerMemory.openChild();
-      page = new RowAppender(types, new ExecutionLimits(job::hasFailed, pageMemory));
+      page =
+          new RowAppender(types, new ExecutionLimits(TableWriter.this::passCheckpoint, pageMemory));
     }
 
     private void finishPage() {

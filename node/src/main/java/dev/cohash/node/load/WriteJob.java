@@ -3,6 +3,8 @@ package dev.cohash.node.load;
 import com.google.common.util.concurrent.Monitor;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.rpc.load.RunWriteJob;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,17 +33,48 @@ final class WriteJob {
       monitor.newGuard(
           () -> bufferedByteCount >= MAX_BUFFERED_BYTES || result != null || failure != null);
 
+  private final @Nullable String roleName;
+  private final MemoryAccount memory;
+  private final MemoryAccount pageMemory;
+
+  /** {@code roleName} is null if no role owns the job. */
+  WriteJob(MemoryPool pool, @Nullable String roleName) {
+    this.roleName = roleName;
+    memory = pool.openAccount(roleName, this::handleRevocation);
+    pageMemory = memory.openChild();
+  }
+
+  /** Returns the empty string if no role owns the job. */
+  String getRoleName() {
+    return Objects.requireNonNullElse(roleName, "");
+  }
+
+  /** Returns an account whose revocation fails the job. The caller closes it. */
+  MemoryAccount openAccount() {
+    return memory.openChild();
+  }
+
+  private void handleRevocation() {
+    try {
+      memory.checkRevocation();
+    } catch (SqlException error) {
+      failJob(error);
+    }
+  }
+
   void addRows(long addedCount) {
     rowCount.add(addedCount);
   }
 
   /** Queues {@code page} for the coordinator, once there is room for it. */
   void returnPage(RunWriteJob.ReturnedPage page) {
+    long byteCount = page.rows().estimateHeapBytes();
+    pageMemory.reserveBytes(byteCount, this::checkNotFailed);
     monitor.enterWhenUninterruptibly(hasRoom);
     try {
       checkNotFailed();
       pages.add(page);
-      bufferedByteCount += page.rows().estimateHeapBytes();
+      bufferedByteCount += byteCount;
     } finally {
       monitor.leave();
     }
@@ -67,6 +100,7 @@ final class WriteJob {
           new RunWriteJob.Progress(rowCount.sum(), List.copyOf(pages), false, result);
       sentPageCount += pages.size();
       pages.clear();
+      pageMemory.releaseBytes(bufferedByteCount);
       bufferedByteCount = 0;
       return progress;
     } finally {
@@ -88,6 +122,9 @@ final class WriteJob {
     monitor.enter();
     try {
       failure = Objects.requireNonNullElse(failure, cause);
+      pages.clear();
+      pageMemory.close();
+      memory.announceClose();
     } finally {
       monitor.leave();
     }

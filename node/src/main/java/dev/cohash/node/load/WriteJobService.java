@@ -12,6 +12,8 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
+import dev.cohash.common.memory.MemoryAccount;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.CancelWriteJob;
@@ -26,9 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -53,9 +52,8 @@ public final class WriteJobService implements AutoCloseable {
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER,
           1,
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
-  private final ExecutorService workers =
-      Executors.newFixedThreadPool(
-          workerCount, Thread.ofPlatform().name("writer-", 0).daemon().factory());
+  private final WriterScheduler workers =
+      new WriterScheduler(workerCount, MemoryPool.getProcessPool());
   private final Cache<Long, WriteJob> jobs =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -96,7 +94,9 @@ public final class WriteJobService implements AutoCloseable {
     WriteJob job =
         definition == null
             ? jobs.getIfPresent(request.jobId())
-            : jobs.asMap().computeIfAbsent(request.jobId(), jobId -> startJob(jobId, definition));
+            : jobs.asMap()
+                .computeIfAbsent(
+                    request.jobId(), jobId -> startJob(jobId, definition, request.roleName()));
     if (job == null) {
       throw createUnknownJobError(request.jobId());
     }
@@ -109,14 +109,26 @@ public final class WriteJobService implements AutoCloseable {
     return new Acknowledgement();
   }
 
-  private WriteJob startJob(long jobId, RunWriteJob.Definition definition) {
-    WriteJob job = new WriteJob();
+  private WriteJob startJob(
+      long jobId, RunWriteJob.Definition definition, @Nullable String roleName) {
+    WriteJob job = new WriteJob(MemoryPool.getProcessPool(), roleName);
     var _ =
         CompletableFuture.supplyAsync(
-                () -> runJob(jobId, job, definition), Thread::startVirtualThread)
+                () -> runChargedJob(jobId, job, definition), Thread::startVirtualThread)
             .thenAccept(job::completeJob)
             .whenComplete((_, failure) -> recordFailure(job, failure));
     return job;
+  }
+
+  /** The fragment is on the heap from now on, also while the job waits for a worker. */
+  private RunWriteJob.Result runChargedJob(
+      long jobId, WriteJob job, RunWriteJob.Definition definition) {
+    try (MemoryAccount memory = job.openAccount()) {
+      if (definition.task() instanceof WriteTask.WriteRows task) {
+        memory.reserveAllocatedBytes(task.fragment().length, job::checkNotFailed);
+      }
+      return runJob(jobId, job, definition);
+    }
   }
 
   private RunWriteJob.Result runJob(long jobId, WriteJob job, RunWriteJob.Definition definition) {
@@ -224,27 +236,19 @@ public final class WriteJobService implements AutoCloseable {
 
   /**
    * Applies {@code work} to each item, and returns or fails once no worker of the job is running.
-   * It queues only as many items as there are workers, so that concurrent jobs alternate.
    */
   private <T, R> List<R> runWorkers(WriteJob job, List<T> items, Function<T, R> work) {
-    Semaphore permits = new Semaphore(workerCount);
     List<CompletableFuture<R>> results = new ArrayList<>();
-    for (T item : items) {
-      permits.acquireUninterruptibly();
-      results.add(
-          CompletableFuture.supplyAsync(
-                  () -> {
-                    job.checkNotFailed();
-                    return store.readSnapshots(() -> work.apply(item));
-                  },
-                  workers)
-              .whenComplete(
-                  (_, failure) -> {
-                    recordFailure(job, failure);
-                    permits.release();
-                  }));
+    try {
+      for (T item : items) {
+        results.add(
+            workers
+                .startWorker(job, () -> store.readSnapshots(() -> work.apply(item)))
+                .whenComplete((_, failure) -> recordFailure(job, failure)));
+      }
+    } finally {
+      results.forEach(result -> result.handle((_, _) -> true).join());
     }
-    permits.acquireUninterruptibly(workerCount);
     job.checkNotFailed();
     return results.stream().map(CompletableFuture::join).toList();
   }

@@ -1,5 +1,6 @@
 package dev.cohash.rpc.load;
 
+import dev.cohash.common.codec.Ignorable;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.vector.Batch;
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param definition null in every request but the first
  * @param receivedPageCount the returned pages that the sender has received so far
  * @param acceptsPages whether the sender has the memory for further pages
+ * @param roleName the role whose memory and cores the job uses; null if it has none, or in a poll
  */
 public record RunWriteJob(
     int nodeId,
     long jobId,
     @Nullable Definition definition,
     long receivedPageCount,
-    boolean acceptsPages)
+    boolean acceptsPages,
+    @Ignorable @Nullable String roleName)
     implements Request<RunWriteJob.Progress>, Bulk {
   /**
    * The job skips each partition that the node lacks, and all if it lacks the replicated tables.

@@ -4,6 +4,10 @@ import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.type.Constants.createInteger;
 
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.math.IntMath;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
@@ -15,6 +19,8 @@ import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Subquery;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Batch;
+import dev.cohash.common.vector.LongVector;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.syntax.Limits;
@@ -33,6 +39,12 @@ import java.util.stream.Stream;
  * and so on, up to the largest of their row counts.
  */
 final class SetFunctionRows {
+  /** Shared by all statements, since no account is charged for the constants of a plan. */
+  private static final LoadingCache<Integer, long[]> POSITIONS_BY_LENGTH =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(length -> LongStream.rangeClosed(1, length).toArray()));
+
   private final StatementContext context;
   private final List<Expression> rowCounts = new ArrayList<>();
   private final List<Assignment> subqueryArguments = new ArrayList<>();
@@ -125,7 +137,11 @@ final class SetFunctionRows {
 
   private PlanNode createPositions(long count) {
     context.countRelation();
-    return Plans.createValues(
-        List.of(getPosition()), LongStream.rangeClosed(1, count).mapToObj(List::of).toList());
+    int rowCount = (int) Math.max(0, count);
+    long[] positions =
+        POSITIONS_BY_LENGTH.getUnchecked(IntMath.ceilingPowerOfTwo(Math.max(1, rowCount)));
+    LongVector column = new LongVector(positions, null, 1, Math.max(1, count));
+    return new PlanNode.Values(
+        List.of(getPosition()), new Batch(List.of(DataType.INTEGER), List.of(column), rowCount));
   }
 }
