@@ -189,4 +189,4 @@ pauses, restarts, cuts, and lost, duplicate and late messages. It runs 60 seeds,
 7. Divide the remaining heavy keys: `FULL JOIN`, build inputs, percentiles, equal rows and the peers of a rank. `lag` by brand sorts by text, and takes twice as long as by product.
 8. Calibrate the cost of 2.5 broadcast rows per exchanged row, which is a guess. Count every bucket before the choice if the pilot is near the threshold.
 9. Run 200 million lines, TPC-DS at scale factor 10, and Trino on the same cores.
-10. Size ranges, key samples and edge rows by the measured width of text, which is the known issue with long values. Store temporary tables on the nodes.
+10. Store temporary tables on the nodes.

@@ -12,6 +12,9 @@ public final class TextInterner {
   /** Up to this many strings survive {@link #trimEntries}, so that ids stay valid and cached. */
   private static final int MAX_RETAINED_ENTRY_COUNT = 4096;
 
+  /** Long strings would otherwise accumulate in a buffer that is cleared to bound its memory. */
+  private static final int MAX_RETAINED_BYTES = 2 << 20;
+
   private static final int MIN_SLOT_COUNT = 16;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final VarHandle LONGS =
@@ -55,9 +58,9 @@ public final class TextInterner {
     return dictionary;
   }
 
-  /** Declares that no id is in use, and drops the entries if there are many. */
+  /** Declares that no id is in use, and drops the entries if there are many or long ones. */
   public void trimEntries() {
-    if (entryCount > MAX_RETAINED_ENTRY_COUNT) {
+    if (entryCount > MAX_RETAINED_ENTRY_COUNT || getByteCount() > MAX_RETAINED_BYTES) {
       Arrays.fill(slots, 0, slotMask + 1, 0);
       slotMask = MIN_SLOT_COUNT - 1;
       entryCount = 0;

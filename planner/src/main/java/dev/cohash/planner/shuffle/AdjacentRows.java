@@ -27,10 +27,26 @@ record AdjacentRows(Exchanges exchanges, Relation ranges, List<SortKey> keys) {
   /** Every range receives up to twice this many rows of every other. */
   private static final long MAX_DISTANCE = 400;
 
+  /** Every range holds the edges of all ranges, encoded and decoded. */
+  private static final long MAX_EDGE_TEXT_BYTES = 4 << 20;
+
   private static final long UNBOUNDED = Long.MAX_VALUE;
 
   static boolean supportsCall(WindowCall call) {
     return getDistance(call) <= MAX_DISTANCE;
+  }
+
+  /** Returns false if the texts of {@code rows} make the edges of all ranges too large. */
+  static boolean canBroadcastEdges(Exchanges exchanges, PlanNode.Window window, Relation rows) {
+    long distance =
+        window.calls().stream()
+            .filter(AdjacentRows::supportsCall)
+            .mapToLong(AdjacentRows::getDistance)
+            .max()
+            .orElse(0);
+    double excessBytes =
+        exchanges.estimateRowBytes(rows) - Relation.estimateRowBytes(rows.outputs());
+    return 2 * distance * exchanges.chooseRangeCount(rows) * excessBytes <= MAX_EDGE_TEXT_BYTES;
   }
 
   /** Returns the greatest distance between the current row and one that {@code call} reads. */

@@ -15,7 +15,23 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Moves relations between sites. */
-record Exchanges(ShuffleBackend backend, ShuffleCosts costs, PlannerContext context) {
+record Exchanges(
+    ShuffleBackend backend, ShuffleCosts costs, PlannerContext context, TextSampler texts) {
+  Exchanges(ShuffleBackend backend, ShuffleCosts costs, PlannerContext context) {
+    this(backend, costs, context, new TextSampler(backend, context));
+  }
+
+  /** Measures the texts of {@code rows}, unless the costs trust the estimate. */
+  double estimateRowBytes(Relation rows) {
+    return Math.max(
+        Relation.estimateRowBytes(rows.outputs()),
+        costs.trustsRowBytes() ? 0 : texts.measureTextBytes(rows));
+  }
+
+  int chooseRangeCount(Relation rows) {
+    return costs.chooseRangeCount(rows.rowCount(), estimateRowBytes(rows));
+  }
+
   Relation exchangeByHash(Relation rows, List<Variable> keys, int rangeCount) {
     return exchangeRows(
         rows, new ExchangeSink.ByHash(keys, rangeCount), new Part.Ranges(rangeCount, keys));
@@ -25,13 +41,13 @@ record Exchanges(ShuffleBackend backend, ShuffleCosts costs, PlannerContext cont
   Relation colocateKeys(Relation rows, List<Variable> keys) {
     return rows.findRanges(keys).isPresent()
         ? rows
-        : exchangeByHash(rows, keys, keys.isEmpty() ? 1 : rows.chooseRangeCount(costs));
+        : exchangeByHash(rows, keys, keys.isEmpty() ? 1 : chooseRangeCount(rows));
   }
 
   /** Returns {@code rows} in ranges that ascend by {@code keys}, of which {@code sample} is. */
   Relation exchangeByOrder(Relation rows, List<SortKey> keys, KeySample sample) {
     Relation measured = rows.withRowCount(sample.estimateRowCount());
-    Batch boundaries = sample.selectBoundaries(measured.chooseRangeCount(costs));
+    Batch boundaries = sample.selectBoundaries(chooseRangeCount(measured));
     return exchangeRows(
         measured,
         new ExchangeSink.ByOrder(keys, boundaries),
@@ -46,7 +62,9 @@ record Exchanges(ShuffleBackend backend, ShuffleCosts costs, PlannerContext cont
   }
 
   KeySample sampleKeys(Relation rows, List<SortKey> keys) {
-    return backend.sampleKeys(rows.projectParts(), keys);
+    return costs.trustsRowBytes()
+        ? backend.sampleKeys(rows.projectParts(), keys)
+        : texts.sampleKeyPrefixes(rows, keys);
   }
 
   /** Returns a plan of all {@code rows} for the coordinator. */

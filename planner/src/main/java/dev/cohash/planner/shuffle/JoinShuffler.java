@@ -80,14 +80,14 @@ record JoinShuffler(Exchanges exchanges) {
     List<Variable> leftKeys = getLeftKeys(join);
     Optional<Part.Ranges> leftRanges = left.findRanges(leftKeys);
     if (leftRanges.isPresent()
-        && 2 * leftRanges.get().rangeCount() >= right.chooseRangeCount(exchanges.costs())) {
+        && 2 * leftRanges.get().rangeCount() >= exchanges.chooseRangeCount(right)) {
       return joinRanges(join, left, exchangeRight(join, right, leftRanges.get()));
     }
     KeySample sample = exchanges.sampleKeys(left, Exchanges.createAscendingKeys(leftKeys));
     int rangeCount =
         Math.max(
-            left.withRowCount(sample.estimateRowCount()).chooseRangeCount(exchanges.costs()),
-            right.chooseRangeCount(exchanges.costs()));
+            exchanges.chooseRangeCount(left.withRowCount(sample.estimateRowCount())),
+            exchanges.chooseRangeCount(right));
     Relation build = exchangeRight(join, right, new Part.Ranges(rangeCount, leftKeys));
     UnaryOperator<Relation> joinInRanges =
         probe -> joinRanges(join, exchanges.exchangeByHash(probe, leftKeys, rangeCount), build);

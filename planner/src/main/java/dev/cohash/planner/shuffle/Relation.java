@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
-import dev.cohash.common.query.ShuffleCosts;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -76,10 +75,6 @@ record Relation(List<Part> parts, List<Variable> outputs, double rowCount) {
         Stream.concat(parts.stream(), other.parts.stream()).toList(),
         outputs,
         rowCount + other.rowCount);
-  }
-
-  int chooseRangeCount(ShuffleCosts costs) {
-    return costs.chooseRangeCount(rowCount, estimateRowBytes(outputs));
   }
 
   static int estimateRowBytes(List<Variable> outputs) {

@@ -32,15 +32,16 @@ record WindowShuffler(Exchanges exchanges) {
       KeySample sample =
           exchanges.sampleKeys(input, Exchanges.createAscendingKeys(window.partitionBy()));
       rows = input.withRowCount(sample.estimateRowCount());
-      hasLargePartition =
-          sample.findHeavyKeys(rows.chooseRangeCount(exchanges.costs())).rowCount() > 0;
+      hasLargePartition = sample.findHeavyKeys(exchanges.chooseRangeCount(rows)).rowCount() > 0;
     }
     boolean isDivisible =
         !rows.outputs().isEmpty()
             && window.calls().stream()
                 .allMatch(
                     call -> RangeTotals.supportsCall(call) || AdjacentRows.supportsCall(call));
-    return hasLargePartition && isDivisible
+    return hasLargePartition
+            && isDivisible
+            && AdjacentRows.canBroadcastEdges(exchanges, window, rows)
         ? dividePartitions(window, rows)
         : exchanges.colocateKeys(rows, window.partitionBy()).mapPlans(operator);
   }
