@@ -174,7 +174,7 @@ public final class CoreThrottle {
   private double computeCoreShare(QueueKey key, Multiset<QueueKey> activeKeys) {
     int[] otherCounts =
         activeKeys.entrySet().stream()
-            .filter(entry -> !entry.getElement().equals(key))
+            .filter(entry -> !key.equals(entry.getElement()))
             .mapToInt(Multiset.Entry::getCount)
             .sorted()
             .toArray();

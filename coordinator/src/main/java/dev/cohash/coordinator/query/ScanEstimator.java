@@ -17,7 +17,7 @@ final class ScanEstimator {
   private final PartitionPruner pruner;
 
   /** A plan may reference one exchange many times, and runs it once. */
-  private final Map<PlanNode, Double> rowCountsByExchange = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Double> rowCountsByExchange = new IdentityHashMap<>();
 
   private final Map<Integer, Long> rowCountsByTableId = new HashMap<>();
 

@@ -217,7 +217,7 @@ final class QueryRounds {
         new RangeDispatch(requester, layout, task, budget, owners, failedLinks)
             .startDispatch(sampleDivisor);
     rangeMerges.add(merge);
-    var _ = merge.whenComplete((_, _) -> rangeMerges.remove(merge));
+    var _ = merge.whenComplete((_, _) -> rangeMerges.removeIf(CompletableFuture::isDone));
     return merge.thenApply(
         result -> {
           lostHolders.addAll(result.lostHolders());

@@ -76,8 +76,11 @@ public final class WaveScheduler {
   private static final long PASS_DELAY_NANOS_PER_QUERY = 15_000;
 
   /** With about 4 MiB each, this many queries that read no partition take half of the pool. */
-  static final long MAX_LOCAL_WAVE_COUNT =
-      Math.max(WINDOW_SIZE, MemoryPool.getProcessPool().getCapacityBytes() / (8 << 20));
+  static final int MAX_LOCAL_WAVE_COUNT =
+      Math.clamp(
+          MemoryPool.getProcessPool().getCapacityBytes() / (8 << 20),
+          WINDOW_SIZE,
+          Integer.MAX_VALUE);
 
   /** A small exact query waits for waves that are younger than its timeout divided by this. */
   private static final int SHORT_WAIT_DIVISOR = 4;

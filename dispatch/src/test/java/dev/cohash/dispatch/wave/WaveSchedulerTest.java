@@ -127,7 +127,7 @@ class WaveSchedulerTest {
   @Test
   void lookupWaitsForNoLargerExactScan() {
     requiresExact = true;
-    timeout = ofSeconds(3_600);
+    timeout = Duration.ofHours(1);
     scanSize = new ScanSize(4_000, 1_000, 16, 4_000_000_000L);
     submitQueries("analyst", 30).forEach(query -> query.activityListener.accept(Activity.NODES));
 
@@ -140,7 +140,7 @@ class WaveSchedulerTest {
   void onlyAFurtherLargeScanOfARoleWaitsForLongOnes(
       long rowCount, String user, int expectedStartCount) {
     requiresExact = true;
-    timeout = ofSeconds(3_600);
+    timeout = Duration.ofHours(1);
     scanSize = new ScanSize(4_000, 1_000, 16, rowCount);
     for (int roleIndex = 0; roleIndex < 12; roleIndex++) {
       submitQueries("analyst" + roleIndex, 1).getFirst().activityListener.accept(Activity.NODES);
@@ -222,7 +222,7 @@ class WaveSchedulerTest {
   @Test
   void queriesWithoutPartitionsWaitForThoseOfTheirRole() {
     scanSize = new ScanSize(0, 0, 0);
-    int limit = (int) WaveScheduler.MAX_LOCAL_WAVE_COUNT;
+    int limit = WaveScheduler.MAX_LOCAL_WAVE_COUNT;
     List<FakeQuery> burst = submitQueries("analyst", limit + 10);
     clock.runFor(ofMillis(100));
     assertThat(selectStarted(burst)).hasSize(limit);

@@ -16,7 +16,6 @@ import dev.cohash.planner.support.PlannerContext;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Samples relations whose texts may be far longer than the planner assumes. */
@@ -26,7 +25,7 @@ final class TextSampler {
 
   private final ShuffleBackend backend;
   private final PlannerContext context;
-  private final Map<List<Part>, Double> textBytesByParts = new IdentityHashMap<>();
+  private final IdentityHashMap<List<Part>, Double> textBytesByParts = new IdentityHashMap<>();
 
   TextSampler(ShuffleBackend backend, PlannerContext context) {
     this.backend = backend;
