@@ -20,6 +20,7 @@ import dev.cohash.load.staging.DeltaStager;
 import dev.cohash.load.staging.StagedDeltas;
 import dev.cohash.load.step.CheckedStep;
 import dev.cohash.load.step.StepChain;
+import dev.cohash.load.step.TransientRows;
 import dev.cohash.metadata.VersionLeaseSender;
 import dev.cohash.metadata.cluster.StateRead;
 import dev.cohash.metadata.commit.BatchCommit;
@@ -227,7 +228,11 @@ final class BatchCommitter {
             deltas,
             stagedRevision,
             splitRows,
-            request.changes())
+            request.changes(),
+            state.catalog().tables().stream()
+                .filter(table -> checked.size() > 1 && TransientRows.mayExist(table, checked))
+                .map(Table::id)
+                .toList())
         .retainStatistics(tableIds);
   }
 

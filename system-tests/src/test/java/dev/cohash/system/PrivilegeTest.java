@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -196,6 +197,62 @@ final class PrivilegeTest {
 
     execute(maria, "SET cohash.load_version = " + version);
     assertSqlState("42501", () -> execute(maria, "TABLE drafts"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE maria.drafts SET card = 1 WHERE card > 1",
+        "DELETE FROM maria.drafts WHERE card > 1",
+        "TRUNCATE maria.drafts; INSERT INTO maria.drafts SELECT i, 1 FROM generate_series(1, 40) i"
+      })
+  void showsNoValueThatItsOwnTransactionRemoved(String removalSql) throws SQLException {
+    execute(
+        admin,
+        "CREATE TABLE maria.drafts (id integer PRIMARY KEY, card integer); GRANT SELECT ON maria.drafts TO maria");
+    execute(admin, "INSERT INTO maria.drafts SELECT i, 1 FROM generate_series(1, 40) i");
+    try (NodeWrites nodeWrites = new NodeWrites()) {
+      nodeWrites.setForced(true);
+      execute(
+          admin,
+          "BEGIN; INSERT INTO maria.drafts SELECT id + 40, 4111 FROM maria.drafts; %s; COMMIT"
+              .formatted(removalSql));
+    }
+    assertHighestCardIsOne("drafts");
+  }
+
+  @Test
+  void showsNoValueThatAReplacedFunctionHadMasked() throws SQLException {
+    execute(
+        admin,
+        """
+        CREATE TABLE payments (id integer PRIMARY KEY, card integer);
+        CREATE FUNCTION mask_card(card integer) RETURNS integer LANGUAGE sql RETURN 0;
+        CREATE VIEW paid AS SELECT mask_card(card) AS card FROM payments; GRANT SELECT ON paid TO maria""");
+    execute(admin, "INSERT INTO payments SELECT i, 4111 FROM generate_series(1, 80) i");
+    execute(admin, "UPDATE payments SET card = 1");
+    execute(
+        admin,
+        "CREATE OR REPLACE FUNCTION mask_card(card integer) RETURNS integer LANGUAGE sql RETURN card");
+    assertHighestCardIsOne("finance.paid");
+  }
+
+  /** The upper bound is NULL until the nodes have measured the rows. */
+  private void assertHighestCardIsOne(String relation) throws SQLException {
+    execute(maria, "SET cohash.sample_percent = 50");
+    String high =
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .pollDelay(Duration.ZERO)
+            .until(
+                () ->
+                    Optional.ofNullable(
+                        queryRows(maria, "SELECT max(card) FROM " + relation)
+                            .getFirst()
+                            .get("max_high")),
+                Optional::isPresent)
+            .orElseThrow();
+    assertThat(high).isEqualTo("1");
   }
 
   private static void assertCoversSum(Map<String, String> row, double expected) {

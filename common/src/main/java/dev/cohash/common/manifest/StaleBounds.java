@@ -14,11 +14,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * The statistics that contain values which were removed before a role got access to their table.
- * Such a role gets no bounds from them, until a replica has measured the remaining rows.
+ * The statistics that contain values which were removed before a role got access to their table, or
+ * by the batch that added them. Such a role gets no bounds from them, until a replica has measured
+ * the remaining rows.
  *
  * @param roleIdsByTableId the restricted roles; the id of {@link Role#PUBLIC} stands for all
  * @param changesByPartition the content id to measure, and the statistics of the later batches for
@@ -51,14 +53,16 @@ public record StaleBounds(
 
   /** Returns the bounds of a manifest whose history of privileges is unknown. */
   public static StaleBounds restrictAllRoles(Manifest manifest) {
-    return NONE.restrictAllRoles(manifest, listPartitionIndexes(manifest));
+    return NONE.restrictAllRoles(manifest, listPartitionIndexes(manifest), _ -> true);
   }
 
-  /** Restricts every role in {@code partitionIndexes}, whose statistics were replaced. */
-  public StaleBounds restrictAllRoles(Manifest manifest, Collection<Integer> partitionIndexes) {
+  /** Restricts every role in {@code partitionIndexes}, for the table ids that are selected. */
+  public StaleBounds restrictAllRoles(
+      Manifest manifest, Collection<Integer> partitionIndexes, Predicate<Integer> isSelected) {
     Map<Integer, Set<Long>> addedRoleIds = new HashMap<>();
     for (int index : partitionIndexes) {
-      listAffectedTableIds(manifest.getEntry(index))
+      listAffectedTableIds(manifest.getEntry(index)).stream()
+          .filter(isSelected)
           .forEach(tableId -> addedRoleIds.put(tableId, Set.of(Role.PUBLIC.id())));
     }
     return restartMeasurements(manifest, partitionIndexes, addedRoleIds);

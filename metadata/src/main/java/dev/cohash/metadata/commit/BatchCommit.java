@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param splitRows the new {@code Manifest.splitRows} of each table for which the batch changes
  *     them
  * @param transaction null for a discard, and in log entries of formats 1 and 2
+ * @param transientTableIds the tables from which the batch may remove rows that it has added
  */
 public record BatchCommit(
     long stagingId,
@@ -28,7 +29,29 @@ public record BatchCommit(
     List<PartitionDelta> deltas,
     long stagedRevision,
     Map<Integer, Batch> splitRows,
-    @Nullable TransactionChanges transaction) {
+    @Nullable TransactionChanges transaction,
+    List<Integer> transientTableIds) {
+  public BatchCommit(
+      long stagingId,
+      @Nullable BatchIdentity identity,
+      long checkedVersion,
+      List<TableWrite> tableWrites,
+      List<PartitionDelta> deltas,
+      long stagedRevision,
+      Map<Integer, Batch> splitRows,
+      @Nullable TransactionChanges transaction) {
+    this(
+        stagingId,
+        identity,
+        checkedVersion,
+        tableWrites,
+        deltas,
+        stagedRevision,
+        splitRows,
+        transaction,
+        List.of());
+  }
+
   public BatchCommit(
       long stagingId,
       @Nullable BatchIdentity identity,
@@ -59,6 +82,7 @@ public record BatchCommit(
         retainedDeltas,
         stagedRevision,
         splitRows,
-        transaction);
+        transaction,
+        transientTableIds);
   }
 }

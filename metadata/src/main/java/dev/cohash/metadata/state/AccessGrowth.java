@@ -96,7 +96,10 @@ final class AccessGrowth {
         .isPresent();
   }
 
-  /** Lists the views over {@code table}, and the privileges on both and on their schemas. */
+  /**
+   * Lists the views over {@code table}, what decides their rows, and the privileges on both and on
+   * their schemas.
+   */
   private static List<Object> listGrants(
       Catalog catalog, Authorizer authorizer, RelationName table) {
     List<Object> grants = new ArrayList<>();
@@ -108,7 +111,12 @@ final class AccessGrowth {
       for (View view : catalog.views()) {
         if (view.listDependencyNames().contains(name) && !names.contains(view.name())) {
           names.add(view.name());
-          grants.add(view);
+          Role owner = authorizer.getOwner(new Securable.OfRelation(view.name()));
+          grants.add(
+              List.of(view, owner.isSuperuser(), authorizer.getRoles().listInheritedIds(owner)));
+          if (!view.functions().isEmpty()) {
+            catalog.schemas().forEach(schema -> grants.addAll(schema.functions()));
+          }
         }
       }
     }

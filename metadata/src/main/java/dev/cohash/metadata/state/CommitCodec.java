@@ -39,7 +39,8 @@ public final class CommitCodec {
       List<FlatDelta> deltas,
       @Nullable Long stagedRevision,
       @Nullable Map<Integer, Batch> splitRows,
-      @Nullable TransactionChanges transaction) {}
+      @Nullable TransactionChanges transaction,
+      @Nullable List<Integer> transientTableIds) {}
 
   private CommitCodec() {}
 
@@ -59,7 +60,8 @@ public final class CommitCodec {
                 deltas,
                 commit.stagedRevision(),
                 commit.splitRows(),
-                commit.transaction()));
+                commit.transaction(),
+                commit.transientTableIds()));
     if (bytes.length > MAX_PAYLOAD_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -128,7 +130,8 @@ public final class CommitCodec {
         deltas,
         Objects.requireNonNullElse(payload.stagedRevision(), Long.MAX_VALUE),
         Objects.requireNonNullElse(payload.splitRows(), Map.of()),
-        payload.transaction());
+        payload.transaction(),
+        Objects.requireNonNullElse(payload.transientTableIds(), List.of()));
   }
 
   static long computeHash(byte[] bytes) {

@@ -460,6 +460,12 @@ final class StateEditor {
                     .collect(
                         Collectors.toMap(
                             PartitionDelta::partitionIndex, PartitionDelta::statistics))));
+    if (!commit.transientTableIds().isEmpty()) {
+      editStaleBounds(
+          bounds ->
+              bounds.restrictAllRoles(
+                  manifest, partitionIndexes, commit.transientTableIds()::contains));
+    }
     staging =
         new Staging(
             staging.lastStagingId(), staging.openStagingIds(), pendingDeltas, staging.backlogs());
@@ -530,7 +536,7 @@ final class StateEditor {
       measuredSizes.remove(index);
     }
     manifest = manifest.replaceEntries(entries);
-    editStaleBounds(bounds -> bounds.restrictAllRoles(manifest, entries.keySet()));
+    editStaleBounds(bounds -> bounds.restrictAllRoles(manifest, entries.keySet(), _ -> true));
     placement =
         new Placement(
             placement.version() + 1, placement.replicationFactor(), placement.cells(), partitions);
