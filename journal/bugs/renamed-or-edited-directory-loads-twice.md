@@ -10,7 +10,8 @@
 - **What remains.** A directory that shares neither its path nor one of its five largest files with a load is new data: nothing connects them. Ids of 0.4.0 record only the largest file.
 - **Tests.** `ResumePlannerTest`. Three of its cases expected replaced files to load without an option, and now expect the stop.
 - **The first fix** missed `month=1` becoming `month=01`, as a testing model showed in `renamed_partition_loads_twice.py`: an id has a hash of the values' text. The loader now also tries the values
-  with and without leading zeros. Another spelling, such as `20240105` for `2024-01-05`, still counts as another partition.
+  with and without leading zeros.
 - **Another path and another largest file** at once shared nothing with the id. An id now also has the hashes of the four next largest files, between the name and the part that 0.4.0 parses, so that an older loader still recognizes the load.
   A shared file stops the load if it has rows and only one loaded directory had it. The directory's inode was rejected: an id must be equal on every machine that sees the files. Tests: `ResumePlannerTest`, `renamed_and_edited_directory_loads_twice.py`.
 - **Its cost.** The second of two unrelated directories that share such a file needs `--duplicates load`, unless the first is in the command or still beside it.
+- **Other spellings** loaded twice too, as a third model showed in `respelled_date_partition_loads_twice.py`. New ids hash the canonical text of each value; the path's own spelling still matches older ids.

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** Reads the files of a batch, and sends them as one transaction. Thread-safe. */
@@ -135,7 +134,7 @@ final class BatchSender {
   /**
    * Returns the values that the path of {@code file} supplies for columns that its header lacks.
    */
-  List<@Nullable String> readPathValues(BatchFiles.TableFile file) {
+  PathValues readPathValues(BatchFiles.TableFile file) {
     try {
       return openFile(file, _ -> {}, FileRows::listPathValues);
     } catch (SQLException e) {

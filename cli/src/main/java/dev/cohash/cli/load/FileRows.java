@@ -4,10 +4,12 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.format.TextFormat;
 import dev.cohash.common.load.RowLocation;
 import dev.cohash.common.type.DataType;
 import dev.cohash.load.copy.FileHeader;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -94,11 +96,23 @@ final class FileRows {
   }
 
   /** Returns the values that the path supplies, in the order of the table's columns. */
-  List<@Nullable String> listPathValues() {
-    return table.columns().stream()
-        .filter(pathValues::containsKey)
-        .<@Nullable String>map(pathValues::get)
-        .toList();
+  PathValues listPathValues() {
+    List<Column> columns = table.columns().stream().filter(pathValues::containsKey).toList();
+    return new PathValues(
+        columns.stream().<@Nullable String>map(pathValues::get).toList(),
+        columns.stream().<@Nullable String>map(this::formatCanonicalValue).toList());
+  }
+
+  private @Nullable String formatCanonicalValue(Column column) {
+    String text = pathValues.get(column);
+    if (text == null) {
+      return null;
+    }
+    Object value =
+        TextFormat.parseValue(column.type(), text, options.getTimeZone(), options.getDateOrder());
+    return value instanceof BigDecimal number
+        ? number.stripTrailingZeros().toPlainString()
+        : TextFormat.formatValue(column.type(), value, options.getTimeZone());
   }
 
   private List<Column> listFileColumns() {

@@ -69,9 +69,15 @@ final class ResumePlanner {
       BatchFiles batch,
       Supplier<DirectoryBatchId> id,
       Supplier<String> partitionPrefix,
+      Supplier<String> spelledPrefix,
       Supplier<List<String>> respelledPrefixes) {
+    boolean hasPrefix(String prefix) {
+      return prefix.equals(partitionPrefix.get()) || prefix.equals(spelledPrefix.get());
+    }
+
     boolean mayHaveValuesOf(CommittedId committed) {
       return committed.mayHavePartitionValues(partitionPrefix.get())
+          || hasPrefix(committed.getPartitionPrefix())
           || respelledPrefixes.get().contains(committed.getPartitionPrefix());
     }
 
@@ -85,7 +91,7 @@ final class ResumePlanner {
   private final List<BatchFiles> batches;
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
-  private final Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader;
+  private final Function<BatchFiles.TableFile, PathValues> pathValueReader;
   private final Predicate<BatchFiles.TableFile> rowDetector;
   private final Map<Directory, List<CommittedId>> relevantIdsByDirectory =
       new ConcurrentHashMap<>();
@@ -123,7 +129,7 @@ final class ResumePlanner {
       List<BatchFiles> batches,
       @Nullable DuplicateAction duplicateAction,
       boolean upsert,
-      Function<BatchFiles.TableFile, List<@Nullable String>> pathValueReader,
+      Function<BatchFiles.TableFile, PathValues> pathValueReader,
       Predicate<BatchFiles.TableFile> rowDetector) {
     this.catalog = catalog;
     lastKnownVersion = catalog.committedVersions().values().stream().reduce(0L, Math::max);
@@ -262,11 +268,10 @@ final class ResumePlanner {
    * link supplies new values, or a table has gained a partition column and the rows are loaded.
    */
   private static boolean hasOtherPartitionValues(Directory directory, List<CommittedId> ids) {
-    String ownPrefix = directory.partitionPrefix().get();
     return !ids.isEmpty()
         && ids.stream()
             .map(CommittedId::getPartitionPrefix)
-            .noneMatch(prefix -> prefix.isEmpty() || prefix.equals(ownPrefix));
+            .noneMatch(prefix -> prefix.isEmpty() || directory.hasPrefix(prefix));
   }
 
   private List<CommittedId> getRelevantIds(Directory directory) {
@@ -282,7 +287,7 @@ final class ResumePlanner {
     List<CommittedId> matchingIds = listMatchingIds(id);
     return Stream.<Predicate<CommittedId>>of(
             committed -> committed.id().location().equals(id.location()),
-            committed -> committed.getPartitionPrefix().equals(directory.partitionPrefix().get()),
+            committed -> directory.hasPrefix(committed.getPartitionPrefix()),
             committed -> directory.mayHaveValuesOf(committed))
         .map(filter -> matchingIds.stream().filter(filter).toList())
         .filter(ids -> !ids.isEmpty())
@@ -500,19 +505,52 @@ final class ResumePlanner {
         throw createOrderError(batch, batches.get(lastIndex).name());
       }
     }
-    Set<String> anchors = listAnchors(batch);
-    List<CommittedId> loadedIds = listLoadedIds(batch, directory.id().get());
-    if (loadedIds.isEmpty() || !anchors.contains(loadedIds.getLast().id().anchor())) {
-      return;
-    }
-    long loadedVersion = getCommittedVersion(loadedIds.getLast().text());
+    DirectoryBatchId id = directory.id().get();
+    // A later load of the directory may have applied only added files, so the first one counts.
+    List<CommittedId> repeatedIds =
+        listAnchors(batch).stream()
+            .flatMap(anchor -> idsByAnchor.get(anchor).stream())
+            .filter(
+                committed ->
+                    sharesTable(committed.id(), id)
+                        && committed.hasName(batch.name())
+                        && (committed.id().location().equals(id.location())
+                            || (!committed.id().anchor().isEmpty()
+                                && !isAtOriginalPath(committed.id())
+                                && directory.mayHaveValuesOf(committed))))
+            .toList();
+    long firstVersion = getFirstVersion(repeatedIds);
+    Set<String> ownLocations =
+        repeatedIds.stream().map(committed -> committed.id().location()).collect(toSet());
     for (CommittedId other : idsByLocation.values()) {
-      if (getCommittedVersion(other.text()) > loadedVersion
-          && !directoriesByLocation.containsKey(other.id().location())
-          && sharesTable(other.id(), directory.id().get())) {
+      String location = other.id().location();
+      if (getCommittedVersion(other.text()) > firstVersion
+          && !ownLocations.contains(location)
+          && sharesTable(other.id(), id)
+          && !isOrderedByCommand(location, directory, firstVersion)) {
         throw createOrderError(batch, other.getName());
       }
     }
+  }
+
+  /**
+   * Returns whether this command has the directory at {@code location} either after {@code
+   * directory}, or before it as it was in their first loads.
+   */
+  private boolean isOrderedByCommand(String location, Directory directory, long firstVersion) {
+    return directoriesByLocation.get(location).stream()
+        .anyMatch(
+            other ->
+                other.index() >= directory.index()
+                    || getFirstVersion(idsByLocation.get(location)) < firstVersion);
+  }
+
+  /** Returns {@code Long.MAX_VALUE} if {@code ids} is empty. */
+  private long getFirstVersion(Collection<CommittedId> ids) {
+    return ids.stream()
+        .mapToLong(id -> getCommittedVersion(id.text()))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns, for each table's OID, the index of its last batch that omits committed files. */
@@ -636,18 +674,27 @@ final class ResumePlanner {
             index,
             batch,
             Suppliers.memoize(() -> computeId(batch)),
-            Suppliers.memoize(() -> computePartitionPrefix(listPathValues(batch), value -> value)),
-            Suppliers.memoize(() -> computeRespelledPrefixes(listPathValues(batch))));
+            Suppliers.memoize(
+                () ->
+                    computePartitionPrefix(
+                        listPathValues(batch, PathValues::canonicalTexts), value -> value)),
+            Suppliers.memoize(
+                () ->
+                    computePartitionPrefix(
+                        listPathValues(batch, PathValues::texts), value -> value)),
+            Suppliers.memoize(
+                () -> computeRespelledPrefixes(listPathValues(batch, PathValues::texts))));
     directories.put(batch, directory);
     directoriesByLocation.put(DirectoryBatchId.hashText(getRawPath(batch)), directory);
     return directory;
   }
 
-  private List<List<@Nullable String>> listPathValues(BatchFiles batch) {
-    return batch.files().stream().map(pathValueReader).toList();
+  private List<List<@Nullable String>> listPathValues(
+      BatchFiles batch, Function<PathValues, List<@Nullable String>> form) {
+    return batch.files().stream().map(pathValueReader).map(form).toList();
   }
 
-  /** Returns the prefixes without and with leading zeros, since month=1 may become month=01. */
+  /** Returns the prefixes without and with leading zeros, either of which 0.4.0 may have hashed. */
   private static List<String> computeRespelledPrefixes(List<List<@Nullable String>> pathValues) {
     return List.of(
         computePartitionPrefix(pathValues, value -> value.replaceAll("(?<![\\d.])0+(?=\\d)", "")),

@@ -80,7 +80,7 @@ class ResumePlannerTest {
               List.of(batch),
               null,
               true,
-              _ -> List.of(),
+              _ -> new PathValues(List.of(), List.of()),
               ResumePlannerTest::hasRows);
       ResumePlanner.Plan plan = planner.planBatch(batch);
       assertThat(plan.remainingFiles()).isEqualTo(batch);
@@ -317,7 +317,7 @@ class ResumePlannerTest {
             batches,
             null,
             true,
-            _ -> List.of(),
+            _ -> new PathValues(List.of(), List.of()),
             ResumePlannerTest::hasRows);
     int fileCount = 0;
     for (BatchFiles batch : batches) {
@@ -477,7 +477,7 @@ class ResumePlannerTest {
             batches,
             DuplicateAction.SKIP,
             false,
-            _ -> List.of(),
+            _ -> new PathValues(List.of(), List.of()),
             ResumePlannerTest::hasRows);
 
     assertThatThrownBy(() -> planner.planBatch(batches.getLast()))
@@ -507,7 +507,12 @@ class ResumePlannerTest {
             versionsByBatchId);
     List<BatchFiles> batches = BatchFiles.resolveArguments(List.of(directory.toString()), null);
     return new ResumePlanner(
-            catalog, batches, null, false, _ -> List.of(), ResumePlannerTest::hasRows)
+            catalog,
+            batches,
+            null,
+            false,
+            _ -> new PathValues(List.of(), List.of()),
+            ResumePlannerTest::hasRows)
         .planBatch(batches.getFirst());
   }
 
@@ -532,7 +537,7 @@ class ResumePlannerTest {
                 batches,
                 action,
                 false,
-                _ -> List.of(pathValues),
+                _ -> new PathValues(List.of(pathValues), List.of(pathValues)),
                 ResumePlannerTest::hasRows)
             .planBatch(batches.getFirst());
     versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
@@ -557,7 +562,7 @@ class ResumePlannerTest {
         List.of(batch),
         null,
         false,
-        _ -> List.of(),
+        _ -> new PathValues(List.of(), List.of()),
         ResumePlannerTest::hasRows);
   }
 

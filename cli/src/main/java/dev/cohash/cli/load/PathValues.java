@@ -1,0 +1,12 @@
+package dev.cohash.cli.load;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The column values that the path of a file supplies, in the order of the table's columns.
+ *
+ * @param texts as the path spells them, which batch ids hashed before release 0.5.0
+ * @param canonicalTexts equal for every spelling of a value
+ */
+record PathValues(List<@Nullable String> texts, List<@Nullable String> canonicalTexts) {}
