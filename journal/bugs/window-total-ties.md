@@ -22,3 +22,5 @@
 - **Equal values with different text**, such as 0 and -0, tied at first: a total of their lengths over `DISTINCT ON` was off by one in 6 of 15 runs. Their text is now a last key.
 - **Remains.** That key is omitted for arrays, and above an aggregate or a window, whose estimates have no text. A group key, `min` or `max` also keeps whichever equal
   value arrives first; 16 such queries with two uses of the group showed no difference in 12 to 15 runs each.
+  A second search tried 28 such queries on numerics, intervals, zeros and arrays, with another filter on each use, 25 times each. The kept value changed between runs (8 to 14 different results for each of 12 queries), as it may,
+  but the two uses never disagreed: the one plan that was read kept them as equal fragments, which run once. So this was not reproduced.

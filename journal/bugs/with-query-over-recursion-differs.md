@@ -8,4 +8,5 @@
 - **Rejected.** Caching the result by syntax node. A recursion inside a recursive term must run again for each iteration, so the key would need the iteration,
   and a `WITH` query that both the term and the main query read would then still differ.
 - **Tests.** `with_query_over_recursion_differs`, the scenario `expressions_are_evaluated_once`, and `RandomTieTest`.
-- **Cost.** A sort of at most 100,000 rows on the coordinator. Not measured.
+- **A regression** that another model found: that sort replaced the `ORDER BY` of the first term (`recursion_discards_order_of_seed`). The planner's `TieBreaker` now orders those rows instead, by their own keys first.
+- **Cost.** A sort of at most 100,000 rows. Not measured.

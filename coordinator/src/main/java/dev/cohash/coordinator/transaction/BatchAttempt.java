@@ -20,6 +20,7 @@ import dev.cohash.sql.context.DependenceListener;
 import dev.cohash.sql.statement.Statement;
 import dev.cohash.sql.syntax.Command;
 import dev.cohash.sql.syntax.ParsedStatement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -54,6 +55,9 @@ public final class BatchAttempt {
   /** The temporary tables from before the transaction that its writes may read. */
   private Set<String> temporaryNames = Set.of();
 
+  /** Those by which the literals of the next statement are read, if it was prepared. */
+  private @Nullable InputSettings preparedSettings;
+
   /** The committed id under which a statement ran, and may have been skipped. */
   private @Nullable String resentBatchId;
 
@@ -75,7 +79,12 @@ public final class BatchAttempt {
       long segmentIndex,
       StatementScope scope) {
     String schemasText = formatSearchPath(scope);
-    sessionDigest.addScope(scope, schemasText, settings.getAllValues());
+    List<InputSettings> inputSettings = new ArrayList<>();
+    inputSettings.add(new InputSettings(settings.getTimeZone(), settings.getDateOrder()));
+    Optional.ofNullable(preparedSettings).ifPresent(inputSettings::add);
+    preparedSettings = null;
+    inputSettings.addAll(temporaryTables.listViewSettings(statement.sql()));
+    sessionDigest.addScope(scope, schemasText, settings.getAllValues(), inputSettings);
     searchPathText = statement.usesSearchPath() ? schemasText : "";
     // The digest is stored, so it omits passwords, as the text of a RoleStatement does.
     String text =
@@ -124,6 +133,7 @@ public final class BatchAttempt {
 
   /** Precedes a write that was prepared under {@code prepared}, by which its literals are read. */
   public void addLiteralSettings(InputSettings prepared) {
+    preparedSettings = prepared;
     if (!prepared.equals(new InputSettings(settings.getTimeZone(), settings.getDateOrder()))) {
       addText(prepared.timeZone().getId() + " " + prepared.dateOrder().name());
     }
@@ -169,8 +179,12 @@ public final class BatchAttempt {
     return schemaDigest;
   }
 
-  /** Returns {@code text} with its search path, and the definitions of its temporary views. */
+  /**
+   * Returns {@code text} with its search path, and the definitions of its temporary views. A resend
+   * must then also have the settings that the statement has read.
+   */
   public StatementText addNameContext(StatementText text) {
+    sessionDigest.recordTextComparison();
     return new StatementText(
         text.sql() + searchPathText,
         text.parameters(),
@@ -294,6 +308,7 @@ public final class BatchAttempt {
     sessionDigest = new SessionDigest();
     temporaryNames = Set.of();
     resentBatchId = null;
+    preparedSettings = null;
     recorder.endTransaction();
   }
 

@@ -3,6 +3,7 @@ package dev.cohash.coordinator.transaction;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import dev.cohash.common.catalog.Schema;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.load.digest.HashSum;
 import dev.cohash.load.digest.SessionHashes;
 import dev.cohash.sql.context.DependenceListener;
@@ -23,9 +24,18 @@ final class SessionDigest implements DependenceListener {
   /** Stands for the result of {@link #formatSearchPath} among the names of settings. */
   private static final String SCHEMAS_NAME = "*schemas";
 
+  /** Stand for the time zones and the date orders of the session and of the texts that it binds. */
+  private static final String TIME_ZONES_NAME = "*zones";
+
+  private static final String DATE_ORDERS_NAME = "*orders";
+
   private final Map<Integer, Long> schemaMasksByPathHash = new LinkedHashMap<>();
   private final Map<String, ValueSequence> sequencesByName = new HashMap<>();
   private final Set<String> readNames = new HashSet<>();
+
+  /** What the last write has read, which matters only if it is compared by its text. */
+  private final Set<String> statementNames = new HashSet<>();
+
   private final ValueSequence roles = new ValueSequence();
   private boolean dependsOnRole;
 
@@ -48,7 +58,18 @@ final class SessionDigest implements DependenceListener {
   }
 
   /** Called for each write statement. */
-  void addScope(StatementScope scope, String schemasText, Map<String, String> settings) {
+  void addScope(
+      StatementScope scope,
+      String schemasText,
+      Map<String, String> settings,
+      List<InputSettings> inputSettings) {
+    statementNames.clear();
+    addValue(
+        TIME_ZONES_NAME,
+        inputSettings.stream().map(InputSettings::timeZone).distinct().toList().toString());
+    addValue(
+        DATE_ORDERS_NAME,
+        inputSettings.stream().map(InputSettings::dateOrder).distinct().toList().toString());
     roles.addValue(
         List.of(scope.role().name(), scope.sessionUserName(), scope.schemaNames()).toString());
     addValue(SCHEMAS_NAME, schemasText);
@@ -68,6 +89,22 @@ final class SessionDigest implements DependenceListener {
   @Override
   public void recordSearchPath() {
     readNames.add(SCHEMAS_NAME);
+  }
+
+  @Override
+  public void recordTimeZone() {
+    statementNames.add(TIME_ZONES_NAME);
+  }
+
+  @Override
+  public void recordDateOrder() {
+    statementNames.add(DATE_ORDERS_NAME);
+  }
+
+  /** Called after the binding of a write that is compared by its text, and not by its rows. */
+  void recordTextComparison() {
+    readNames.addAll(statementNames);
+    recordSetting("cohash.load_version");
   }
 
   @Override

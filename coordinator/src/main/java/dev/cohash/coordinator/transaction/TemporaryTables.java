@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.Table;
 import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.format.InputSettings;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.load.digest.HashSum;
 import dev.cohash.pgwire.ClientMemory;
@@ -112,19 +113,35 @@ public final class TemporaryTables {
 
   /** Returns the definitions of the views that {@code sql} names, also through other views. */
   List<String> listViewDefinitions(String sql) {
-    Map<String, String> definitionsByName = new TreeMap<>();
-    collectViewDefinitions(sql, definitionsByName);
-    return List.copyOf(definitionsByName.values());
+    return findViews(sql).entrySet().stream()
+        .map(
+            entry ->
+                entry.getKey() + entry.getValue().columnNames() + formatQuery(entry.getValue()))
+        .toList();
   }
 
-  private void collectViewDefinitions(String sql, Map<String, String> definitionsByName) {
+  /** Returns the settings by which the literals of the same views are read. */
+  List<InputSettings> listViewSettings(String sql) {
+    return findViews(sql).values().stream()
+        .map(View::inputSettings)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private Map<String, View> findViews(String sql) {
+    Map<String, View> definitionsByName = new TreeMap<>();
+    collectViewDefinitions(sql, definitionsByName);
+    return definitionsByName;
+  }
+
+  private void collectViewDefinitions(String sql, Map<String, View> definitionsByName) {
     for (Contents contents : tables.values()) {
       String name = contents.table().name().localName();
       if (contents.view() != null
           && !definitionsByName.containsKey(name)
           && containsName(sql, name)) {
         View view = contents.view().definition();
-        definitionsByName.put(name, name + view.columnNames() + formatQuery(view));
+        definitionsByName.put(name, view);
         collectViewDefinitions(view.querySql(), definitionsByName);
       }
     }

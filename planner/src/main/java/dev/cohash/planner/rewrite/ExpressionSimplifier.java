@@ -7,6 +7,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
+import dev.cohash.common.type.DataType;
 import dev.cohash.engine.expression.scalar.ConstantEvaluator;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,11 +35,35 @@ public final class ExpressionSimplifier {
         if (call.arguments().stream().allMatch(Literal.class::isInstance)) {
           yield foldConstant(call);
         }
-        yield NullAnalysis.propagatesNull(call, List.of())
-            ? Expressions.createNull(call.type())
+        if (NullAnalysis.propagatesNull(call, List.of())) {
+          yield Expressions.createNull(call.type());
+        }
+        yield call.function() == ScalarFunction.DATE_TRUNC
+            ? simplifyTruncation(call)
             : ComparisonSimplifier.simplifyComparison(call);
       }
     };
+  }
+
+  /** Truncates a date before its conversion to the same time zone, which is equal and cheaper. */
+  private static Expression simplifyTruncation(Call call) {
+    Expression zone = call.arguments().getLast();
+    if (call.arguments().size() == 3
+        && call.arguments().get(1) instanceof Call cast
+        && cast.function() == ScalarFunction.CAST
+        && cast.arguments().getFirst().type().equals(DataType.DATE)
+        && cast.arguments().getLast().equals(zone)) {
+      return Call.createCall(
+          DataType.TIMESTAMPTZ,
+          ScalarFunction.CAST,
+          Call.createCall(
+              DataType.TIMESTAMP,
+              ScalarFunction.DATE_TRUNC,
+              call.arguments().getFirst(),
+              cast.arguments().getFirst()),
+          zone);
+    }
+    return call;
   }
 
   private static Expression foldConstant(Call call) {

@@ -21,6 +21,7 @@ import dev.cohash.sql.function.ScalarFunctions;
 import dev.cohash.sql.function.SetFunction;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.Implied;
 import dev.cohash.sql.syntax.ParsedExpression.NamedArgument;
 import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
 import dev.cohash.sql.syntax.ParsedExpression.Operation;
@@ -81,7 +82,7 @@ final class CallBinder {
     if (name.equals("nullif") && arguments.size() == 2) {
       return bindNullIf(arguments);
     } else if (name.equals("mod") && arguments.size() == 2) {
-      return binder.bindExpression(new Operation("%", arguments));
+      return binder.bindExpression(new Implied(new Operation("%", arguments)));
     } else if (name.equals("random") && arguments.isEmpty()) {
       return bindRandom(call);
     } else if (name.equals("grouping")) {
@@ -322,7 +323,7 @@ final class CallBinder {
   }
 
   private Expression bindNullIf(List<ParsedExpression> arguments) {
-    Expression condition = binder.bindExpression(new Operation("=", arguments));
+    Expression condition = binder.bindExpression(new Implied(new Operation("=", arguments)));
     // A second binding gives a subquery in the value a plan of its own.
     Expression value = binder.bindExpression(arguments.getFirst());
     // The result has the type in which the value is compared. PostgreSQL has cross-type operators

@@ -34,6 +34,7 @@ import dev.cohash.sql.syntax.ParsedExpression.DefaultValue;
 import dev.cohash.sql.syntax.ParsedExpression.Exists;
 import dev.cohash.sql.syntax.ParsedExpression.FieldSelection;
 import dev.cohash.sql.syntax.ParsedExpression.FunctionCall;
+import dev.cohash.sql.syntax.ParsedExpression.Implied;
 import dev.cohash.sql.syntax.ParsedExpression.NamedArgument;
 import dev.cohash.sql.syntax.ParsedExpression.NumberLiteral;
 import dev.cohash.sql.syntax.ParsedExpression.Operation;
@@ -75,7 +76,11 @@ final class ExpressionBinder {
   /** Binds {@code expression}; a literal or parameter may be left with the unknown type. */
   Expression bindExpression(ParsedExpression expression) {
     context.countExpression();
-    return context.bindNested(() -> bindNode(expression));
+    Expression value = context.bindNested(() -> bindNode(expression));
+    SelectCalls calls = scope.calls();
+    return calls == null || scope.clause() == Clause.WHERE
+        ? value
+        : calls.keyTags().tagPossibleKey(expression, value);
   }
 
   List<Expression> bindExpressions(List<ParsedExpression> expressions) {
@@ -119,10 +124,7 @@ final class ExpressionBinder {
         || context.getParameters().isInferringTypes()) {
       return value;
     }
-    return Expressions.createCase(
-        Expressions.createIsNotNull(Expressions.createBigint(number)),
-        value,
-        Expressions.createNull(value.type()));
+    return GroupingKeyTags.addTag(value, number);
   }
 
   private Expression bindNode(ParsedExpression expression) {
@@ -134,6 +136,7 @@ final class ExpressionBinder {
       case BooleanLiteral literal -> new Literal(DataType.BOOLEAN, literal.value());
       case Parameter parameter -> bindParameter(parameter.number());
       case Cast cast -> bindCast(cast);
+      case Implied implied -> bindNode(implied.expression());
       case Operation operation -> createPredicateBinder().bindOperation(operation);
       case Predicate predicate -> createPredicateBinder().bindPredicate(predicate);
       case ArrayComparison comparison ->

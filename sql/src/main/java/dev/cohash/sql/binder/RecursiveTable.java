@@ -6,11 +6,9 @@ import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Ordering;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
-import dev.cohash.common.Checkpoints;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.AggregateCall;
@@ -19,7 +17,6 @@ import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
-import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
@@ -41,7 +38,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A WITH query of the form {@code seed UNION [ALL] step}, whose step reads the query's own rows.
@@ -313,27 +309,7 @@ final class RecursiveTable implements CommonTable {
     Batch result =
         context.evaluatePlan(plan, outputs, Limits.RECURSIVE_ROW_COUNT.getMaximum() + 1L);
     Limits.RECURSIVE_ROW_COUNT.checkCount(result.rowCount());
-    return OrderDependence.readsTable(plan) ? sortRows(result, outputs) : result;
-  }
-
-  /**
-   * The planner assumes that constant rows have a fixed order. But each reference to an enclosing
-   * WITH query runs the recursion again, and the rows of a table arrive in any order.
-   */
-  private static Batch sortRows(Batch batch, List<Variable> outputs) {
-    Ordering<@Nullable Object> valueOrder =
-        Ordering.from(RecursiveTable::compareValues).nullsLast();
-    return Batch.fromRows(
-        Lists.transform(outputs, Variable::type),
-        batch.toRows().stream().sorted(valueOrder.lexicographical()).toList());
-  }
-
-  /** Orders two values of one type. Equal ones, such as 1.0 and 1.00, are ordered by their text. */
-  @SuppressWarnings("unchecked")
-  private static int compareValues(Object left, Object right) {
-    Checkpoints.passCheckpoint();
-    int order = left instanceof Comparable<?> ? ((Comparable<Object>) left).compareTo(right) : 0;
-    return order != 0 ? order : left.toString().compareTo(right.toString());
+    return result;
   }
 
   /**

@@ -350,7 +350,7 @@ final class SelectBinder {
         fields.set(index, field.replaceValue(hidden));
       }
     }
-    return hidden;
+    return separateEqualItems(key, false, hidden);
   }
 
   /** Projects the select list, and applies DISTINCT and ORDER BY. */

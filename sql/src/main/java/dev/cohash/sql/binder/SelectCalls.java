@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SelectCalls(
     boolean hasGroupingSets,
+    GroupingKeyTags keyTags,
     Map<String, WindowDefinition> namedWindows,
     Map<GroupFunction, Variable> aggregates,
     Map<List<Expression>, Variable> groupingMasks,
@@ -28,6 +29,7 @@ record SelectCalls(
   SelectCalls(StatementContext context, ParsedQuery.Select select) {
     this(
         select.groupingSets().size() > 1,
+        new GroupingKeyTags(select),
         select.windows(),
         new LinkedHashMap<>(),
         new LinkedHashMap<>(),

@@ -2,6 +2,7 @@ package dev.cohash.sql.binder;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.common.Checkpoints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Column;
@@ -14,6 +15,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
+import dev.cohash.common.plan.OrderDependence;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.QueryPlan;
@@ -104,7 +106,8 @@ final class StatementContext {
                 session.getInputSettings(),
                 session.literalSettings(),
                 parameters,
-                new CatalogNames(systemCatalog, constants)));
+                new CatalogNames(systemCatalog, constants),
+                session.dependenceListener()));
   }
 
   FunctionContext getFunctionContext() {
@@ -368,7 +371,12 @@ final class StatementContext {
     evaluationCount++;
     sharedDependences.recordPlan(input);
     return evaluator.evaluateQuery(
-        createQueryPlan(new PlanNode.Limit(input, 0, maxRowCount), Field.fromVariables(outputs)));
+        createQueryPlan(
+            new PlanNode.Limit(input, 0, maxRowCount),
+            Field.fromVariables(outputs),
+            // The rows become constants, whose order the planner takes as fixed. But each reference
+            // to an enclosing WITH query evaluates them again.
+            Set.of(OrderDependence.TIES)));
   }
 
   int getEvaluationCount() {
@@ -409,6 +417,11 @@ final class StatementContext {
 
   /** Returns the plan of a whole query, whose outputs are {@code outputs}. */
   QueryPlan createQueryPlan(PlanNode input, List<Field> outputs) {
+    return createQueryPlan(input, outputs, Set.of());
+  }
+
+  private QueryPlan createQueryPlan(
+      PlanNode input, List<Field> outputs, Set<OrderDependence> removedDependences) {
     PlanNode root =
         projectFields(
             input, outputs.stream().map(field -> new Field(field.name(), field.value())).toList());
@@ -422,7 +435,7 @@ final class StatementContext {
                 .toList(),
             readsUserTable,
             variables,
-            sharedDependences.findDependences(root))
+            Set.copyOf(Sets.union(removedDependences, sharedDependences.findDependences(root))))
         .withDisclosure(access.getDisclosure());
   }
 

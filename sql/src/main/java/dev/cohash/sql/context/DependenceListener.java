@@ -13,6 +13,12 @@ public interface DependenceListener {
   /** The statement depends on the search path, other than by the names of its relations. */
   default void recordSearchPath() {}
 
+  /** The statement converts a value by a time zone. */
+  default void recordTimeZone() {}
+
+  /** The statement reads a date by an order of day and month. */
+  default void recordDateOrder() {}
+
   /** The statement reads the setting {@code lowerCaseName}. */
   default void recordSetting(String lowerCaseName) {}
 }

@@ -19,6 +19,7 @@ import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.SqlFunction;
 import dev.cohash.common.catalog.Table;
+import dev.cohash.common.catalog.View;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -47,6 +48,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The system information functions, which clients call to inspect the session and the schema. */
@@ -228,6 +230,18 @@ final class CatalogFunctions {
                             context.systemCatalog()::getViewOid, ViewText::formatQuery)));
     table.addOverload("pg_get_viewdef", getView, REGCLASS);
     table.addOverload("pg_get_viewdef", getView, REGCLASS, BOOLEAN);
+    table.addOverload(
+        "cohash_view_matches_session",
+        (arguments, context) ->
+            createLookup(
+                arguments.getFirst(),
+                BOOLEAN,
+                context.session().catalog().views().stream()
+                    .collect(
+                        Collectors.toMap(
+                            context.systemCatalog()::getViewOid,
+                            view -> matchesSession(view, context)))),
+        REGCLASS);
     Overloads.Implementation getDescription =
         (arguments, context) ->
             createLookup(
@@ -324,6 +338,24 @@ final class CatalogFunctions {
   }
 
   /** Column number 0 selects the whole definition, and any other the name of a key column. */
+  /** Returns whether the session has the settings by which the text of {@code view} is read. */
+  private static boolean matchesSession(View view, FunctionContext context) {
+    boolean usesSearchPath =
+        !view.functions().isEmpty()
+            || view.dependencies().stream().anyMatch(View.Dependency::isUnqualified);
+    Predicate<String> isPermanent = name -> !name.equals(Schema.TEMPORARY);
+    return (view.inputSettings() == null
+            || view.inputSettings().equals(context.session().getInputSettings()))
+        && (!usesSearchPath
+            || view.searchPath().stream()
+                .filter(isPermanent)
+                .toList()
+                .equals(
+                    context.systemCatalog().listSchemas(true).stream()
+                        .filter(isPermanent)
+                        .toList()));
+  }
+
   private static Expression getIndexDefinition(
       List<Expression> arguments, FunctionContext context) {
     Map<String, String> definitions = new HashMap<>();

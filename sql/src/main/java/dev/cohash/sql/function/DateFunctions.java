@@ -151,21 +151,10 @@ final class DateFunctions {
 
   private static Expression truncateInSessionZone(
       List<Expression> arguments, FunctionContext context) {
-    Expression unit = arguments.getFirst();
-    if (arguments.getLast() instanceof Call cast
-        && cast.function() == ScalarFunction.CAST
-        && cast.arguments().getFirst().type().equals(DATE)) {
-      // Truncating the date is equal, and cheaper.
-      return context
-          .coercer()
-          .convertValue(
-              createCall(TIMESTAMP, ScalarFunction.DATE_TRUNC, unit, cast.arguments().getFirst()),
-              TIMESTAMPTZ);
-    }
     return createCall(
         TIMESTAMPTZ,
         ScalarFunction.DATE_TRUNC,
-        unit,
+        arguments.getFirst(),
         arguments.getLast(),
         context.coercer().getZoneArgument());
   }
@@ -226,7 +215,7 @@ final class DateFunctions {
   }
 
   private static LocalDateTime getLocalTime(FunctionContext context) {
-    return LocalDateTime.ofInstant(getInstant(context), context.session().timeZone());
+    return LocalDateTime.ofInstant(getInstant(context), context.coercer().getTimeZone());
   }
 
   private static Instant getInstant(FunctionContext context) {

@@ -140,7 +140,7 @@ public record SetFunction(Expression rowCount, UnaryOperator<Expression> valueAt
     List<TypeKind> kinds = arguments.stream().map(argument -> argument.type().kind()).toList();
     boolean local = kinds.contains(TypeKind.TIMESTAMP) && !kinds.contains(TypeKind.TIMESTAMPTZ);
     DataType type = local ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
-    ZoneId zone = local ? ZoneOffset.UTC : context.session().timeZone();
+    ZoneId zone = local ? ZoneOffset.UTC : context.coercer().getTimeZone();
     List<@Nullable Object> values = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       Object value =

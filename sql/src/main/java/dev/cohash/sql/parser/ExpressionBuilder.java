@@ -159,11 +159,11 @@ final class ExpressionBuilder {
             new ArrayList<>(List.of(buildExpression(like.expression())));
         like.operand().forEach(operand -> operands.add(buildOperand(operand)));
         String symbol = like.LIKE() != null ? "~~" : like.ILIKE() != null ? "~~*" : "similar to";
-        yield negateIf(like.NOT() != null, new Operation(symbol, operands));
+        yield negateImplied(like.NOT() != null, new Operation(symbol, operands));
       }
       case SqlGrammar.TestContext test -> buildTest(test);
       case SqlGrammar.DistinctTestContext test ->
-          negateIf(
+          negateImplied(
               test.NOT() == null,
               new Predicate(PredicateKind.IS_NOT_DISTINCT, buildExpressions(test.expression())));
       default -> throw new IllegalArgumentException("unhandled " + context.getClass());
@@ -230,9 +230,11 @@ final class ExpressionBuilder {
     boolean negated = test.NOT() != null || test.NOTNULL() != null;
     List<ParsedExpression> operands = List.of(buildExpression(test.expression()));
     return switch (test.stop.getType()) {
-      case SqlLexer.TRUE -> negateIf(negated, new Predicate(PredicateKind.IS_TRUE, operands));
-      case SqlLexer.FALSE -> negateIf(negated, new Predicate(PredicateKind.IS_FALSE, operands));
-      case SqlLexer.UNKNOWN -> negateIf(negated, new Predicate(PredicateKind.IS_UNKNOWN, operands));
+      case SqlLexer.TRUE -> negateImplied(negated, new Predicate(PredicateKind.IS_TRUE, operands));
+      case SqlLexer.FALSE ->
+          negateImplied(negated, new Predicate(PredicateKind.IS_FALSE, operands));
+      case SqlLexer.UNKNOWN ->
+          negateImplied(negated, new Predicate(PredicateKind.IS_UNKNOWN, operands));
       default ->
           new Predicate(negated ? PredicateKind.IS_NOT_NULL : PredicateKind.IS_NULL, operands);
     };
@@ -327,6 +329,10 @@ final class ExpressionBuilder {
     return operator.start.getType() == SqlLexer.OPERATOR
         ? readSymbol(operator.getRuleContexts(ParserRuleContext.class).getLast())
         : operator.getText().replace("!=", "<>");
+  }
+
+  private static ParsedExpression negateImplied(boolean negated, ParsedExpression predicate) {
+    return negateIf(negated, negated ? new ParsedExpression.Implied(predicate) : predicate);
   }
 
   private static ParsedExpression negateIf(boolean negated, ParsedExpression predicate) {

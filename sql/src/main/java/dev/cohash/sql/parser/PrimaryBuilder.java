@@ -182,8 +182,9 @@ final class PrimaryBuilder {
       conditions.add(
           parsedCase.value == null
               ? condition
-              : new Operation(
-                  "=", List.of(expressions.buildRepeated(parsedCase.value), condition)));
+              : new ParsedExpression.Implied(
+                  new Operation(
+                      "=", List.of(expressions.buildRepeated(parsedCase.value), condition))));
     }
     List<ParsedExpression> results =
         new ArrayList<>(expressions.buildExpressions(parsedCase.results));

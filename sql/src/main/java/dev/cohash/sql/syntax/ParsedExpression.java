@@ -25,6 +25,9 @@ public sealed interface ParsedExpression {
   /** DEFAULT in the VALUES list of an INSERT. */
   record DefaultValue() implements ParsedExpression {}
 
+  /** An operation that another construct implies, and that therefore matches no grouping key. */
+  record Implied(ParsedExpression expression) implements ParsedExpression {}
+
   record Cast(ParsedExpression operand, TypeName type) implements ParsedExpression {}
 
   /**

@@ -21,6 +21,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.context.DependenceListener;
 import dev.cohash.sql.syntax.Errors;
 import dev.cohash.sql.type.Types.CastContext;
 import java.time.ZoneId;
@@ -51,6 +52,7 @@ public final class Coercer {
   private final InputSettings sessionSettings;
   private final Parameters parameters;
   private final ObjectNames objectNames;
+  private final DependenceListener dependenceListener;
 
   /** Those of the session, or of the prepared statement or view whose text is being bound. */
   private InputSettings inputSettings;
@@ -59,7 +61,9 @@ public final class Coercer {
       InputSettings sessionSettings,
       @Nullable InputSettings literalSettings,
       Parameters parameters,
-      ObjectNames objectNames) {
+      ObjectNames objectNames,
+      DependenceListener dependenceListener) {
+    this.dependenceListener = dependenceListener;
     this.timeZone = sessionSettings.timeZone();
     this.dateOrder = sessionSettings.dateOrder();
     this.sessionSettings = sessionSettings;
@@ -83,7 +87,13 @@ public final class Coercer {
 
   /** Returns the argument that carries the session's time zone to a function. */
   public Literal getZoneArgument() {
-    return createText(timeZone.getId());
+    return createText(getTimeZone().getId());
+  }
+
+  /** Returns the session's time zone, on which the statement then depends. */
+  public ZoneId getTimeZone() {
+    dependenceListener.recordTimeZone();
+    return timeZone;
   }
 
   /** Gives a literal or parameter of unknown type its default type, text. */
@@ -225,6 +235,7 @@ public final class Coercer {
         return convertUnknown(createText(text), type);
       }
       if (!isNull(expression) && dateOrder != DateOrder.UNSPECIFIED) {
+        dependenceListener.recordDateOrder();
         return createCall(
             type, ScalarFunction.CAST, expression, getZoneArgument(), createText(dateOrder.name()));
       }
@@ -372,6 +383,12 @@ public final class Coercer {
     }
     if (type.equals(PseudoTypes.VECTOR)) {
       throw createUnsupportedError("an int2vector or oidvector literal", "Use an array.");
+    }
+    if (usesTimeZone(type)) {
+      dependenceListener.recordTimeZone();
+    }
+    if (getScalarKind(type).isTemporal() && inputSettings.dateOrder() != DateOrder.UNSPECIFIED) {
+      dependenceListener.recordDateOrder();
     }
     return Constants.createLiteral(
         type,

@@ -1,0 +1,87 @@
+package dev.cohash.sql.binder;
+
+import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
+import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedQuery;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the keys of grouping sets match expressions as they are written. Keys are matched after
+ * lowering, when {@code nullif(x, 0)} contains {@code x = 0}, and {@code current_date} is a
+ * literal. So each use of a key's outermost operator carries a tag, which the planner folds.
+ */
+final class GroupingKeyTags {
+  private final Map<Object, Integer> tagsByOperator = new HashMap<>();
+
+  /** Includes the select items that a key may name. */
+  private final Set<ParsedExpression> possibleKeys = new HashSet<>();
+
+  GroupingKeyTags(ParsedQuery.Select select) {
+    if (select.groupingSets().size() > 1) {
+      Set<ParsedExpression> keys = new LinkedHashSet<>();
+      select.groupingSets().forEach(keys::addAll);
+      keys.forEach(this::addPossibleKey);
+      boolean hasStar =
+          select.items().stream()
+              .anyMatch(item -> item.expression() instanceof ParsedExpression.Star);
+      for (int index = 0; index < select.items().size(); index++) {
+        ParsedQuery.SelectItem item = select.items().get(index);
+        if (hasStar
+            || keys.contains(new ParsedExpression.NumberLiteral(Integer.toString(index + 1)))
+            || keys.contains(
+                new ParsedExpression.ColumnReference(List.of(ColumnNames.getColumnName(item))))) {
+          addPossibleKey(item.expression());
+        }
+      }
+    }
+  }
+
+  /** Returns an expression with the value of {@code value}, which differs for each {@code tag}. */
+  static Expression addTag(Expression value, int tag) {
+    return Expressions.createCase(
+        Expressions.createIsNotNull(Expressions.createBigint(tag)),
+        value,
+        Expressions.createNull(value.type()));
+  }
+
+  /** {@code value} is the result of binding {@code parsed}. */
+  Expression tagPossibleKey(ParsedExpression parsed, Expression value) {
+    Integer tag = tagsByOperator.isEmpty() ? null : tagsByOperator.get(getOperator(parsed));
+    // Other constants keep their form, since some arguments must be literals.
+    return tag == null
+            || (Expressions.getVariables(value).isEmpty() && !possibleKeys.contains(parsed))
+        ? value
+        : addTag(value, tag);
+  }
+
+  private void addPossibleKey(ParsedExpression key) {
+    Object operator = getOperator(key);
+    if (operator != null) {
+      possibleKeys.add(key);
+      // Parameters have the positive tags.
+      tagsByOperator.putIfAbsent(operator, -1 - tagsByOperator.size());
+    }
+  }
+
+  /** Null for a cast, since an implicit one matches an explicit one, as in PostgreSQL. */
+  private static @Nullable Object getOperator(ParsedExpression expression) {
+    return switch (expression) {
+      case ParsedExpression.Operation operation -> operation.symbol();
+      case ParsedExpression.Predicate predicate -> predicate.kind();
+      case ParsedExpression.FunctionCall call -> List.of(call.name().name());
+      case ParsedExpression.Case parsedCase ->
+          parsedCase.conditions().getFirst() instanceof ParsedExpression.Implied
+              ? "simple case"
+              : "case";
+      case ParsedExpression.ArrayComparison _ -> ParsedExpression.PredicateKind.IN;
+      default -> null;
+    };
+  }
+}
