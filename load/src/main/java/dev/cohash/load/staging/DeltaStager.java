@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -194,7 +195,9 @@ public final class DeltaStager {
           deltas.keySet().stream()
               .filter(
                   partitionIndex ->
-                      !domains.hasEnoughCopies(getHolders(partitionIndex), requiredCount))
+                      !domains.hasEnoughCopies(getHolders(partitionIndex), requiredCount)
+                          || !listBlockedReplicas(partitionIndex, getHolders(partitionIndex))
+                              .isEmpty())
               .toList();
       if (incomplete.isEmpty() && timely.isEmpty()) {
         return;
@@ -236,12 +239,48 @@ public final class DeltaStager {
     Map<Integer, List<Integer>> substitutes = new HashMap<>();
     expectedHolders.forEach(
         (partitionIndex, nodeIds) -> {
-          if (!domains.hasEnoughCopies(nodeIds, requiredCount)) {
+          List<Integer> blockedReplicas = listBlockedReplicas(partitionIndex, nodeIds);
+          if (!blockedReplicas.isEmpty()) {
+            substitutes.put(
+                partitionIndex,
+                blockedReplicas.stream()
+                    .filter(nodeId -> canReceive(nodeId, slowNodeIds))
+                    .toList());
+          } else if (!domains.hasEnoughCopies(nodeIds, requiredCount)) {
             findSubstitute(partitionIndex, nodeIds, slowNodeIds)
                 .ifPresent(nodeId -> substitutes.put(partitionIndex, List.of(nodeId)));
           }
         });
     return substitutes;
+  }
+
+  /**
+   * Returns the replicas of each partition that could not be read after the commit, because one is
+   * full and none is among {@code holders}. Every partition needs the replicated tables.
+   */
+  private List<Integer> listBlockedReplicas(int partitionIndex, List<Integer> holders) {
+    if (fullNodeIds.isEmpty()) {
+      return List.of();
+    }
+    Set<Integer> holderIds = Set.copyOf(holders);
+    return (partitionIndex < 0
+            ? IntStream.range(0, state.placement().partitions().size())
+            : IntStream.of(partitionIndex))
+        .mapToObj(index -> getReplicas(index).toList())
+        .filter(
+            replicas ->
+                !Collections.disjoint(fullNodeIds, replicas)
+                    && Collections.disjoint(holderIds, replicas))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  private boolean canReceive(int nodeId, Set<Integer> slowNodeIds) {
+    long nowNanos = System.nanoTime();
+    return !slowNodeIds.contains(nodeId)
+        && context.nodes().isUp(nodeId)
+        && nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0;
   }
 
   /** Prefers another failure domain, then a replica, a holder of its backlog, and its cell. */
@@ -252,17 +291,10 @@ public final class DeltaStager {
     List<Integer> cell =
         new ArrayList<>(placement.cells().get(placement.findCellIndex(replicas.getFirst())));
     Collections.rotate(cell, Long.hashCode(stagingId) % cell.size());
-    long nowNanos = System.nanoTime();
     int requiredCount = placement.getRequiredCopyCount();
-    // Substitutes would let a batch commit that no replica can apply.
-    boolean allowsSubstitutes = !fullNodeIds.containsAll(replicas);
     Predicate<Integer> isCandidate =
         nodeId ->
-            !slowNodeIds.contains(nodeId)
-                && (allowsSubstitutes || replicas.contains(nodeId))
-                && context.nodes().isUp(nodeId)
-                && nowNanos - retryNanosByNode.getOrDefault(nodeId, nowNanos) >= 0
-                && domains.isUsefulCopy(nodeId, holders, requiredCount);
+            canReceive(nodeId, slowNodeIds) && domains.isUsefulCopy(nodeId, holders, requiredCount);
     Iterable<Integer> nodeIds =
         Iterables.concat(
             replicas,
