@@ -1,5 +1,6 @@
 """The parts of the adapter that dbt does not take from macros."""
 
+import threading
 from collections.abc import Iterable
 from graphlib import TopologicalSorter
 
@@ -10,7 +11,8 @@ from dbt.adapters.base.meta import available
 from dbt.adapters.base.relation import BaseRelation
 from dbt.adapters.cohash.column import CohashColumn
 from dbt.adapters.cohash.connections import CohashConnectionManager
-from dbt.adapters.cohash.seeds import check_numbers, convert_value
+from dbt.adapters.cohash.grants import Grant, list_grants, restore_grants
+from dbt.adapters.cohash.seeds import convert_rows
 from dbt.adapters.contracts.relation import RelationConfig, RelationType
 from dbt.adapters.sql.impl import SQLAdapter
 from dbt_common.contracts.constraints import ConstraintType
@@ -20,6 +22,10 @@ from dbt_common.exceptions import DbtRuntimeError
 class CohashAdapter(SQLAdapter):
     Column = CohashColumn
     ConnectionManager = CohashConnectionManager
+
+    # Two transactions that create one view again would conflict, so a model holds this until it ends.
+    _view_lock = threading.Lock()
+    _thread_state = threading.local()
 
     CONSTRAINT_SUPPORT = {
         ConstraintType.check: ConstraintSupport.NOT_SUPPORTED,
@@ -80,6 +86,20 @@ class CohashAdapter(SQLAdapter):
             self.connections.begin()
 
     @available
+    def lock_views(self) -> None:
+        if not getattr(self._thread_state, "has_view_lock", False):
+            self._view_lock.acquire()
+            self._thread_state.has_view_lock = True
+
+    def release_connection(self) -> None:
+        try:
+            super().release_connection()
+        finally:
+            if getattr(self._thread_state, "has_view_lock", False):
+                self._thread_state.has_view_lock = False
+                self._view_lock.release()
+
+    @available
     def try_statement(self, sql: str) -> str | None:
         """Runs `sql` in the open transaction. If a name or type in it is invalid, undoes it and returns the error."""
         session = self.connections.get_thread_connection().handle
@@ -106,10 +126,20 @@ class CohashAdapter(SQLAdapter):
         ]
 
     @available
+    def list_grants(self, view: BaseRelation) -> set[Grant]:
+        with self.connections.exception_handler(f"the grants on {view}"):
+            return list_grants(self.connections.get_thread_connection().handle, str(view.schema), str(view.identifier))
+
+    @available
+    def restore_grants(self, view: BaseRelation, grants: set[Grant]) -> None:
+        session = self.connections.get_thread_connection().handle
+        with self.connections.exception_handler(f"the grants on {view}"):
+            restore_grants(session, str(view.schema), str(view.identifier), grants)
+
+    @available
     def copy_rows(self, sql: str, table: agate.Table, columns: list[CohashColumn], delimiter: str) -> None:
         """Sends the seed `table`, whose file has `delimiter`, to `sql`, a COPY FROM STDIN into `columns`."""
-        check_numbers(table, delimiter)
-        rows = [list(map(convert_value, columns, row)) for row in table.rows]
+        rows = convert_rows(table, columns, delimiter)
         connection = self.connections.get_thread_connection()
         with self.connections.exception_handler(sql), connection.handle.cursor().copy(sql) as stream:
             for row in rows:

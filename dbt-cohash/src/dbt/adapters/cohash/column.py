@@ -10,7 +10,10 @@ class CohashColumn(Column):
     def data_type(self) -> str:
         if not self.is_string():
             return super().data_type
-        return self.dtype if self.char_size is None else f"{self.dtype}({int(self.char_size)})"
+        if self.char_size is None:
+            # As a type name, `character` means character(1), and no table has a `bpchar` column.
+            return "text" if self.dtype == "character" else self.dtype
+        return f"{self.dtype}({int(self.char_size)})"
 
     def can_expand_to(self, other_column: Column) -> bool:
         if not self.is_string() or not other_column.is_string() or self.char_size is None:

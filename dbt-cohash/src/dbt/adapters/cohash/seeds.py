@@ -2,32 +2,41 @@
 
 import csv
 import re
-from decimal import Decimal, getcontext
+import struct
+from collections.abc import Sequence
+from decimal import Decimal, InvalidOperation, getcontext
 
 import agate
 from dbt.adapters.base.column import Column
 from dbt_common.exceptions import DbtRuntimeError
 
-TIME_OF_DAY = re.compile(r"(?i)(?P<time>(\d+(:\d\d)+|(?<=\dT)\d{4,6})(\.\d*)?( *[AP]M)?)(?P<suffix>.*)")
+TIME_OF_DAY = re.compile(
+    r"(?i)(?P<time>(\d+(:\d\d)+|((?<=\dT)|(?<=\d{8} ))\d{4,6}|\d+(?= *[AP]M))(\.\d*)?( *[AP]M)?)(?P<suffix>.*)"
+)
 UTC_SUFFIX = re.compile(r"(?i) *(Z|UTC|GMT)? *([-+][0:]+)? *(\d{4})? *")
 MIDNIGHT = re.compile(r"(?i)[0:.]+|12[0:.]* *AM")
+SUBMICROSECOND_DIGITS = re.compile(r"\d\d[.,]\d{6}0*[1-9]")
 THOUSANDS_COMMA = re.compile(r"\D*[1-9]\d{0,2}(,\d{2,3})*,\d{3}(\.\d*)?\D*")
 
 
-def check_numbers(table: agate.Table, delimiter: str) -> None:
-    """Fails if the seed's file has a number that dbt has altered while reading it."""
-    indexes = [index for index, data_type in enumerate(table.column_types) if isinstance(data_type, agate.Number)]
+def convert_rows(table: agate.Table, columns: Sequence[Column], delimiter: str) -> list[list[object]]:
+    """Returns the rows to send for the seed `table`. Fails if dbt or a column would alter a value of its file."""
     with open(table.original_abspath, encoding="utf-8-sig") as file:
         records = csv.reader(file, delimiter=delimiter)
         next(records, None)
-        for record in records:
-            for index in indexes:
-                text = record[index] if index < len(record) else ""
-                if problem := find_number_problem(text, delimiter):
+        rows = []
+        for record, values in zip(records, table.rows, strict=True):
+            # A short record has NULL in its last columns.
+            texts = record + [""] * (len(columns) - len(record))
+            for column, value, text in zip(columns, values, texts, strict=True):
+                is_converted = isinstance(value, Decimal) and not column.is_string()
+                if is_converted and (problem := find_number_problem(text, delimiter)):
                     raise DbtRuntimeError(
-                        f'line {records.line_num}, column "{table.column_names[index]}": {text} {problem}.'
+                        f'line {records.line_num}, column "{column.name}": {text} {problem}.'
                         " Write numbers such as 1234.5, or declare the column in column_types."
                     )
+            rows.append(list(map(convert_value, columns, values, texts)))
+        return rows
 
 
 def find_number_problem(text: str, delimiter: str) -> str | None:
@@ -35,13 +44,38 @@ def find_number_problem(text: str, delimiter: str) -> str | None:
         return "may have a decimal comma"
     if "%" in text:
         return "would lose its percent sign"
+    if "_" in text:
+        return "would lose its underscore"
     if len(re.sub(r"[eE].*|\D", "", text).strip("0")) > getcontext().prec:
         return "would be rounded"
     return None
 
 
-def convert_value(column: Column, value: object) -> object:
-    """Returns what to send for `value`, and fails if `column` would discard a part of it."""
+def is_rounded(column: Column, value: object) -> bool:
+    """False for a value that is no number, or is out of range, which COPY reports."""
+    try:
+        number = Decimal(str(value))
+        if not number.is_finite():
+            return False
+        if column.dtype in ("real", "double precision"):
+            stored = struct.unpack("f", struct.pack("f", number))[0] if column.dtype == "real" else float(number)
+            digit_count = len(number.normalize().as_tuple().digits)
+            return Decimal(f"{stored:.{digit_count - 1}e}") != number
+    except (InvalidOperation, OverflowError):
+        return False
+    if column.dtype != "numeric" or column.numeric_scale is None:
+        return False
+    return len(format(number, "f").partition(".")[2].rstrip("0")) > int(column.numeric_scale)
+
+
+def convert_value(column: Column, value: object, text: str) -> object:
+    """Returns what to send for `value`, which dbt has read from `text`. Fails if `column` would discard a part."""
+    if value is None:
+        return None
+    if column.is_string():
+        return text
+    if is_rounded(column, value) or (column.dtype.startswith("time") and SUBMICROSECOND_DIGITS.search(text)):
+        raise create_loss_error(column, text, "last digits")
     if isinstance(value, Decimal):
         # An integer column does not accept an exponent.
         return format(value, "f")

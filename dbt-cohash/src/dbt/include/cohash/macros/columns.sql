@@ -19,11 +19,14 @@
 {# Drops the views that read the relation, runs the caller, and creates them again, all in the model's transaction. #}
 {% macro without_dependent_views(relation) %}
   {% do adapter.begin_transaction() %}
+  {% if adapter.list_dependent_views(relation) %}{% do adapter.lock_views() %}{% endif %}
   {% set views = adapter.list_dependent_views(relation) %}
   {% set scripts = [] %}
+  {% set grants = [] %}
   {% for view in views %}
     {% do check_view_model(view, relation) %}
     {% do scripts.append(get_restore_view_sql(view)) %}
+    {% do grants.append(adapter.list_grants(view)) %}
   {% endfor %}
   {% for view in views | reverse %}
     {% do run_query('drop view ' ~ view) %}
@@ -34,6 +37,8 @@
     {% if error %}
       {% do adapter.cache_dropped(view) %}
       {% do exceptions.warn('The view ' ~ view ~ ' was dropped, because it does not fit the new columns of ' ~ relation ~ ': ' ~ error) %}
+    {% else %}
+      {% do adapter.restore_grants(view, grants[loop.index0]) %}
     {% endif %}
   {% endfor %}
 {% endmacro %}
@@ -44,15 +49,16 @@
     {{ exceptions.raise_compiler_error('The view ' ~ view ~ ' is not a model of this project, and prevents the change of columns in '
       ~ relation ~ '. Drop it, and create it again after the run.') }}
   {% endif %}
+  {% if not run_query('select cohash_view_matches_session(' ~ quote_text(view.include(database=false) | string) ~ '::regclass)')[0][0] %}
+    {{ exceptions.raise_compiler_error('The view ' ~ view ~ ' was created under another TimeZone, DateStyle or search_path, and prevents'
+      ~ ' the change of columns in ' ~ relation ~ '. Drop it, and run both models.') }}
+  {% endif %}
 {% endmacro %}
 
 {% macro get_restore_view_sql(view) %}
   {% set oid = quote_text(view.include(database=false) | string) ~ '::regclass' %}
   create view {{ view }} as {{ run_query('select pg_get_viewdef(' ~ oid ~ ')')[0][0] }}
   ;
-  {% for grantee, privilege in run_query(get_show_grant_sql(view)) %}
-    grant {{ privilege }} on {{ view }} to {{ grantee if grantee == 'PUBLIC' else adapter.quote(grantee) }};
-  {% endfor %}
   {% for column_name, comment in run_query('select attname, description from pg_description'
       ~ ' left join pg_attribute on attrelid = objoid and attnum = objsubid where objoid = ' ~ oid) %}
     comment on {{ 'column ' ~ view ~ '.' ~ adapter.quote(column_name) if column_name else 'view ' ~ view }} is {{ quote_text(comment) }};

@@ -54,6 +54,6 @@
 {%- endmacro %}
 
 {% macro cohash__listagg(measure, delimiter_text, order_by_clause, limit_num) -%}
-  array_to_string((array_remove(array_agg({{ measure }} {{ order_by_clause or '' }}), null))
-    [:{{ limit_num or '' }}], {{ delimiter_text }})
+  case when count({{ measure }}) > 0 then array_to_string((array_remove(array_agg({{ measure }} {{ order_by_clause or '' }}), null))
+    [:{{ limit_num or '' }}], {{ delimiter_text }}) end
 {%- endmacro %}

@@ -1,0 +1,53 @@
+"""The privileges on a view that dbt drops and creates again."""
+
+from typing import NamedTuple
+
+import psycopg
+from psycopg import sql
+
+GRANTS_QUERY = """
+    SELECT grantee, privilege_type, {column}, is_grantable = 'YES' FROM information_schema.{view}
+    WHERE table_schema = %s AND table_name = %s AND grantee <> grantor"""
+
+
+class Grant(NamedTuple):
+    grantee: str
+    privilege: str
+    column_name: str | None
+    is_grantable: bool
+
+
+def list_grants(session: psycopg.Connection, schema: str, name: str) -> set[Grant]:
+    """Omits a column's grant that follows from one on the whole relation."""
+
+    def read_grants(view: str, column: str) -> set[Grant]:
+        rows = session.execute(GRANTS_QUERY.format(view=view, column=column), (schema, name))
+        return {Grant(*row) for row in rows}
+
+    relation_grants = read_grants("table_privileges", "NULL::text")
+    return relation_grants | {
+        grant
+        for grant in read_grants("column_privileges", "column_name")
+        if grant._replace(column_name=None) not in relation_grants
+    }
+
+
+def restore_grants(session: psycopg.Connection, schema: str, name: str, expected: set[Grant]) -> None:
+    """Changes only what differs, so that an automatic grant to PUBLIC stays automatic."""
+    current = list_grants(session, schema, name)
+    for template, grants in [
+        ("REVOKE {privilege} ON {relation} FROM {grantee}", current - expected),
+        ("GRANT {privilege} ON {relation} TO {grantee} {option}", expected - current),
+    ]:
+        for grant in grants:
+            privilege: sql.Composable = sql.SQL(grant.privilege)
+            if grant.column_name is not None:
+                privilege += sql.SQL(" ({})").format(sql.Identifier(grant.column_name))
+            session.execute(
+                sql.SQL(template).format(
+                    privilege=privilege,
+                    relation=sql.Identifier(schema, name),
+                    grantee=sql.SQL("PUBLIC") if grant.grantee == "PUBLIC" else sql.Identifier(grant.grantee),
+                    option=sql.SQL("WITH GRANT OPTION" if grant.is_grantable else ""),
+                )
+            )
