@@ -303,7 +303,9 @@ public final class WriteJobs {
    * the fewest partitions.
    */
   private List<Assignment> assignPartitions() {
-    ListMultimap<Assignment, Integer> groups = LinkedListMultimap.create();
+    // A hedge runs a whole job, so its partitions must share even the replicas that are down.
+    record Group(Assignment assignment, Set<Integer> replicaNodeIds) {}
+    ListMultimap<Group, Integer> groups = LinkedListMultimap.create();
     Multiset<Integer> assignedNodeIds = HashMultiset.create();
     for (int index : List.copyOf(unassignedIndexes)) {
       Target target = requireNonNull(targets.get(index));
@@ -318,7 +320,11 @@ public final class WriteJobs {
                     .thenComparingInt(assignedNodeIds::count));
         assignedNodeIds.add(nodeId);
         List<Integer> peers = replicas.stream().filter(other -> other != nodeId).sorted().toList();
-        groups.put(new Assignment(nodeId, peers, target.attemptIndex, List.of()), index);
+        groups.put(
+            new Group(
+                new Assignment(nodeId, peers, target.attemptIndex, List.of()),
+                Set.copyOf(listReplicas(index))),
+            index);
         unassignedIndexes.remove(index);
       }
     }
@@ -326,22 +332,19 @@ public final class WriteJobs {
         .map(
             group ->
                 new Assignment(
-                    group.nodeId(),
-                    group.peerNodeIds(),
-                    group.attemptIndex(),
+                    group.assignment().nodeId(),
+                    group.assignment().peerNodeIds(),
+                    group.assignment().attemptIndex(),
                     List.copyOf(groups.get(group))))
         .toList();
   }
 
   private List<Integer> listLiveReplicas(int partitionIndex) {
-    return context
-        .metadata()
-        .getLastKnownState()
-        .placement()
-        .getReplicaNodeIds(partitionIndex)
-        .stream()
-        .filter(context.nodes()::isUp)
-        .toList();
+    return listReplicas(partitionIndex).stream().filter(context.nodes()::isUp).toList();
+  }
+
+  private List<Integer> listReplicas(int partitionIndex) {
+    return context.metadata().getLastKnownState().placement().getReplicaNodeIds(partitionIndex);
   }
 
   private void checkTimeouts(int partitionIndex, Target target, List<Integer> liveReplicas) {

@@ -255,7 +255,7 @@ public final class DeltaStager {
   }
 
   /**
-   * Returns the replicas of each partition that could not be read after the commit, because one is
+   * Returns the replicas of each partition that could not be read after the commit, because all are
    * full and none is among {@code holders}. Every partition needs the replicated tables.
    */
   private List<Integer> listBlockedReplicas(int partitionIndex, List<Integer> holders) {
@@ -269,8 +269,7 @@ public final class DeltaStager {
         .mapToObj(index -> getReplicas(index).toList())
         .filter(
             replicas ->
-                !Collections.disjoint(fullNodeIds, replicas)
-                    && Collections.disjoint(holderIds, replicas))
+                fullNodeIds.containsAll(replicas) && Collections.disjoint(holderIds, replicas))
         .flatMap(List::stream)
         .distinct()
         .toList();

@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,7 @@ class FinalPlanDeadlineTest {
     Map<String, String> row = assertEstimate(directory, BROADCAST_JOIN, 64e11);
     // A first wave requests 3 of 200 partitions, and ends with 2 after a quarter of its round.
     assertThat(row.get("_partitions_included")).isIn("2", "3");
+    assertThat(row.get("detail")).contains("197 not sampled");
     assertThat(row).containsEntry("_status", "present");
     assertThat(Double.parseDouble(row.get("count"))).isCloseTo(64e11, withinPercentage(20));
   }
@@ -81,7 +83,12 @@ class FinalPlanDeadlineTest {
     try (TestCluster cluster = SalesFixture.startCluster(directory);
         Connection connection = cluster.openConnection()) {
       execute(connection, "SET cohash.deadline = '15s'");
-      Map<String, String> row = queryRows(connection, sql).getFirst();
+      Map<String, String> row = new HashMap<>(queryRows(connection, sql).getFirst());
+      row.put(
+          "detail",
+          queryColumn(
+                  connection, "SELECT detail FROM cohash.queries ORDER BY query_id DESC LIMIT 1")
+              .getFirst());
       assertThat(row).containsEntry("_answer", "approximate");
       assertThat(parseBound(row.get("count_low"), 0)).isPositive().isLessThanOrEqualTo(trueCount);
       assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
