@@ -337,7 +337,6 @@ final class CatalogFunctions {
     return createText(value);
   }
 
-  /** Column number 0 selects the whole definition, and any other the name of a key column. */
   /** Returns whether the session has the settings by which the text of {@code view} is read. */
   private static boolean matchesSession(View view, FunctionContext context) {
     boolean usesSearchPath =
@@ -356,6 +355,7 @@ final class CatalogFunctions {
                         .toList()));
   }
 
+  /** Column number 0 selects the whole definition, and any other the name of a key column. */
   private static Expression getIndexDefinition(
       List<Expression> arguments, FunctionContext context) {
     Map<String, String> definitions = new HashMap<>();
