@@ -1,6 +1,8 @@
 package dev.cohash.storage.delta;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.file.Bitmap;
@@ -14,6 +16,7 @@ import dev.cohash.storage.segment.Run;
 import dev.cohash.storage.segment.Segment;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.SharedDictionaries;
+import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.TableSnapshot;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -36,9 +39,24 @@ public final class DeltaSet {
     this.dictionaries = dictionaries;
   }
 
-  /** Verifies every checksum of a delta. Error messages name {@code source}. */
-  public static void verifyDelta(MemorySegment delta, Object source) {
-    new DeltaSet(new SharedDictionaries(0)).addDelta(delta, source);
+  /** Verifies every checksum of a delta, and returns it. Error messages name {@code source}. */
+  @CanIgnoreReturnValue
+  public static DeltaSet verifyDelta(MemorySegment delta, Object source) {
+    DeltaSet deltas = new DeltaSet(new SharedDictionaries(0));
+    deltas.addDelta(delta, source);
+    return deltas;
+  }
+
+  /** Returns an upper bound of the key and join indexes that these rows get in a data file. */
+  public long estimateIndexBytes() {
+    long byteCount = 0;
+    for (Segment segment : Iterables.concat(segmentsByTableId.values())) {
+      TableLayout layout = segment.readLayout();
+      int rowBytes =
+          (layout.hasKeyIndex() ? Long.BYTES : 0) + (layout.hasParent() ? Integer.BYTES : 0);
+      byteCount += (long) segment.getRowCount() * rowBytes;
+    }
+    return byteCount;
   }
 
   /** Adds the output of {@link DeltaEncoder}. Error messages name {@code source}. */

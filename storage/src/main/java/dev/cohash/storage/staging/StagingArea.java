@@ -49,6 +49,8 @@ public final class StagingArea {
   /** By staging id; guarded by this. */
   private final SetMultimap<Long, StagingWriter> openWriters = HashMultimap.create();
 
+  private final Map<Long, Long> indexBytesByStagingId = new HashMap<>();
+
   private final AtomicLong lossCount = new AtomicLong();
 
   public StagingArea(Disk disk, Path directory) {
@@ -94,9 +96,16 @@ public final class StagingArea {
   }
 
   /** Includes the unfinished files of the batch. */
-  synchronized long countStagedBytes(long stagingId) {
+  synchronized long estimateAppliedBytes(long stagingId) {
     return getByteCount(stagingId)
-        + openWriters.get(stagingId).stream().mapToLong(StagingWriter::getByteCount).sum();
+        + indexBytesByStagingId.getOrDefault(stagingId, 0L)
+        + openWriters.get(stagingId).stream().mapToLong(StagingWriter::estimateAppliedBytes).sum();
+  }
+
+  synchronized void addIndexBytes(long stagingId, long byteCount) {
+    if (entries.containsKey(stagingId)) {
+      indexBytesByStagingId.merge(stagingId, byteCount, Long::sum);
+    }
   }
 
   public synchronized List<Long> listStagingIds() {
@@ -117,6 +126,7 @@ public final class StagingArea {
     List<Entry> files;
     synchronized (this) {
       files = entries.remove(stagingId);
+      indexBytesByStagingId.remove(stagingId);
     }
     if (files != null) {
       files.forEach(file -> disk.deleteGarbage(file.path));

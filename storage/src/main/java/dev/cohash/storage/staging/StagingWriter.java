@@ -12,6 +12,7 @@ import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Writes deltas of one batch to one file. Not thread-safe.
@@ -34,6 +35,7 @@ public final class StagingWriter implements AutoCloseable {
   private boolean isWritable = true;
 
   private volatile long byteCount;
+  private final AtomicLong indexByteCount = new AtomicLong();
 
   StagingWriter(
       Disk disk, Path temporaryPath, long stagingId, StagingArea area, Runnable publication) {
@@ -49,9 +51,12 @@ public final class StagingWriter implements AutoCloseable {
   /** Verifies and appends a delta. One writer must receive all deltas of a partition. */
   public void appendDelta(int partitionIndex, byte[] delta) {
     beginWrite();
-    DeltaSet.verifyDelta(
-        MemorySegment.ofArray(delta),
-        "a delta of batch %d for partition %d".formatted(stagingId, partitionIndex));
+    long addedByteCount =
+        DeltaSet.verifyDelta(
+                MemorySegment.ofArray(delta),
+                "a delta of batch %d for partition %d".formatted(stagingId, partitionIndex))
+            .estimateIndexBytes();
+    indexByteCount.addAndGet(addedByteCount);
     output.writeBytes(delta, 0, delta.length);
     index.add(partitionIndex).add(delta.length);
     byteCount = output.getPosition();
@@ -60,11 +65,11 @@ public final class StagingWriter implements AutoCloseable {
 
   /**
    * Fails with 53100 unless the disk has room to apply all deltas of the batch, which writes their
-   * rows again. A batch that commits without it makes its partitions unreadable.
+   * rows again, with indexes. A batch that commits without it makes its partitions unreadable.
    */
   public void checkSpaceToApply() {
     output.flushBuffer();
-    long neededByteCount = area.countStagedBytes(stagingId);
+    long neededByteCount = area.estimateAppliedBytes(stagingId);
     long freeByteCount = temporaryPath.toFile().getUsableSpace();
     if (freeByteCount < neededByteCount) {
       throw new SqlException(
@@ -74,8 +79,8 @@ public final class StagingWriter implements AutoCloseable {
     }
   }
 
-  long getByteCount() {
-    return byteCount;
+  long estimateAppliedBytes() {
+    return byteCount + indexByteCount.get();
   }
 
   /** Makes the deltas durable and available to {@code ReplicaStore.applyBatch}. */
@@ -88,6 +93,7 @@ public final class StagingWriter implements AutoCloseable {
     output.flushBuffer();
     output.close();
     publication.run();
+    area.addIndexBytes(stagingId, indexByteCount.get());
     area.removeWriter(stagingId, this);
   }
 
