@@ -22,15 +22,18 @@ import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -58,6 +61,7 @@ final class AssignmentIndex {
   private final ListMultimap<Integer, HeldDelta> heldDeltasByNode = ArrayListMultimap.create();
   private final Map<Integer, List<Integer>> cellsByNode = new HashMap<>();
   private final List<Integer> placedNodeIds;
+  private long sampleCount;
 
   AssignmentIndex(MetadataState state) {
     placement = state.placement();
@@ -219,8 +223,10 @@ final class AssignmentIndex {
     Map<Integer, String> domains = new TreeMap<>();
     if (!unassignedIndexes.isEmpty()) {
       FailureDomains failureDomains = state.membership().computeFailureDomains();
-      servingNodeIds.computeIfPresent(
-          REPLICATED_PARTITION_INDEX, (_, peerIds) -> addSeparatedPeers(peerIds, failureDomains));
+      if (unassignedIndexes.contains(REPLICATED_PARTITION_INDEX)) {
+        Random random = new Random(31 * state.revision() + sampleCount++);
+        servingNodeIds.put(REPLICATED_PARTITION_INDEX, samplePeers(nodeId, failureDomains, random));
+      }
       Stream.concat(Stream.of(nodeId), servingNodeIds.values().stream().flatMap(List::stream))
           .distinct()
           .forEach(
@@ -237,13 +243,20 @@ final class AssignmentIndex {
         domains.isEmpty() ? null : domains);
   }
 
-  /** Adds nodes outside the zone or rack of the first peer, since all peers may be in that one. */
-  private List<Integer> addSeparatedPeers(List<Integer> peerIds, FailureDomains domains) {
-    Stream<Integer> separatedIds =
-        placedNodeIds.stream()
-            .filter(id -> domains.isSeparated(List.of(peerIds.getFirst(), id)))
-            .limit(REMOTE_PEER_COUNT);
-    return Stream.concat(peerIds.stream(), separatedIds).distinct().toList();
+  /**
+   * Returns the nodes that a leaving one asks for the replicated tables: some of its own zone or
+   * rack, and some of two others. Each assignment has another sample, since any may be down.
+   */
+  private List<Integer> samplePeers(int nodeId, FailureDomains domains, Random random) {
+    List<Integer> candidateIds = new ArrayList<>(placedNodeIds);
+    Collections.shuffle(candidateIds, random);
+    return Stream.<Predicate<Integer>>of(
+            _ -> true,
+            id -> domains.isSeparated(List.of(candidateIds.getFirst(), id)),
+            id -> !domains.isSeparated(List.of(nodeId, id)))
+        .flatMap(filter -> candidateIds.stream().filter(filter).limit(REMOTE_PEER_COUNT))
+        .distinct()
+        .toList();
   }
 
   private Map<Integer, BacklogAssignment> assignBacklogs(MetadataState state, int nodeId) {
