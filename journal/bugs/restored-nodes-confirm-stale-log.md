@@ -26,10 +26,13 @@ So the assumption of the [safety argument](../witnesses.md#safety-argument), tha
 
 ## What no fix can cover
 
+The argument has two premises. The cluster recovers from a power loss without an operator, and no state survives outside the restored disks.
+
 | Case | The history that leaves the same processes, disks and messages |
 |---|---|
-| Every witness that stored the change is restored or erased, and all report | A power loss before the change, which destroyed the erased disks |
-| Every witness of the copy was replaced while it was down, by `ACCEPT METADATA` or by release 0.3.0 or earlier, and the added nodes are down | A power loss before the replacement |
-| Most witnesses ran but were cut off during `ACCEPT METADATA`, and the others are down | The coordinators and the other nodes failed when the cut began |
+| Every node that stored the change is restored, and all report | A power loss before the change |
+| Every node that stored the change is down, and the copy does not list it, or lists it as decommissioned or rebuilt elsewhere | A power loss before that node joined or returned |
 
-To refuse the first two, every restart of a whole cluster would need an operator, who could not be told anything about it. To refuse the third, the failure of one node would stop every restart of the coordinators.
+To refuse these, every restart of a whole cluster would need an operator.
+
+An earlier version of this table claimed too much. [Cut-off nodes](cut-off-nodes-confirm-log-before-accept.md), [erased witnesses](erased-witness-completes-restored-quorum.md) and [other members](restored-log-ignores-listed-node.md) could be covered.

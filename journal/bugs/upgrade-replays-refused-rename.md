@@ -9,7 +9,7 @@
 - **A rejected idea** was to look ahead in the log for such an entry. A coordinator that was down during the upgrade does not have it yet.
 - **Other rules.** I read the differences between the state machines of all four releases, and compared their initial placements for 540 cluster shapes. The archived logs found no other difference either.
   A wrong guess was `ADD COLUMN` with a default, which raises the rule version from 0.4.0 on; 0.3.0 refuses it before the log.
-- **What remains.** 0.4.0 replayed from each coordinator's own snapshot, so those of an affected cluster may already disagree. The log does not record where the snapshots were.
-  For the same reason, a coordinator that is emptied during the upgrade may replay a rename that the others' snapshots of 0.3.0 had covered.
+- **A further effect.** 0.4.0 replayed from each coordinator's own snapshot, so those of an affected cluster may already disagree. The log does not record where the snapshots were.
+  Such coordinators are [now detected](upgraded-coordinators-disagree.md).
 - **Tests.** `ArchivedLogTest`, `UpgradedLogTest`, and the scripts `upgrade_replays_refused_rename.py` and `upgrade_keeps_replayed_rename.py`.
 - **Cost.** Format 5. A start without a snapshot of 0.4.0 may apply the earlier entries twice.

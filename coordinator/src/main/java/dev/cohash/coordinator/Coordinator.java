@@ -117,7 +117,11 @@ public final class Coordinator implements AutoCloseable {
         new Monitoring(
             metadata,
             new CoordinatorPoller(
-                transport, metadata::listCoordinators, location, metadata::isConsensusRunning),
+                transport,
+                metadata::listCoordinators,
+                location,
+                metadata::isConsensusRunning,
+                metadata::getUnconfirmedTime),
             transport,
             transport.getTraffic(),
             config.dataDirectory().resolve("query-log"));
@@ -134,7 +138,7 @@ public final class Coordinator implements AutoCloseable {
         SpillStore.openStore(config.dataDirectory().resolve("spill")),
         new SessionRegistry(
             transport,
-            config.coordinatorAddresses(),
+            metadata.getCoordinatorAddresses(),
             config.coordinatorIndex(),
             MAX_SESSION_COUNT));
   }

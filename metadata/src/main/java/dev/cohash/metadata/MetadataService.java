@@ -91,10 +91,10 @@ public final class MetadataService implements AutoCloseable {
 
   private MetadataService(MetadataConfig config, Transport transport) {
     this.transport = transport;
-    coordinatorAddresses = config.coordinatorAddresses();
     coordinatorIndex = config.coordinatorIndex();
     eventLoop = transport.getEventLoop();
     consensus = new RatisConsensus(config, transport, store);
+    coordinatorAddresses = consensus.getAddresses();
     synchronizer = new NodeSynchronizer(consensus, transport);
     // A log with a rollback marker is verified too: a reader must learn of the marker.
     consensus.setVerification(
@@ -110,7 +110,9 @@ public final class MetadataService implements AutoCloseable {
                 InstantSource.system(),
                 Thread::startVirtualThread),
             consensus::readLatestState);
-    membershipCommands = new MembershipCommands(consensus, this::confirmState, this::pollInventory);
+    membershipCommands =
+        new MembershipCommands(
+            consensus, this::confirmState, this::pollInventory, synchronizer::getUnconfirmedTime);
     openBatches = new OpenBatches(consensus, transport, () -> listCoordinators().values());
     new RepairController(consensus, synchronizer, transport, config.repairGracePeriod()).start();
     transport.registerBlockingHandler(
@@ -289,7 +291,7 @@ public final class MetadataService implements AutoCloseable {
     Set<Integer> absentIds = synchronizer.getAbsentWitnessIds();
     return absentIds.isEmpty()
         ? "Retry, or connect to another coordinator. If half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md."
-        : "After a restart, the metadata waits for nodes %s, which may know of later changes. Start them. To continue without them, run ACCEPT METADATA; see docs/operations.md."
+        : "After a restart, the metadata waits for nodes %s, which may know of later changes. Start them with their disks. To continue without them, run ACCEPT METADATA; see docs/operations.md."
             .formatted(absentIds);
   }
 
@@ -445,6 +447,11 @@ public final class MetadataService implements AutoCloseable {
             .filter(id -> id < coordinatorAddresses.size())
             .toList(),
         coordinatorAddresses::get);
+  }
+
+  /** Returns a live view of the addresses of all listed coordinators, members or not. */
+  public List<Address> getCoordinatorAddresses() {
+    return coordinatorAddresses;
   }
 
   /** Adds or drops a coordinator. See {@link CoordinatorChanger#setMembership}. */

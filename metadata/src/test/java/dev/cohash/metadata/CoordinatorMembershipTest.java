@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.metadata.raft.MetadataConfig;
+import dev.cohash.rpc.Address;
+import dev.cohash.rpc.ChannelSecurity;
+import dev.cohash.rpc.NettyTransport;
+import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +40,43 @@ class CoordinatorMembershipTest {
 
       assertThat(cluster.getCoordinator(2).listCoordinators()).containsOnlyKeys(1, 2);
       cluster.assertReplicas(1, "first", "second", "third");
+    }
+  }
+
+  @Test
+  void batchesCommitWhileTheCoordinatorsChangeTheirAddressesInTurn() {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 2, 4)) {
+      List<Address> addresses = cluster.createAlternativeAddresses();
+      for (int index = 0; index < 3; index++) {
+        cluster.stopCoordinator(index);
+        cluster.loadBatch((index + 1) % 3, "batch-" + index);
+        cluster.startCoordinator(index, addresses);
+        cluster.awaitReady();
+      }
+      cluster.assertReplicas(0, "batch-0", "batch-1", "batch-2");
+    }
+  }
+
+  @Test
+  void copyWithOtherAddressesDoesNotReplaceARunningCoordinator() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 2, 4)) {
+      cluster.stopCoordinator(0);
+      cluster.backUpCoordinator(0);
+      cluster.startCoordinator(0);
+      cluster.awaitReady();
+      var expectedAddresses = Map.copyOf(cluster.getCoordinator(1).listCoordinators());
+      List<Address> addresses = cluster.createAlternativeAddresses();
+      var config =
+          new MetadataConfig(
+              0, addresses, directory.resolve("backup-0"), 4, 2, 2, Duration.ofHours(1));
+
+      try (Transport transport =
+              new NettyTransport(addresses.getFirst(), ChannelSecurity.PLAINTEXT);
+          MetadataService copy = MetadataService.start(config, transport)) {
+        InProcessCluster.waitUntil(() -> copy.getLastKnownState().placement().isAssigned());
+        assertThat(copy.readState(Duration.ofSeconds(4)).linearizable()).isFalse();
+        assertThat(cluster.getCoordinator(1).listCoordinators()).isEqualTo(expectedAddresses);
+      }
     }
   }
 

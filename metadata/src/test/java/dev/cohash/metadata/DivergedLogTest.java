@@ -197,6 +197,8 @@ class DivergedLogTest {
 
     // The operator gives up what only the wiped nodes could have seen.
     cluster.getCoordinator(0).decommissionNode(wipedIds.getFirst());
+    assertThat(cluster.getCoordinator(0).readState(Duration.ofSeconds(3)).linearizable()).isFalse();
+    cluster.getCoordinator(0).decommissionNode(wipedIds.getLast());
     cluster.awaitReady();
     assertThat(cluster.getCoordinator(0).readState(TIMEOUT).state().getLoadVersion()).isEqualTo(1);
   }

@@ -84,6 +84,11 @@ public final class InProcessCluster implements AutoCloseable {
     IntStream.range(0, coordinatorCount).forEach(this::startCoordinator);
   }
 
+  /** Returns a list in which each coordinator keeps its port, on another loopback address. */
+  List<Address> createAlternativeAddresses() {
+    return addresses.stream().map(address -> new Address("127.0.0.2", address.port())).toList();
+  }
+
   EventLoop getEventLoop(int coordinatorIndex) {
     return coordinatorTransports.get(coordinatorIndex).getEventLoop();
   }
@@ -106,13 +111,17 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Starts a coordinator that lists only the first {@code listedCount} addresses. */
   void startCoordinator(int index, int listedCount) {
+    startCoordinator(index, addresses.subList(0, listedCount));
+  }
+
+  void startCoordinator(int index, List<Address> listedAddresses) {
     Transport transport =
         coordinatorTransports.computeIfAbsent(
-            index, _ -> new NettyTransport(addresses.get(index), security));
+            index, _ -> new NettyTransport(listedAddresses.get(index), security));
     MetadataConfig config =
         new MetadataConfig(
             index,
-            addresses.subList(0, listedCount),
+            listedAddresses,
             getDirectory(index),
             partitionCount,
             nodeCount,

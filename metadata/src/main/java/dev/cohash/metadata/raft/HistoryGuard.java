@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.metadata.state.StateFingerprint;
 import java.io.IOException;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -34,8 +35,10 @@ final class HistoryGuard {
    *
    * @param clusterId 0 if its log has not created a cluster
    * @param hasRollback whether its log is known to lack acknowledged commands
+   * @param fingerprint its {@link StateFingerprint}, or null
    */
-  record Sender(long clusterId, LogHistory history, boolean hasRollback) {}
+  record Sender(
+      long clusterId, LogHistory history, boolean hasRollback, @Nullable Long fingerprint) {}
 
   private final MetadataStore store;
   private final RateLimiter errorLimiter = RateLimiter.create(ERRORS_PER_SECOND);
@@ -78,7 +81,14 @@ final class HistoryGuard {
 
   Sender describeSender(RaftServer.Division division) throws IOException {
     return new Sender(
-        readClusterId(division), readHistory(division), store.getState().rollback() != null);
+        readClusterId(division),
+        readHistory(division),
+        store.getState().rollback() != null,
+        findFingerprint());
+  }
+
+  @Nullable Long findFingerprint() {
+    return store.findFingerprint();
   }
 
   /** Returns 0 if the log has not created a cluster. Fails while that is still unknown. */
@@ -99,6 +109,10 @@ final class HistoryGuard {
       throw reportRefusal(
           "its sender belongs to cluster %016x, and this coordinator to cluster %016x. Check the coordinators' addresses and data directories"
               .formatted(sender.clusterId(), clusterId));
+    }
+    if (StateFingerprint.areDifferent(findFingerprint(), sender.fingerprint())) {
+      throw reportRefusal(
+          "its sender and this coordinator have made different metadata of the same log. Empty the directory of the one that has no quorum; see \"A coordinator's disk fails\" in docs/operations.md");
     }
   }
 

@@ -9,6 +9,7 @@ import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CoordinatorSet;
 import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.metadata.state.MetadataStore;
+import dev.cohash.metadata.state.StateFingerprint;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Request;
@@ -46,6 +47,7 @@ final class QuorumReader {
    * @param rollback the evidence that the log lacks acknowledged commands, or null
    * @param members the last in the log
    * @param listedCount the length of its {@code --coordinators}
+   * @param fingerprint its {@link StateFingerprint}, or null
    */
   record Position(
       long clusterId,
@@ -54,7 +56,8 @@ final class QuorumReader {
       boolean isVerified,
       Command.@Nullable RecordRollback rollback,
       CoordinatorSet members,
-      int listedCount) {
+      int listedCount,
+      @Nullable Long fingerprint) {
     /** If false, the sender's {@link RecoveryGuard} has not asked that coordinator's group. */
     boolean listsCoordinator(int coordinatorIndex) {
       return coordinatorIndex < listedCount;
@@ -76,15 +79,16 @@ final class QuorumReader {
 
   QuorumReader(
       Transport transport,
-      MetadataConfig config,
+      List<Address> addresses,
+      int ownIndex,
       MetadataStore store,
       Supplier<CoordinatorSet> appliedMembers,
       Supplier<OptionalInt> leaderFinder) {
     this.appliedMembers = appliedMembers;
     this.store = store;
     this.transport = transport;
-    addresses = config.coordinatorAddresses();
-    ownIndex = config.coordinatorIndex();
+    this.addresses = addresses;
+    this.ownIndex = ownIndex;
     electionRequester = new ElectionRequester(transport, addresses, appliedMembers, leaderFinder);
   }
 
@@ -214,8 +218,17 @@ final class QuorumReader {
 
     private boolean isApplied(Position position) {
       return HistoryGuard.isSameCluster(store.getState().getClusterId(), position.clusterId())
+          && hasSameState(position)
           && position.status().readIndex() <= appliedIndex
           && store.getState().history().log().includesCommand(position.lastCommand());
+    }
+
+    /** A verified read also waits until both coordinators have their fingerprints. */
+    private boolean hasSameState(Position position) {
+      Long fingerprint = store.findFingerprint();
+      return requiresVerification
+          ? fingerprint != null && fingerprint.equals(position.fingerprint())
+          : !StateFingerprint.areDifferent(fingerprint, position.fingerprint());
     }
 
     private void failRead() {

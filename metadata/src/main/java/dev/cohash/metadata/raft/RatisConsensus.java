@@ -46,6 +46,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final Transport transport;
   private final EventLoop eventLoop;
   private final MetadataStore store;
+  private final CoordinatorLocator locator;
   private final QuorumReader reader;
   private final RatisLog log;
   private volatile BooleanSupplier isVerified = () -> false;
@@ -56,14 +57,22 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.transport = transport;
     this.store = store;
     eventLoop = transport.getEventLoop();
-    reader = new QuorumReader(transport, config, store, this::getMembers, this::findLeaderIndex);
+    locator = new CoordinatorLocator(config, transport, () -> store.getState().getClusterId());
+    reader =
+        new QuorumReader(
+            transport,
+            getAddresses(),
+            config.coordinatorIndex(),
+            store,
+            this::getMembers,
+            this::findLeaderIndex);
     RaftDirectory directory = new RaftDirectory(RatisLog.getGroupDirectory(config));
     RatisStateMachine stateMachine =
         new RatisStateMachine(
             directory, store, index -> eventLoop.execute(() -> reader.setAppliedIndex(index)));
     try {
       directory.recoverFiles();
-      log = new RatisLog(config, transport, stateMachine, new HistoryGuard(store));
+      log = new RatisLog(config, getAddresses(), transport, stateMachine, new HistoryGuard(store));
     } catch (IOException | RuntimeException exception) {
       if (exception instanceof SqlException refusal
           && refusal.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
@@ -76,6 +85,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           exception);
     }
 
+    locator.start();
     transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
@@ -92,6 +102,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           return new Acknowledgement();
         });
     eventLoop.execute(() -> probeCoordinators(1));
+    recordFingerprint();
     eventLoop.scheduleRepeatedly(Duration.ofSeconds(1), log::requestSnapshotIfDue);
   }
 
@@ -170,6 +181,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return log.isRunning();
   }
 
+  /** See {@link CoordinatorLocator#getAddresses}. */
+  public List<Address> getAddresses() {
+    return locator.getAddresses();
+  }
+
   /** Returns the members as of the local state. */
   public CoordinatorSet getMembers() {
     return store.findCoordinators().orElseGet(log::getMembers);
@@ -180,7 +196,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       Set<Integer> expectedIds, Set<Integer> nextIds) {
     int leaderIndex = log.findLeaderIndex().orElse(config.coordinatorIndex());
     return transport.sendRequest(
-        config.coordinatorAddresses().get(leaderIndex),
+        getAddresses().get(leaderIndex),
         new ChangeMembers(List.copyOf(expectedIds), List.copyOf(nextIds)),
         ATTEMPT_TIMEOUT);
   }
@@ -190,13 +206,25 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     log.takeSnapshot();
   }
 
+  private void recordFingerprint() {
+    if (!isClosed && store.findFingerprint() == null) {
+      submitCommand(new Command.RecordFingerprint(), ATTEMPT_TIMEOUT)
+          .whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  recordFingerprint();
+                }
+              });
+    }
+  }
+
   private QuorumReader.Position readPosition() {
     return log.readPosition(isVerified.getAsBoolean(), store.getState().rollback());
   }
 
   /** Returns, by index, the positions of the listed coordinators that respond. */
   CompletableFuture<Map<Integer, QuorumReader.Position>> readPositions(Duration timeout) {
-    List<Address> addresses = config.coordinatorAddresses();
+    List<Address> addresses = getAddresses();
     return Futures.collectSuccesses(
         IntStream.range(0, addresses.size()).boxed().toList(),
         index ->
@@ -215,7 +243,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
                     .warn(
                         "The disk is empty, and only coordinators {} of {} answer, or they belong to different clusters",
                         positions.keySet(),
-                        config.coordinatorAddresses());
+                        getAddresses());
               }
               eventLoop.scheduleTask(RETRY_INTERVAL, () -> probeCoordinators(attemptCount + 1));
             });
@@ -255,6 +283,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
+    locator.close();
     try {
       log.close();
     } catch (IOException exception) {
@@ -288,7 +317,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       }
       awaitedLeaderIndex = leaderIndex;
       transport
-          .sendRequest(config.coordinatorAddresses().get(leaderIndex), request, ATTEMPT_TIMEOUT)
+          .sendRequest(getAddresses().get(leaderIndex), request, ATTEMPT_TIMEOUT)
           .whenComplete(
               (result, failure) -> {
                 if (result instanceof CommandResult.Rejected(RemoteError error)) {

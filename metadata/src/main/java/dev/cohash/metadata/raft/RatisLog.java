@@ -7,6 +7,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.CoordinatorSet;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,6 +69,17 @@ final class RatisLog implements AutoCloseable {
       RatisStateMachine stateMachine,
       HistoryGuard historyGuard)
       throws IOException {
+    this(config, config.coordinatorAddresses(), transport, stateMachine, historyGuard);
+  }
+
+  /** {@code addresses} may change, as in {@link CoordinatorLocator#getAddresses}. */
+  RatisLog(
+      MetadataConfig config,
+      List<Address> addresses,
+      Transport transport,
+      RatisStateMachine stateMachine,
+      HistoryGuard historyGuard)
+      throws IOException {
     this.historyGuard = historyGuard;
     this.stateMachine = stateMachine;
     Path groupDirectory = getGroupDirectory(config);
@@ -90,9 +102,10 @@ final class RatisLog implements AutoCloseable {
                         new TransportRpc(
                             raftServer,
                             transport,
-                            config.coordinatorAddresses(),
+                            addresses,
                             recoveryGuard,
                             historyGuard,
+                            new CandidacyGuard(),
                             stateMachine.getDirectory(),
                             new ReentrantLock(true),
                             new LogStallDetector())))
@@ -277,7 +290,8 @@ final class RatisLog implements AutoCloseable {
           isVerified,
           rollback,
           getMembers(),
-          listedCount);
+          listedCount,
+          historyGuard.findFingerprint());
     } catch (IOException | IllegalStateException exception) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, exception.toString());
     }

@@ -36,6 +36,13 @@ record RewindingLeaderState(LeaderState delegate) implements LeaderState {
       follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
       follower.setNextIndex(reply.getNextIndex());
     }
+    if (reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() == RaftLog.LEAST_VALID_LOG_INDEX
+        && appender.getServer().getStateMachine().getLatestSnapshot() != null) {
+      // An index before the log's first makes Ratis send the snapshot. A replay of the entries that
+      // it covers could have another outcome; see StateFingerprint.
+      follower.computeNextIndex(_ -> RaftLog.INVALID_LOG_INDEX);
+    }
     delegate.onAppendEntriesReply(appender, reply);
   }
 

@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -44,6 +45,7 @@ record TransportRpc(
     List<Address> addresses,
     RecoveryGuard guard,
     HistoryGuard historyGuard,
+    CandidacyGuard candidacyGuard,
     RaftDirectory directory,
     Lock callLock,
     LogStallDetector stallDetector)
@@ -156,21 +158,26 @@ record TransportRpc(
         historyGuard.checkCandidate(getDivision(), request, call.sender());
         // Ratis ignores the vote of an empty log, unless the reply omits the log's position. The
         // guard makes such a vote safe, and one surviving disk must be enough to recover.
-        yield server.requestVote(request).toBuilder().clearLastEntry().build();
+        yield candidacyGuard.runCall(server, false, () -> server.requestVote(request)).toBuilder()
+            .clearLastEntry()
+            .build();
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.protobuf());
         checkSender(request.getServerRequest());
         guard.checkLeader(request.getLeaderTerm());
         historyGuard.checkEntries(getDivision(), request, call.sender());
-        yield server.appendEntries(request);
+        yield candidacyGuard.runCall(
+            server,
+            request.getEntriesList().stream().anyMatch(LogEntryProto::hasConfigurationEntry),
+            () -> server.appendEntries(request));
       }
       case INSTALL_SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(call.protobuf());
         checkSender(request.getServerRequest());
         guard.checkLeader(request.getLeaderTerm());
         historyGuard.checkLeader(getDivision(), request.getLeaderTerm(), call.sender());
-        yield server.installSnapshot(request);
+        yield candidacyGuard.runCall(server, true, () -> server.installSnapshot(request));
       }
     };
   }

@@ -13,8 +13,10 @@ import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeReport;
+import dev.cohash.rpc.replication.VerifyProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,11 +30,13 @@ import org.slf4j.LoggerFactory;
  *
  * @param confirmation tests, within a timeout, that the local state has every acknowledged batch
  * @param inventorySupplier polls every node
+ * @param unconfirmedTime as {@link NodeSynchronizer#getUnconfirmedTime}
  */
 public record MembershipCommands(
     Consensus consensus,
     Predicate<Duration> confirmation,
-    Supplier<ReplicaInventory> inventorySupplier) {
+    Supplier<ReplicaInventory> inventorySupplier,
+    Supplier<Duration> unconfirmedTime) {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -44,7 +48,8 @@ public record MembershipCommands(
     submitCommand(new Command.RecordWitnesses());
     MetadataState state = submitCommand(new Command.DecommissionNode(nodeId));
     if (!state.resolveWitnesses().listAllNodeIds().contains(nodeId)
-        || confirmation.test(CONFIRMATION_TIMEOUT)) {
+        || confirmation.test(CONFIRMATION_TIMEOUT)
+        || (awaitAbsentMajority() && confirmation.test(CONFIRMATION_TIMEOUT))) {
       return List.of();
     }
     state = submitCommand(new Command.DropWitness(nodeId));
@@ -62,6 +67,7 @@ public record MembershipCommands(
    * that the log lacks, or if none runs.
    */
   public List<String> acceptMetadata() {
+    var _ = awaitAbsentMajority();
     boolean isConfirmed = confirmation.test(CONFIRMATION_TIMEOUT);
     ReplicaInventory inventory = pollWitnesses();
     checkNoLaterVersion(inventory);
@@ -76,18 +82,14 @@ public record MembershipCommands(
           "no running node can store the accepted metadata version",
           "Start the nodes, those whose disks are lost with empty directories.");
     }
-    List<Long> emptyProcessIds =
-        inventory.reports().values().stream()
-            .filter(report -> !report.version().hasPlacement())
-            .map(NodeReport::processId)
-            .toList();
+    Collection<NodeReport> reports = inventory.reports().values();
     MetadataState state =
         submitCommand(
             new Command.ReplaceWitnesses(
                 witnesses.catalogVersion(),
                 inventory.state().rollback(),
                 List.copyOf(nodeIds),
-                emptyProcessIds));
+                reports.stream().map(NodeReport::processId).toList()));
     if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
         || !confirmation.test(CONSENSUS_TIMEOUT)
         || !awaitStoredVersion(nodeIds, state.getVersion())) {
@@ -100,7 +102,10 @@ public record MembershipCommands(
     List<String> notices = new ArrayList<>();
     notices.add(
         "accepted load version %d as the latest, with %d running nodes, %d of them empty"
-            .formatted(state.getLoadVersion(), nodeIds.size(), emptyProcessIds.size()));
+            .formatted(
+                state.getLoadVersion(),
+                nodeIds.size(),
+                reports.stream().filter(report -> !report.version().hasPlacement()).count()));
     Set<Integer> absentIds = Sets.difference(witnesses.listAllNodeIds(), nodeIds);
     if (!absentIds.isEmpty()) {
       notices.add(
@@ -132,7 +137,26 @@ public record MembershipCommands(
   }
 
   /**
-   * Polls again while a witness or the node of a rollback is absent, so that a short pause does not
+   * Waits while most witnesses are absent, and could still be verified. They may only be cut off,
+   * and would then confirm an earlier log by themselves. Returns whether it has waited.
+   */
+  private boolean awaitAbsentMajority() {
+    Duration timeout = VerifyProcess.VALIDITY.minus(unconfirmedTime.get());
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    boolean hasWaited = false;
+    while (stopwatch.elapsed().compareTo(timeout) < 0) {
+      ReplicaInventory inventory = inventorySupplier.get();
+      if (inventory.state().resolveWitnesses().hasWriteQuorum(inventory.reports()::containsKey)) {
+        break;
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      hasWaited = true;
+    }
+    return hasWaited;
+  }
+
+  /**
+   * Polls again while a witness or a node of a rollback is absent, so that a short pause does not
    * count as its loss.
    */
   private ReplicaInventory pollWitnesses() {
@@ -143,7 +167,7 @@ public record MembershipCommands(
           new HashSet<>(inventory.state().resolveWitnesses().listAllNodeIds());
       Command.RecordRollback rollback = inventory.state().rollback();
       if (rollback != null) {
-        awaitedIds.add(rollback.nodeId());
+        awaitedIds.addAll(rollback.listNodeIds());
       }
       if (inventory.reports().keySet().containsAll(awaitedIds)
           || stopwatch.elapsed().compareTo(CONFIRMATION_TIMEOUT) > 0) {
@@ -166,10 +190,22 @@ public record MembershipCommands(
           "Restore the newest coordinator disk; see docs/operations.md.");
     }
     Command.RecordRollback rollback = state.rollback();
-    if (rollback != null
-        && !inventory.reports().containsKey(rollback.nodeId())
-        && !state.membership().decommissionedNodeIds().contains(rollback.nodeId())) {
+    if (rollback == null) {
+      return;
+    }
+    Set<Integer> absentIds =
+        Sets.difference(
+            rollback.listNodeIds(),
+            Sets.union(inventory.reports().keySet(), state.membership().decommissionedNodeIds()));
+    if (absentIds.contains(rollback.nodeId())) {
       state.checkNoRollback();
+    }
+    if (!absentIds.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the metadata ends at load version %d, and nodes %s, which are down, have reported a version that it lacks"
+              .formatted(state.getLoadVersion(), absentIds),
+          "Restore the newest coordinator disk; see docs/operations.md.");
     }
   }
 

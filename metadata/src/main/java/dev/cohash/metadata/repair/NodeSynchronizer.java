@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's side of the node protocol: it registers nodes, serves their assignments and polls
  * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog},
- * {@link #getAbsentWitnessIds} and {@link #resolveNodes}.
+ * {@link #getAbsentWitnessIds}, {@link #getUnconfirmedTime} and {@link #resolveNodes}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
@@ -93,6 +93,13 @@ public final class NodeSynchronizer {
   /** Returns whether the nodes have confirmed that the log lacks nothing on which they acted. */
   public boolean isLogTrusted() {
     return rollbackDetector.isLogTrusted();
+  }
+
+  /** Returns the time since this process started if no log has been confirmed since; else zero. */
+  public Duration getUnconfirmedTime() {
+    return rollbackDetector.wasLogConfirmed()
+        ? Duration.ZERO
+        : Duration.ofNanos(transport.getEventLoop().getTimeNanos() - startNanos);
   }
 
   /** Returns the witnesses that have not reported to this process, while the log is unconfirmed. */
@@ -260,8 +267,8 @@ public final class NodeSynchronizer {
         .checkVersion(node.id(), processId, version, isVerified)
         .thenApply(
             state -> {
-              if (!isVerified && isLogTrusted()) {
-                processVerifier.verifyProcess(node, processId);
+              if (isLogTrusted()) {
+                processVerifier.verifyProcess(node, processId, isVerified);
               }
               return state;
             });

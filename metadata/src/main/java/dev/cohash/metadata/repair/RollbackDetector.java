@@ -6,6 +6,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.Membership.Incarnation;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.CoalescedTask;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * Detects that a majority of the coordinators were restored from backups, which Raft cannot: a node
  * has then acted on a version that the log lacks. A coordinator trusts its log only after comparing
  * it with a read quorum of its {@link Witnesses}. A node that has restarted may have been restored
- * too, so unless verified processes form that quorum, every witness must report. Confined to the
- * event loop, except {@link #isLogTrusted}, {@link #confirmLog} and {@link #getAbsentWitnessIds}.
+ * too, so unless verified processes form that quorum, every node must report, and no witness may be
+ * empty. Confined to the event loop, except {@link #isLogTrusted}, {@link #wasLogConfirmed}, {@link
+ * #confirmLog} and {@link #getAbsentWitnessIds}.
  */
 final class RollbackDetector {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
@@ -35,6 +38,9 @@ final class RollbackDetector {
 
   /** The nodes that have confirmed the log from a verified process. */
   private final Set<Integer> verifiedNodeIds = new HashSet<>();
+
+  /** By node id, the last process that has reported a version which the log includes. */
+  private final Map<Integer, Long> processIds = new HashMap<>();
 
   /** By node id, the processes that have reported a version without a placement. */
   private final Map<Integer, Long> emptyProcessIds = new HashMap<>();
@@ -60,6 +66,10 @@ final class RollbackDetector {
   boolean isLogTrusted() {
     MetadataState state = consensus.getLocalState();
     return isConfirmed && state.includesVersion(contradictingVersion) && state.rollback() == null;
+  }
+
+  boolean wasLogConfirmed() {
+    return isConfirmed;
   }
 
   Set<Integer> getAbsentWitnessIds() {
@@ -137,9 +147,15 @@ final class RollbackDetector {
     if (state.rollback() != null) {
       // The log now has the evidence, until an operator accepts it.
       contradictingVersion = MetadataVersion.NONE;
-      return CompletableFuture.completedFuture(state);
+      return state.includesVersion(version) || state.rollback().listNodeIds().contains(nodeId)
+          ? CompletableFuture.completedFuture(state)
+          // The node's next report repeats a failed command.
+          : consensus
+              .submitCommand(new Command.RecordRollback(nodeId, version), CONSENSUS_TIMEOUT)
+              .handle((_, _) -> state);
     }
     if (state.includesVersion(version)) {
+      processIds.put(nodeId, processId);
       if (version.hasPlacement()) {
         confirmingNodeIds.add(nodeId);
       } else {
@@ -157,6 +173,7 @@ final class RollbackDetector {
     confirmingNodeIds.remove(nodeId);
     verifiedNodeIds.remove(nodeId);
     emptyProcessIds.remove(nodeId);
+    processIds.remove(nodeId);
     LoggerFactory.getLogger(RollbackDetector.class)
         .error("Node {} has seen {}, but the log ends at {}", nodeId, version, state.getVersion());
     return consensus
@@ -177,6 +194,7 @@ final class RollbackDetector {
     }
     confirmingNodeIds.removeAll(uncomparedNodeIds);
     verifiedNodeIds.removeAll(uncomparedNodeIds);
+    processIds.keySet().removeAll(uncomparedNodeIds);
     uncomparedNodeIds.clear();
   }
 
@@ -187,7 +205,7 @@ final class RollbackDetector {
       return;
     }
     Witnesses witnesses = state.resolveWitnesses();
-    absentWitnessIds = findAbsentWitnesses(witnesses);
+    absentWitnessIds = findAbsentWitnesses(state);
     if (witnesses.hasReadQuorum(verifiedNodeIds::contains)
         || (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))
             && (isFirstStart || (hasWaited && absentWitnessIds.isEmpty())))) {
@@ -199,21 +217,49 @@ final class RollbackDetector {
     }
   }
 
-  private Set<Integer> findAbsentWitnesses(Witnesses witnesses) {
-    return ImmutableSortedSet.copyOf(
-        Sets.difference(
-            witnesses.listAllNodeIds(), Sets.union(confirmingNodeIds, emptyProcessIds.keySet())));
+  /**
+   * Returns the nodes that may have a later version, and have not shown that they lack one. A
+   * member that is no witness may be one in a later log, unless an operator has just accepted this
+   * log.
+   */
+  private Set<Integer> findAbsentWitnesses(MetadataState state) {
+    Witnesses witnesses = state.resolveWitnesses();
+    Set<Integer> absentIds =
+        new TreeSet<>(
+            Sets.filter(witnesses.listAllNodeIds(), nodeId -> !countsAsWitness(nodeId, witnesses)));
+    if (!witnesses.hasReadQuorum(
+        nodeId ->
+            witnesses
+                .acceptedProcessIds()
+                .contains(processIds.getOrDefault(nodeId, Incarnation.NO_PROCESS)))) {
+      Set<Integer> replicaNodeIds = new HashSet<>();
+      state
+          .placement()
+          .partitions()
+          .forEach(partition -> replicaNodeIds.addAll(partition.nodeIds()));
+      for (int nodeId : Sets.difference(state.membership().nodes().keySet(), processIds.keySet())) {
+        // Otherwise repair has proceeded without the node, and has rebuilt its replicas.
+        if (replicaNodeIds.contains(nodeId)
+            || state.membership().getIncarnation(nodeId).processId() != Incarnation.NO_PROCESS) {
+          absentIds.add(nodeId);
+        }
+      }
+    }
+    absentIds.removeAll(state.membership().decommissionedNodeIds());
+    return ImmutableSortedSet.copyOf(absentIds);
   }
 
   /** Logs the witnesses for which the confirmation is waiting. */
   void logMissingWitnesses() {
     Witnesses witnesses = consensus.getLocalState().resolveWitnesses();
     Set<Integer> missingIds =
-        Sets.filter(witnesses.listAllNodeIds(), nodeId -> !countsAsWitness(nodeId, witnesses));
+        Sets.union(
+            absentWitnessIds,
+            Sets.filter(witnesses.listAllNodeIds(), nodeId -> !countsAsWitness(nodeId, witnesses)));
     if (!isConfirmed && !missingIds.isEmpty()) {
       LoggerFactory.getLogger(RollbackDetector.class)
           .warn(
-              "No answer is exact until more than half of the {} nodes confirm the metadata from their disks, and, unless those have kept running, all nodes report. Nodes {} have not reported, and nodes {} have empty disks. To continue without them, run ACCEPT METADATA; see docs/operations.md",
+              "No answer is exact until more than half of the {} nodes confirm the metadata from their disks, and, unless those have kept running, all nodes do. Nodes {} have not reported, and nodes {} have empty disks. To continue without them, run ACCEPT METADATA; see docs/operations.md",
               witnesses.nodeIds().size(),
               Sets.difference(missingIds, emptyProcessIds.keySet()),
               Sets.intersection(missingIds, emptyProcessIds.keySet()));

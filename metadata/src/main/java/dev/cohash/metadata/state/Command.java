@@ -13,6 +13,8 @@ import dev.cohash.rpc.replication.MetadataVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of the replicated log. Each is safe to apply twice, or late, after a retry. */
@@ -216,6 +218,31 @@ public sealed interface Command {
   /** Records that no node needs the backup any more. */
   record EndRestore() implements Command {}
 
-  /** Records that a node has acted on a version which this log never reached. */
-  record RecordRollback(int nodeId, MetadataVersion version) implements Command {}
+  /** Makes each coordinator store the {@link StateFingerprint} of its state, unless it has one. */
+  record RecordFingerprint() implements Command {}
+
+  /**
+   * Records that a node has acted on a version which this log never reached.
+   *
+   * @param otherNodeIds only in the state: the nodes of later such commands, or null
+   */
+  record RecordRollback(int nodeId, MetadataVersion version, @Nullable List<Integer> otherNodeIds)
+      implements Command {
+    public RecordRollback(int nodeId, MetadataVersion version) {
+      this(nodeId, version, null);
+    }
+
+    public Set<Integer> listNodeIds() {
+      Set<Integer> nodeIds = new TreeSet<>(Objects.requireNonNullElse(otherNodeIds, List.of()));
+      nodeIds.add(nodeId);
+      return nodeIds;
+    }
+
+    RecordRollback addNode(int otherNodeId) {
+      Set<Integer> nodeIds = listNodeIds();
+      nodeIds.add(otherNodeId);
+      nodeIds.remove(nodeId);
+      return nodeIds.isEmpty() ? this : new RecordRollback(nodeId, version, List.copyOf(nodeIds));
+    }
+  }
 }

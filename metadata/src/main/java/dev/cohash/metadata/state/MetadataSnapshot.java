@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param entries the manifest's entries: the replicated tables, then the partitions
  * @param replacedNames those replaced at the load version; null in format version 1 or 2
  * @param coordinators null in a backup, and in format versions 1 to 3
+ * @param fingerprint null in a backup, and until {@link Command.RecordFingerprint}
  */
 record MetadataSnapshot(
     MetadataState state,
     List<StoredEntry> entries,
     CommitHistory.Contents history,
     @Nullable List<ReplacedNames.Name> replacedNames,
-    @Nullable CoordinatorSet coordinators) {
+    @Nullable CoordinatorSet coordinators,
+    @Nullable Long fingerprint) {
   private static final RecordFile<MetadataSnapshot> FORMAT =
       new RecordFile<>(0x43484d53, StorageFormat.VERSION, MetadataSnapshot.class);
 
@@ -57,7 +59,8 @@ record MetadataSnapshot(
       MetadataState state,
       CommitHistory.Contents history,
       ReplacedNames replacedNames,
-      @Nullable CoordinatorSet coordinators) {
+      @Nullable CoordinatorSet coordinators,
+      @Nullable Long fingerprint) {
     List<StoredEntry> entries =
         IntStream.range(PartitionEntry.REPLICATED_PARTITION_INDEX, state.catalog().partitionCount())
             .mapToObj(state.manifest()::getEntry)
@@ -75,7 +78,8 @@ record MetadataSnapshot(
         entries,
         history,
         replacedNames.listNames(state.getLoadVersion()),
-        coordinators);
+        coordinators,
+        fingerprint);
   }
 
   static MetadataSnapshot readFile(Path file) throws IOException {

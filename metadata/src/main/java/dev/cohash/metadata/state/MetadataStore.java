@@ -48,6 +48,7 @@ public final class MetadataStore {
   private final List<StatisticsTracker> statisticsTrackers = new CopyOnWriteArrayList<>();
   private volatile MetadataState state = MetadataState.INITIAL_STATE;
   private volatile @Nullable CoordinatorSet coordinators;
+  private volatile @Nullable Long fingerprint;
   private CommitHistory history =
       new CommitHistory(CommitHistory.Contents.EMPTY, MetadataState.INITIAL_STATE.catalog());
 
@@ -58,6 +59,11 @@ public final class MetadataStore {
   /** Returns the members as of the last applied entry; empty until an entry has named them. */
   public Optional<CoordinatorSet> findCoordinators() {
     return Optional.ofNullable(coordinators);
+  }
+
+  /** Returns the {@link StateFingerprint} as of the first {@link Command.RecordFingerprint}. */
+  public @Nullable Long findFingerprint() {
+    return fingerprint;
   }
 
   public void setCoordinators(CoordinatorSet coordinators) {
@@ -195,7 +201,8 @@ public final class MetadataStore {
   }
 
   public synchronized void writeSnapshot(Path file) throws IOException {
-    MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames, coordinators)
+    MetadataSnapshot.createSnapshot(
+            state, history.getContents(), replacedNames, coordinators, fingerprint)
         .writeFile(file);
   }
 
@@ -206,7 +213,8 @@ public final class MetadataStore {
     return new EncodedSnapshot(
         state,
         Cbor.encodeValue(
-            MetadataSnapshot.createSnapshot(state, history.getContents(), replacedNames, null)));
+            MetadataSnapshot.createSnapshot(
+                state, history.getContents(), replacedNames, null, null)));
   }
 
   /**
@@ -244,6 +252,7 @@ public final class MetadataStore {
     history = new CommitHistory(snapshot.history(), snapshot.state().catalog());
     publishState(snapshot.restoreState());
     coordinators = snapshot.coordinators();
+    fingerprint = snapshot.fingerprint();
     if (snapshot.replacedNames() != null) {
       snapshot.replacedNames().forEach(name -> replacedNames.addName(name, state.getLoadVersion()));
     }
@@ -267,6 +276,11 @@ public final class MetadataStore {
   private CommandResult executeCommand(Command command, StateEditor editor, StateLimits limits) {
     switch (command) {
       case Command.CreateCluster create -> editor.createCluster(create);
+      case Command.RecordFingerprint() -> {
+        if (fingerprint == null) {
+          fingerprint = StateFingerprint.computeFingerprint(state);
+        }
+      }
       case Command.RecordRollback rollback -> editor.recordRollback(rollback);
       case Command.RegisterNode register ->
           editor.registerNode(register.node(), register.processId());

@@ -148,8 +148,13 @@ final class StateEditor {
 
   void recordRollback(Command.RecordRollback command) {
     // The sender may have been one of a minority whose logs were old.
-    if (rollback == null && !original.includesVersion(command.version())) {
+    if (original.includesVersion(command.version())) {
+      return;
+    }
+    if (rollback == null) {
       rollback = command;
+    } else if (formatVersion >= 5) {
+      rollback = rollback.addNode(command.nodeId());
     }
   }
 

@@ -14,8 +14,8 @@ import java.util.function.Predicate;
  * @param catalogVersion that of the last proposal or operator's change, or 0
  * @param proposedNodeIds they replace {@code nodeIds} once a write quorum has stored {@code
  *     catalogVersion}; empty if there is no proposal
- * @param acceptedProcessIds the node processes that count with an empty disk, because they were
- *     running when an operator accepted the log
+ * @param acceptedProcessIds the node processes that were running when an operator accepted the log,
+ *     and so count with an empty disk
  */
 public record Witnesses(
     long catalogVersion,

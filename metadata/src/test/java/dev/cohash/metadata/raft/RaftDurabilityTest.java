@@ -174,7 +174,7 @@ class RaftDurabilityTest {
 
   private CompletableFuture<byte[]> sendCall(
       Op operation, MessageLite request, LogHistory history) {
-    var sender = new HistoryGuard.Sender(0, history, false);
+    var sender = new HistoryGuard.Sender(0, history, false, null);
     Transport transport = transports.getFirst();
     return transport
         .sendRequest(

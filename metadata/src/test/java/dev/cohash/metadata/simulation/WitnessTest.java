@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.VerifyProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +77,113 @@ class WitnessTest {
     restartCoordinators();
     assertLogTrusted(false);
 
-    cluster.log.appendCommand(new Command.ReplaceWitnesses(0, null, List.of(0, 1), List.of()));
+    acceptLog(List.of(0, 1));
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void memberThatIsNoWitnessIsAwaitedAfterTheNextPowerLoss() {
+    startCluster(3);
+    cluster.stopNode(2);
+    acceptLog(List.of(0, 1));
+    assertLogTrusted(true);
+
+    restartAllProcesses();
+    assertLogTrusted(false);
+    assertThat(getSynchronizer().getAbsentWitnessIds()).containsExactly(2);
+
+    cluster.startNode(2);
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void nodeThatWasRebuiltElsewhereIsNotAwaited() {
+    startCluster(5);
+    cluster.stopNode(4);
+    cluster.simulation.runFor(Duration.ofMinutes(12));
+
+    restartAllProcesses();
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void rollbackListsEveryNodeThatHasALaterVersion() {
+    startCluster(3);
+    cluster.log.stateListener = _ -> {};
+    var earlierEntries = cluster.log.copyEntries();
+    cluster.log.appendCommand(new Command.ReserveTableId());
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+    stopCoordinators();
+    IntStream.range(1, 3).forEach(cluster::stopNode);
+    cluster.log.restoreEntries(earlierEntries);
+    restartCoordinators();
+    cluster.runUntil(() -> cluster.getState().rollback() != null, OBSERVATION_DURATION);
+
+    cluster.startNode(1);
+    cluster.simulation.runFor(OBSERVATION_DURATION);
+
+    assertThat(cluster.getState().rollback().listNodeIds()).containsExactly(0, 1);
+  }
+
+  @Test
+  void decommissionedWitnessIsNotAwaited() {
+    startCluster(4);
+    cluster.stopNode(3);
+    stopCoordinators();
+    cluster.log.appendCommand(new Command.DecommissionNode(3));
+    assertThat(cluster.getState().witnesses().nodeIds()).contains(3);
+
+    restartAllProcesses();
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void emptyWitnessDoesNotCompleteAQuorumOfRestartedNodes() {
+    startCluster(3);
+    cluster.stopNode(2);
+    cluster.disks.remove(2);
+    restartAllProcesses();
+    cluster.startNode(2);
+    assertLogTrusted(false);
+
+    acceptLog(List.of(0, 1, 2));
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void nodesThatWereCutOffDuringAnAcceptanceDoNotConfirmAnEarlierLog() {
+    startCluster(5);
+    cluster.log.stateListener = _ -> {};
+    var earlierEntries = cluster.log.copyEntries();
+    Set<Address> cutAddresses =
+        IntStream.range(0, 3)
+            .mapToObj(id -> cluster.nodes.get(id).getLocalAddress())
+            .collect(Collectors.toSet());
+    cluster.simulation.setNetworkPartition(
+        (source, destination) ->
+            cutAddresses.contains(source) != cutAddresses.contains(destination));
+    cluster.simulation.runFor(VerifyProcess.VALIDITY);
+    acceptLog(List.of(3, 4));
+    stopCoordinators();
+    IntStream.range(3, 5).forEach(cluster::stopNode);
+
+    cluster.log.restoreEntries(earlierEntries);
+    cluster.simulation.setNetworkPartition((_, _) -> false);
+    restartCoordinators();
+
+    assertLogTrusted(false);
+    assertThat(cluster.getState().rollback()).isNull();
+  }
+
+  @Test
+  void idleNodesStayVerifiedThroughAShortOutageOfTheCoordinators() {
+    startCluster(3);
+    cluster.simulation.runFor(VerifyProcess.VALIDITY.multipliedBy(5));
+    stopCoordinators();
+    cluster.stopNode(2);
+    cluster.simulation.runFor(Duration.ofSeconds(40));
+
+    restartCoordinators();
     assertLogTrusted(true);
   }
 
@@ -237,6 +347,23 @@ class WitnessTest {
 
   private void restartCoordinators() {
     IntStream.range(0, SimulatedCluster.COORDINATOR_COUNT).forEach(cluster::startCoordinator);
+  }
+
+  /** Restarts the coordinators and the running nodes, as after a power loss. */
+  private void restartAllProcesses() {
+    stopCoordinators();
+    List.copyOf(cluster.nodes.keySet()).forEach(cluster::startNode);
+    restartCoordinators();
+  }
+
+  /** Appends the command of ACCEPT METADATA for the running {@code nodeIds}. */
+  private void acceptLog(List<Integer> nodeIds) {
+    MetadataState state = cluster.getState();
+    List<Long> processIds =
+        nodeIds.stream().map(id -> state.membership().getIncarnation(id).processId()).toList();
+    cluster.log.appendCommand(
+        new Command.ReplaceWitnesses(
+            state.resolveWitnesses().catalogVersion(), null, nodeIds, processIds));
   }
 
   /** Also waits for their messages. */

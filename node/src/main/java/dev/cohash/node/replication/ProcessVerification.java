@@ -7,8 +7,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers a {@link VerifyProcess} for as long as the process runs without a pause. Only memory
- * has it, so no copy of the disk does. Confined to the event loop.
+ * Remembers a {@link VerifyProcess} until it expires or the process is paused. Only memory has it,
+ * so no copy of the disk does. Confined to the event loop.
  */
 final class ProcessVerification {
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(2);
@@ -16,33 +16,43 @@ final class ProcessVerification {
   /** Less than ACCEPT METADATA waits for a witness before it continues without that one. */
   private static final Duration MAX_TICK_GAP = Duration.ofSeconds(4);
 
+  private record Verification(MetadataVersion version, long startNanos) {}
+
   private final EventLoop eventLoop;
-  private @Nullable MetadataVersion verifiedVersion;
+  private @Nullable Verification pendingVerification;
+  private @Nullable Verification verification;
+  private long lastReportNanos;
   private long lastTickNanos;
 
   ProcessVerification(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
     lastTickNanos = eventLoop.getTimeNanos();
+    lastReportNanos = lastTickNanos;
     eventLoop.scheduleRepeatedly(TICK_INTERVAL, this::detectPause);
   }
 
   void recordVersion(MetadataVersion version) {
     detectPause();
-    if (verifiedVersion == null) {
-      verifiedVersion = version;
-    }
+    pendingVerification = new Verification(version, lastReportNanos);
   }
 
-  /** {@code version} is the newest on which the node has acted. */
+  /** Call it for each report. {@code version} is the newest on which the node has acted. */
   boolean isVerified(MetadataVersion version) {
     detectPause();
-    return verifiedVersion != null && version.includesVersion(verifiedVersion);
+    lastReportNanos = eventLoop.getTimeNanos();
+    if (pendingVerification != null && version.includesVersion(pendingVerification.version())) {
+      verification = pendingVerification;
+      pendingVerification = null;
+    }
+    return verification != null
+        && lastReportNanos - verification.startNanos() < VerifyProcess.VALIDITY.toNanos();
   }
 
   private void detectPause() {
     long nowNanos = eventLoop.getTimeNanos();
     if (nowNanos - lastTickNanos > MAX_TICK_GAP.toNanos()) {
-      verifiedVersion = null;
+      verification = null;
+      pendingVerification = null;
     }
     lastTickNanos = nowNanos;
   }

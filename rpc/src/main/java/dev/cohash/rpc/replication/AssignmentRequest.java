@@ -17,8 +17,8 @@ import java.util.Map;
  *     that they include
  * @param heldVersion a load version up to which the node has each delta that names it as a holder,
  *     as of {@code version}
- * @param isVerified whether {@code version} includes that of a {@link VerifyProcess}, and the
- *     process has not been paused since
+ * @param isVerified whether {@code version} includes that of an unexpired {@link VerifyProcess},
+ *     and the process has not been paused since
  */
 public record AssignmentRequest(
     NodeInfo node,
