@@ -1,5 +1,7 @@
 package dev.cohash.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.Catalog;
@@ -38,6 +40,7 @@ import dev.cohash.execution.stage.RoundResult;
 import dev.cohash.execution.stage.StageScheduler;
 import dev.cohash.planner.shuffle.ShuffleChooser;
 import dev.cohash.planner.stage.StagePlanner;
+import dev.cohash.planner.stage.StatisticsCost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -104,10 +107,7 @@ public final class QueryExecutor {
     if (plan.readsUserTable() && !shape.allowsApproximation()) {
       checkVersionComplete();
     }
-    if (Plans.containsMatch(
-        plan.root(),
-        node ->
-            node instanceof PlanNode.Broadcast && readsPartitions(node, environment.catalog()))) {
+    if (broadcastsPartitions()) {
       phase = ExecutionPhase.BROADCASTING;
     }
     ShuffledQuery shuffled =
@@ -118,6 +118,41 @@ public final class QueryExecutor {
 
     isExchanging = shuffled::isExchanging;
     return shuffled.runIfLarge().orElseGet(this::gatherAnswer);
+  }
+
+  private boolean broadcastsPartitions() {
+    return Plans.containsMatch(
+        plan.root(),
+        node -> node instanceof PlanNode.Broadcast && readsPartitions(node, environment.catalog()));
+  }
+
+  /**
+   * Returns whether {@link #computeExactAnswer} is much faster than {@link #computeAnswer}, and
+   * moves so few rows that both can run at once.
+   */
+  boolean prefersExactAttempt() {
+    ShuffleRunner runner = environment.runner().findShuffleRunner().orElse(null);
+    return runner != null
+        && createLabel(List.of()).isExact()
+        && !broadcastsPartitions()
+        && StatisticsCost.dominatesQuery(plan, environment.catalog(), environment.manifest())
+        && !new ShuffleChooser(
+                plan, environment.catalog(), environment.manifest(), runner.getCosts(), true, false)
+            .needsShuffle(_ -> OptionalDouble.empty());
+  }
+
+  /**
+   * Runs the query without the statistics for intervals.
+   *
+   * @throws SqlException with SQLSTATE 53000 if any bucket is missing
+   */
+  Answer computeExactAnswer() {
+    Answer answer =
+        gatherAnswer(Suppliers.memoize(() -> createScheduler(plan.root(), false)), List.of());
+    if (!requireNonNull(answer.label()).isExact()) {
+      throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "the answer is not exact");
+    }
+    return answer;
   }
 
   /**
@@ -298,18 +333,18 @@ public final class QueryExecutor {
   }
 
   private StageScheduler createScheduler(PlanNode distributed) {
+    return createScheduler(distributed, shape.allowsApproximation());
+  }
+
+  private StageScheduler createScheduler(PlanNode distributed, boolean needsEstimates) {
     PlanNode root =
-        shape.allowsApproximation()
+        needsEstimates
             ? new FamilyHashes(environment.catalog(), environment.manifest(), plan.variables())
                 .addFamilyHashes(distributed)
             : distributed;
     QueryScope scope =
         new QueryScope(
-            root,
-            plan.variables(),
-            environment.catalog(),
-            environment.manifest(),
-            shape.allowsApproximation());
+            root, plan.variables(), environment.catalog(), environment.manifest(), needsEstimates);
     return new StageScheduler(
         scope, environment.runner(), environment.executionContext(), environment.deadlineNanos());
   }

@@ -103,6 +103,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   private final CompletableFuture<Void> exchangeRequest = new CompletableFuture<>();
   private final CountDownLatch firstWaveEnd = new CountDownLatch(1);
   private volatile @Nullable LastWave lastWave;
+  private volatile @Nullable ExactAttempt exactAttempt;
   private @Nullable ScheduledQuery<Answer> scheduledQuery;
 
   /**
@@ -182,14 +183,54 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
                 firstWaveEnd.countDown();
               });
     }
+    ExactAttempt attempt = new ExactAttempt(activityListener);
+    exactAttempt = attempt;
     // The second execution has its own memory account, since the first one's may be revoked.
-    return startLastWave(wave, activityListener, QueryExecutor::computeAnswer)
+    return startLastWave(
+            wave,
+            activityListener,
+            executor ->
+                runExactAttempt((Wave.Last) wave, executor, attempt)
+                    .orElseGet(executor::computeAnswer))
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof SqlException error && SizeErrors.isSizeError(error)
                     ? startLastWave(
                         wave, activityListener, executor -> executor.retryWithExchanges(error))
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(failure))
+        .applyToEither(attempt.getAnswer().thenApply(QueryWaves::assessAnswer), answer -> answer);
+  }
+
+  /**
+   * Starts {@code attempt} if it pays, and returns its answer if that is ready after its head
+   * start. A wave that has followed a first wave, or meets saturated nodes, is unlikely to be
+   * exact.
+   */
+  private Optional<Answer> runExactAttempt(
+      Wave.Last wave, QueryExecutor estimating, ExactAttempt attempt) {
+    if (demand.requiresExact()
+        || wave.usefulShare().isPresent()
+        || scanSize.isScanBound()
+        || dispatcher.getScheduler().isSaturated()
+        || !estimating.prefersExactAttempt()) {
+      return Optional.empty();
+    }
+    Execution execution;
+    synchronized (this) {
+      if (cancellation.isDone()) {
+        throw cancellation.join();
+      }
+      execution =
+          openExecution(
+              wave,
+              new Demand(demand.user(), 1, true, demand.budget()),
+              new SamplePrefix(),
+              attempt::recordActivity);
+    }
+    return attempt.awaitHeadStart(
+        execution.startTask(QueryExecutor::computeExactAnswer),
+        execution.rounds(),
+        demand.budget());
   }
 
   private synchronized CompletableFuture<WaveAnswer<Answer>> startLastWave(
@@ -223,9 +264,14 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
     }
   }
 
-  private synchronized Execution openExecution(Wave wave, Consumer<Activity> activityListener) {
+  private Execution openExecution(Wave wave, Consumer<Activity> activityListener) {
+    return openExecution(wave, demand, prefix, activityListener);
+  }
+
+  private synchronized Execution openExecution(
+      Wave wave, Demand waveDemand, SamplePrefix wavePrefix, Consumer<Activity> activityListener) {
     DispatchedQuery rounds =
-        dispatcher.openWave(state, demand, scanSize, wave, prefix, activityListener);
+        dispatcher.openWave(state, waveDemand, scanSize, wave, wavePrefix, activityListener);
     openRounds.add(rounds);
     boolean isUrgent = wave instanceof Wave.First first && first.isUrgent();
     return new Execution(
@@ -252,6 +298,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
 
   @Override
   public void stopLastWave() {
+    requireNonNull(exactAttempt).cancelAttempt();
     requireNonNull(lastWave).rounds.cancelQuery();
   }
 

@@ -1,0 +1,73 @@
+package dev.cohash.execution;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.query.QueryBudget;
+import dev.cohash.dispatch.coordinator.DispatchedQuery;
+import dev.cohash.dispatch.wave.Activity;
+import dev.cohash.estimation.Answer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * An execution of a last wave without the statistics for intervals. It has an answer only if every
+ * bucket is counted. It runs alone at first, and then beside the execution that can estimate.
+ * Thread-safe.
+ */
+final class ExactAttempt {
+  private final Consumer<Activity> activityListener;
+  private final CountDownLatch headStartEnd = new CountDownLatch(1);
+
+  /** Is never completed if the attempt fails: the other execution reports any error. */
+  private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+
+  /** {@code activityListener} is that of the last wave. */
+  ExactAttempt(Consumer<Activity> activityListener) {
+    this.activityListener = activityListener;
+  }
+
+  CompletableFuture<Answer> getAnswer() {
+    return answer;
+  }
+
+  /** Slow nodes end the head start, since the answer may have to do without them. */
+  void recordActivity(Activity activity) {
+    if (activity == Activity.NONE) {
+      headStartEnd.countDown();
+    } else if (headStartEnd.getCount() > 0) {
+      activityListener.accept(activity);
+    }
+  }
+
+  /**
+   * Returns the answer of {@code execution}, if that ends within its head start. Closes {@code
+   * rounds} if it fails or is canceled.
+   */
+  Optional<Answer> awaitHeadStart(
+      CompletableFuture<Answer> execution, DispatchedQuery rounds, QueryBudget budget) {
+    var _ = cancellation.thenRun(rounds::close);
+    var _ =
+        execution.whenComplete(
+            (exact, failure) -> {
+              if (failure == null) {
+                answer.complete(exact);
+              } else {
+                rounds.close();
+              }
+              headStartEnd.countDown();
+            });
+    var _ =
+        Uninterruptibles.awaitUninterruptibly(
+            headStartEnd, budget.getExactHeadStartNanos(), TimeUnit.NANOSECONDS);
+    headStartEnd.countDown();
+    return Optional.ofNullable(answer.getNow(null));
+  }
+
+  void cancelAttempt() {
+    cancellation.complete(null);
+  }
+}
