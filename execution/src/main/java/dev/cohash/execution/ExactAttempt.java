@@ -5,10 +5,10 @@ import dev.cohash.common.query.QueryBudget;
 import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.wave.Activity;
 import dev.cohash.estimation.Answer;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +25,9 @@ final class ExactAttempt {
 
   private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
+  /** If so, only the final plan remains, and the head start doubles. */
+  private volatile boolean hasEndedRounds;
+
   /** {@code activityListener} is that of the last wave. */
   ExactAttempt(Consumer<Activity> activityListener) {
     this.activityListener = activityListener;
@@ -36,6 +39,7 @@ final class ExactAttempt {
 
   /** Slow nodes end the head start, since the answer may have to do without them. */
   void recordActivity(Activity activity) {
+    hasEndedRounds = activity == Activity.COORDINATOR;
     if (activity == Activity.NONE) {
       headStartEnd.countDown();
     } else if (headStartEnd.getCount() > 0) {
@@ -60,9 +64,10 @@ final class ExactAttempt {
               }
               headStartEnd.countDown();
             });
-    var _ =
-        Uninterruptibles.awaitUninterruptibly(
-            headStartEnd, budget.getExactHeadStartNanos(), TimeUnit.NANOSECONDS);
+    Duration headStart = Duration.ofNanos(budget.getExactHeadStartNanos());
+    if (!Uninterruptibles.awaitUninterruptibly(headStartEnd, headStart) && hasEndedRounds) {
+      var _ = Uninterruptibles.awaitUninterruptibly(headStartEnd, headStart);
+    }
     headStartEnd.countDown();
     return Optional.ofNullable(answer.getNow(null));
   }

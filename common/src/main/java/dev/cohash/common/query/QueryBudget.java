@@ -70,7 +70,7 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
 
   /** Returns for how long a last wave may run without the statistics for intervals alone. */
   public long getExactHeadStartNanos() {
-    return Math.min(getScaledNanos() / 8, Duration.ofMillis(500).toNanos());
+    return Math.min(getScaledNanos() / 6, Duration.ofMillis(500).toNanos());
   }
 
   /** Returns when the rounds end. A query with an answer starts no wave from then on. */

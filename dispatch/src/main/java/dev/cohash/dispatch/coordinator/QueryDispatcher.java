@@ -20,6 +20,9 @@ import java.util.random.RandomGenerator;
 
 /** Runs the fragments of a coordinator's queries on the data nodes. Thread-safe. */
 public final class QueryDispatcher {
+  /** After about this many queries, new processes run at their usual speed. */
+  private static final int COLD_QUERY_COUNT = 32;
+
   private final Requester requester;
   private final HealthMonitor health;
   private final BitSet usedShuffleSlots = new BitSet();
@@ -32,21 +35,32 @@ public final class QueryDispatcher {
         transport,
         health,
         Runtime.getRuntime().availableProcessors(),
+        COLD_QUERY_COUNT,
         new SplittableRandom(new SecureRandom().nextLong()),
         Executors.newCachedThreadPool(Thread.ofPlatform().name("decoder-", 0).daemon().factory()));
   }
 
-  /** Creates a dispatcher that decodes results and completes futures on {@code decoder}. */
   QueryDispatcher(
       Transport transport,
       HealthMonitor health,
       int coreCount,
       RandomGenerator random,
       Executor decoder) {
+    this(transport, health, coreCount, 0, random, decoder);
+  }
+
+  /** Creates a dispatcher that decodes results and completes futures on {@code decoder}. */
+  private QueryDispatcher(
+      Transport transport,
+      HealthMonitor health,
+      int coreCount,
+      int coldQueryCount,
+      RandomGenerator random,
+      Executor decoder) {
     this.health = health;
     this.decoder = decoder;
     requester = new Requester(transport, health.getDetector(), random);
-    scheduler = new WaveScheduler(transport.getEventLoop(), coreCount);
+    scheduler = new WaveScheduler(transport.getEventLoop(), coreCount, coldQueryCount);
   }
 
   /** Returns the queue that decides when a query may open a wave. */

@@ -224,6 +224,18 @@ public final class ScheduledQuery<T> {
         && nowNanos - lastWave.startNanos > budget.getFirstWaveDueNanos() - budget.startNanos();
   }
 
+  /**
+   * Returns whether an optional last wave has run for half of the time after which it is slow on
+   * warm nodes. A long scan is slow on any.
+   */
+  boolean isColdWaveSlow(long nowNanos) {
+    return allowsSample()
+        && !scanSize.isScanBound()
+        && lastWave.state == State.RUNNING
+        && nowNanos - lastWave.startNanos
+            > (budget.getFirstWaveDueNanos() - budget.startNanos()) / 2;
+  }
+
   /** Makes the first wave due at once. Returns false if it has already started. */
   boolean requestFirstWave() {
     startsWithFirstWave = true;

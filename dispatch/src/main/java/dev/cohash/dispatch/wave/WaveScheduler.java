@@ -98,6 +98,15 @@ public final class WaveScheduler {
   private EventLoop.@Nullable Timer passTimer;
   private long passNanos;
 
+  /** The queries that must still end before the processes have compiled their code. */
+  private int coldQueryCount;
+
+  /**
+   * Cold processes need several times the core time, and their compilers take a third of the cores,
+   * which no priority of a first wave reclaims. So no optional last wave starts beside a slow one.
+   */
+  private boolean hasSlowColdWave;
+
   /** When the open queries last exceeded the window. */
   private long overloadNanos;
 
@@ -114,6 +123,12 @@ public final class WaveScheduler {
 
   /** {@code coreCount} is that of the coordinator. */
   public WaveScheduler(EventLoop eventLoop, int coreCount) {
+    this(eventLoop, coreCount, 0);
+  }
+
+  /** The processes count as cold until {@code coldQueryCount} queries of partitions have ended. */
+  public WaveScheduler(EventLoop eventLoop, int coreCount, int coldQueryCount) {
+    this.coldQueryCount = coldQueryCount;
     this.eventLoop = eventLoop;
     this.coreCount = coreCount;
     overloadNanos = eventLoop.getTimeNanos();
@@ -230,11 +245,14 @@ public final class WaveScheduler {
       overloadNanos = nowNanos;
     }
 
+    hasSlowColdWave =
+        coldQueryCount > 0 && queries.stream().anyMatch(query -> query.isColdWaveSlow(nowNanos));
     RoleLoads unanswered =
         sumLoads(query -> query.hasAnswer() || query.dependsOnLastWave() ? 0 : 1);
     RoleLoads slowWaves = sumLoads(query -> query.isLastWaveSlow(nowNanos) ? 1 : 0);
     for (ScheduledQuery<?> query : queries) {
-      if (!slowWaves.hasCapacity(query.demand.user(), 0, MAX_SLOW_WAVE_COUNT)) {
+      if (!slowWaves.hasCapacity(query.demand.user(), 0, MAX_SLOW_WAVE_COUNT)
+          || (hasSlowColdWave && queries.size() > 1)) {
         query.requestFirstWave();
       }
       query.backlogNanos =
@@ -260,6 +278,9 @@ public final class WaveScheduler {
       ScheduledQuery<?> query = iterator.next();
       if (query.getResult().isDone()) {
         iterator.remove();
+        if (coldQueryCount > 0 && query.scanSize.partitionCount() > 0) {
+          coldQueryCount--;
+        }
         if (query.getLastWaveShare() > 0 && !query.isLastWaveUnstarted()) {
           window.recordLastWave(query.hasOverloadedNodes(), openCount);
         }
@@ -324,7 +345,7 @@ public final class WaveScheduler {
         loads.addLoad(query.demand.user(), 1);
         coreLoads.addLoad(query.demand.user(), 1);
         query.startFirstWave(
-            queries.size() > 2 * WINDOW_SIZE,
+            queries.size() > 2 * WINDOW_SIZE || hasSlowColdWave,
             backlog.hasCapacity(
                 query.demand.user(), 0, window.scaleCount(PREEMPTION_BACKLOG_COUNT)),
             this::recordFirstWaveLatency);
@@ -432,7 +453,7 @@ public final class WaveScheduler {
 
   /** Starts last waves in the part of the window that due and active first waves leave. */
   private void startOptionalWaves(List<ScheduledQuery<?>> due, long nowNanos) {
-    if (due.isEmpty()) {
+    if (due.isEmpty() || hasSlowColdWave) {
       return;
     }
     RoleLoads loads =
