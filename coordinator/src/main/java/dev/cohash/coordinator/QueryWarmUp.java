@@ -16,6 +16,7 @@ import dev.cohash.common.plan.QueryPlan;
 import dev.cohash.common.query.FragmentResult;
 import dev.cohash.common.query.FragmentRunner;
 import dev.cohash.common.query.MissingReason;
+import dev.cohash.common.query.ShuffleCosts;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.dispatch.protocol.WarmUpRequest.Workload;
 import dev.cohash.engine.Engine;
@@ -26,6 +27,8 @@ import dev.cohash.estimation.VersionStatus;
 import dev.cohash.execution.QueryEnvironment;
 import dev.cohash.execution.QueryExecutor;
 import dev.cohash.planner.Planner;
+import dev.cohash.planner.shuffle.ShuffleChooser;
+import dev.cohash.planner.stage.StatisticsCost;
 import dev.cohash.sql.Binder;
 import dev.cohash.sql.SqlParser;
 import dev.cohash.sql.context.BindContext;
@@ -48,6 +51,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -148,6 +152,12 @@ final class QueryWarmUp {
                 VersionStatus.COMPLETE,
                 CONTEXT,
                 null));
+    // A real query also estimates its size, to choose between gathers and exchanges.
+    var _ = StatisticsCost.dominatesQuery(plan, catalog, manifest);
+    var _ =
+        new ShuffleChooser(
+                plan, catalog, manifest, ShuffleCosts.forCluster(PARTITION_COUNT), true, false)
+            .needsShuffle(_ -> OptionalDouble.empty());
     executor.computeAnswer();
     executor.computeFallback(SAMPLE_BYTE_COUNT);
     executor.computeSmallestAnswer(SAMPLE_BYTE_COUNT, true);

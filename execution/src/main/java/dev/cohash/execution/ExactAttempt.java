@@ -6,7 +6,6 @@ import dev.cohash.dispatch.coordinator.DispatchedQuery;
 import dev.cohash.dispatch.wave.Activity;
 import dev.cohash.estimation.Answer;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
@@ -48,10 +47,10 @@ final class ExactAttempt {
   }
 
   /**
-   * Returns the answer of {@code execution}, if that ends within its head start. Closes {@code
-   * rounds} if it fails or is canceled.
+   * Returns when {@code execution} or its head start ends. Closes {@code rounds} if it fails or is
+   * canceled.
    */
-  Optional<Answer> awaitHeadStart(
+  void awaitHeadStart(
       CompletableFuture<Answer> execution, DispatchedQuery rounds, QueryBudget budget) {
     var _ = cancellation.thenRun(rounds::close);
     var _ =
@@ -69,7 +68,6 @@ final class ExactAttempt {
       var _ = Uninterruptibles.awaitUninterruptibly(headStartEnd, headStart);
     }
     headStartEnd.countDown();
-    return Optional.ofNullable(answer.getNow(null));
   }
 
   void cancelAttempt() {

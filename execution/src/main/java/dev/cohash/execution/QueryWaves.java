@@ -104,6 +104,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
   private final CountDownLatch firstWaveEnd = new CountDownLatch(1);
   private volatile @Nullable LastWave lastWave;
   private volatile @Nullable ExactAttempt exactAttempt;
+  private volatile boolean hasStartedFirstWave;
   private @Nullable ScheduledQuery<Answer> scheduledQuery;
 
   /**
@@ -167,6 +168,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
       return CompletableFuture.failedFuture(cancellation.join());
     }
     if (wave instanceof Wave.First first) {
+      hasStartedFirstWave = true;
       long maxSampleBytes =
           first.isUrgent() ? URGENT_SAMPLE_BYTES : GroupSampler.DEFAULT_BYTE_COUNT;
       Execution execution = openExecution(wave, activityListener);
@@ -227,10 +229,16 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
               new SamplePrefix(),
               attempt::recordActivity);
     }
-    return attempt.awaitHeadStart(
+    attempt.awaitHeadStart(
         execution.startTask(QueryExecutor::computeExactAnswer),
         execution.rounds(),
         demand.budget());
+    if (hasStartedFirstWave && !attempt.getAnswer().isDone()) {
+      // The statistics would starve the first wave, which is the query's only certain answer.
+      long remainingNanos = demand.budget().getHalfTimeNanos() - System.nanoTime();
+      var _ = Uninterruptibles.awaitUninterruptibly(firstWaveEnd, Duration.ofNanos(remainingNanos));
+    }
+    return Optional.ofNullable(attempt.getAnswer().getNow(null));
   }
 
   private synchronized CompletableFuture<WaveAnswer<Answer>> startLastWave(

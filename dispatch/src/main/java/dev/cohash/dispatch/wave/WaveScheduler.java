@@ -102,10 +102,11 @@ public final class WaveScheduler {
   private int coldQueryCount;
 
   /**
-   * Cold processes need several times the core time, and their compilers take a third of the cores,
-   * which no priority of a first wave reclaims. So no optional last wave starts beside a slow one.
+   * The roles with a slow last wave on cold processes. Those need several times the core time, and
+   * their compilers take a third of the cores, which no priority of a first wave reclaims. So the
+   * queries of such a role compute their first waves, and start no further optional last wave.
    */
-  private boolean hasSlowColdWave;
+  private Set<String> throttledUsers = Set.of();
 
   /** When the open queries last exceeded the window. */
   private long overloadNanos;
@@ -245,14 +246,13 @@ public final class WaveScheduler {
       overloadNanos = nowNanos;
     }
 
-    hasSlowColdWave =
-        coldQueryCount > 0 && queries.stream().anyMatch(query -> query.isColdWaveSlow(nowNanos));
+    throttledUsers = coldQueryCount > 0 ? findThrottledUsers(nowNanos) : Set.of();
     RoleLoads unanswered =
         sumLoads(query -> query.hasAnswer() || query.dependsOnLastWave() ? 0 : 1);
     RoleLoads slowWaves = sumLoads(query -> query.isLastWaveSlow(nowNanos) ? 1 : 0);
     for (ScheduledQuery<?> query : queries) {
       if (!slowWaves.hasCapacity(query.demand.user(), 0, MAX_SLOW_WAVE_COUNT)
-          || (hasSlowColdWave && queries.size() > 1)) {
+          || throttledUsers.contains(query.demand.user())) {
         query.requestFirstWave();
       }
       query.backlogNanos =
@@ -271,6 +271,15 @@ public final class WaveScheduler {
         .mapToLong(query -> Math.min(TICK_NANOS, query.getEndNanos() - nowNanos))
         .min()
         .ifPresent(this::schedulePass);
+  }
+
+  /** A query that is alone starves no other. */
+  private Set<String> findThrottledUsers(long nowNanos) {
+    return queries.stream()
+        .filter(query -> queries.size() > 1 && query.isColdWaveSlow(nowNanos))
+        .filter(query -> query.lastWave.isActive(nowNanos, MAX_LAST_WAVE_AGE_NANOS))
+        .map(query -> query.demand.user())
+        .collect(Collectors.toSet());
   }
 
   private void removeFinishedQueries() {
@@ -345,7 +354,7 @@ public final class WaveScheduler {
         loads.addLoad(query.demand.user(), 1);
         coreLoads.addLoad(query.demand.user(), 1);
         query.startFirstWave(
-            queries.size() > 2 * WINDOW_SIZE || hasSlowColdWave,
+            queries.size() > 2 * WINDOW_SIZE || throttledUsers.contains(query.demand.user()),
             backlog.hasCapacity(
                 query.demand.user(), 0, window.scaleCount(PREEMPTION_BACKLOG_COUNT)),
             this::recordFirstWaveLatency);
@@ -453,7 +462,7 @@ public final class WaveScheduler {
 
   /** Starts last waves in the part of the window that due and active first waves leave. */
   private void startOptionalWaves(List<ScheduledQuery<?>> due, long nowNanos) {
-    if (due.isEmpty() || hasSlowColdWave) {
+    if (due.isEmpty()) {
       return;
     }
     RoleLoads loads =
@@ -497,6 +506,7 @@ public final class WaveScheduler {
       if (share < query.demand.maxFraction() && query.requestFirstWave()) {
         requestPass();
       } else if (loads.hasCapacity(user, MIN_WAVE_LOAD, maxLoad)
+          && !throttledUsers.contains(user)
           && overdue.hasCapacity(user, 0, MAX_SLOW_WAVE_COUNT)) {
         loads.addLoad(user, Math.max(MIN_WAVE_LOAD, query.getClaimedShare(share)));
         query.startLastWave(share);

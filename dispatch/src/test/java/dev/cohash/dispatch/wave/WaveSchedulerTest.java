@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Competing queries on a coordinator of 8 cores. */
 class WaveSchedulerTest {
   private final Simulation clock = new Simulation(1);
-  private final WaveScheduler scheduler = new WaveScheduler(clock, 8);
+  private WaveScheduler scheduler = new WaveScheduler(clock, 8);
   private ScanSize scanSize = new ScanSize(4_000, 1_000, 16);
   private Duration timeout = ofSeconds(3);
   private boolean requiresExact;
@@ -58,6 +58,29 @@ class WaveSchedulerTest {
 
     clock.runFor(ofMillis(2_850));
     assertThat(burst).allMatch(query -> query.result.resultNow().equals("first"));
+  }
+
+  @Test
+  void slowLastWaveOnColdProcessesDelaysOnlyTheLastWavesOfItsRole() {
+    scheduler = new WaveScheduler(clock, 8, 2);
+    FakeQuery slow = submitQueries("analyst", 1).getFirst();
+    clock.runFor(ofMillis(400));
+    assertThat(slow.firstWave).isNull();
+
+    FakeQuery next = submitQueries("analyst", 1).getFirst();
+    FakeQuery other = submitQueries("loader", 1).getFirst();
+    next.finishFirstWave(1);
+    clock.runFor(ofMillis(20));
+    assertThat(List.of(slow, next)).allMatch(query -> query.firstWave != null);
+    assertThat(selectStarted(List.of(next, other))).containsExactly(other);
+
+    slow.finishLastWave(1);
+    other.finishLastWave(1);
+    clock.runFor(ofMillis(400));
+    assertThat(next.lastWave).isNotNull();
+    assertThat(submitQueries("analyst", 1))
+        .as("after two queries, the processes are warm")
+        .allMatch(query -> query.lastWave != null && query.firstWave == null);
   }
 
   @Test
