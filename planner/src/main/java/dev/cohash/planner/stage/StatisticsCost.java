@@ -23,6 +23,14 @@ public final class StatisticsCost {
   /** The statistics of one group in one partition cost about as much as this many input rows. */
   private static final double ROWS_PER_PARTITION_GROUP = 16;
 
+  /**
+   * Beyond this many groups, each in fewer than {@link #MIN_PARTITIONS_PER_GROUP} partitions, the
+   * merge of the groups is the main cost, with or without statistics.
+   */
+  private static final double MAX_SPARSE_GROUP_COUNT = 250_000;
+
+  private static final double MIN_PARTITIONS_PER_GROUP = 4;
+
   private StatisticsCost() {}
 
   /** Returns whether {@code plan} has a large grouping with few rows per group and partition. */
@@ -47,6 +55,8 @@ public final class StatisticsCost {
       double groupCount, double inputRowCount, int partitionCount) {
     double partitionGroupCount = Math.min(inputRowCount, groupCount * partitionCount);
     return groupCount >= MIN_GROUP_COUNT
+        && (groupCount <= MAX_SPARSE_GROUP_COUNT
+            || partitionGroupCount >= MIN_PARTITIONS_PER_GROUP * groupCount)
         && partitionGroupCount >= MIN_PARTITION_GROUP_COUNT
         && partitionGroupCount * ROWS_PER_PARTITION_GROUP >= inputRowCount;
   }
