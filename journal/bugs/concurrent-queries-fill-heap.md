@@ -9,18 +9,20 @@ A process exited with status 3. A case of the same kind appeared on a coordinato
 ## Cause
 
 Every execution had its first buffers free of charge, up to 1/256 of the heap, and every task its first 256 KiB of results and of fragments. Nothing bounded their number.
+G1 also gives an array of half a region or more whole regions, so one of exactly 1 MiB occupied twice its charge. Merges on the nodes were charged to no role.
 
 ## Fix
 
-The first buffers are free only while a process runs up to 16 computations. Beyond that they are charged, with 1 MiB for the operators' own arrays. Small results and fragments are charged whenever they fit.
+The first buffers are free only while a process runs up to 16 computations. Beyond that they are charged, with 768 KiB for the arrays of each join and aggregation. A growing array is charged by its regions (`ArrayFootprint`). Small results and fragments are charged whenever they fit.
 So that a full pool still fails no light query, one may exceed the pool by a bounded amount.
 
-Charging alone did not save that coordinator: with a full pool, the unusable ends of G1's regions and the queries that were still stopping exhausted the other half. It needed the
-[limit on their number](coordinator-only-queries-starve-other-roles.md) too. The original overload of 16 nodes was not repeated, so it is not shown that this was its only cause.
+A first fix charged 1 MiB for each execution, and [limited the queries that read no partition](coordinator-only-queries-starve-other-roles.md). The same joins beside a tiny partitioned table
+still ended the coordinator: at 69 of them its arrays had 680 MB, for a pool of 512 MiB. With the charges above they stay at about 430 MB.
+The original overload of 16 nodes was not repeated, so it is not shown that this was its only cause.
 
 ## Test
 
-`coordinator_only_queries_starve_other_roles.py`, `MemoryPoolTest` and `ResultMemoryTest`.
+`small_final_plans_end_coordinator.py`, `ArrayFootprintTest`, `MemoryPoolTest` and `ResultMemoryTest`.
 
 ## Cost
 

@@ -16,6 +16,11 @@ final class ChunkBufferEstimator {
   /** The heap outside the memory pool covers this many columns of each of a few executions. */
   private static final int UNCHARGED_COLUMN_COUNT = 128;
 
+  /** About the arrays of keys and row indexes of a join or an aggregation. */
+  private static final long KEYED_OPERATOR_BYTES = 24L * CHUNK_SIZE * Integer.BYTES;
+
+  private static final int MAX_FIRST_BYTES_DIVISOR = 32;
+
   private ChunkBufferEstimator() {}
 
   /**
@@ -23,9 +28,30 @@ final class ChunkBufferEstimator {
    * buffers, so the result leaves room in the pool, and a plan's width alone refuses no query.
    */
   static long estimateChargedBytes(PlanNode plan, long poolBytes) {
-    int unchargedCount = QueryComputation.allowsUnchargedBuffers() ? UNCHARGED_COLUMN_COUNT : 0;
-    return Math.clamp(
-        (countBufferedColumns(plan) - unchargedCount) * COLUMN_BYTES, 0, poolBytes / 4);
+    return Math.max(
+        estimateFirstBytes(plan, poolBytes),
+        Math.clamp(
+            (countBufferedColumns(plan) - UNCHARGED_COLUMN_COUNT) * COLUMN_BYTES,
+            0,
+            poolBytes / 4));
+  }
+
+  /**
+   * Returns the bytes to reserve for the first buffers of {@code plan}; 0 unless the process is
+   * busy.
+   */
+  static long estimateFirstBytes(PlanNode plan, long poolBytes) {
+    return QueryComputation.allowsUnchargedBuffers()
+        ? 0
+        : Math.min(
+            countBufferedColumns(plan) * COLUMN_BYTES
+                + countKeyedOperators(plan) * KEYED_OPERATOR_BYTES,
+            poolBytes / MAX_FIRST_BYTES_DIVISOR);
+  }
+
+  private static long countKeyedOperators(PlanNode node) {
+    return (node instanceof PlanNode.Join || node instanceof PlanNode.Aggregate ? 1 : 0)
+        + node.getInputs().stream().mapToLong(ChunkBufferEstimator::countKeyedOperators).sum();
   }
 
   private static long countBufferedColumns(PlanNode node) {

@@ -30,9 +30,13 @@ public final class Engine {
     SharedState shared = new SharedState(Map.of(), inputs, noTables, context);
     try (ExecutionLimits limits = shared.getLimits()) {
       return limits.runWithCheckpoints(
-          () ->
-              new BufferMemory(limits)
-                  .runExecution(() -> shared.getRows(ColumnPruner.prunePlan(plan))));
+          () -> {
+            PlanNode pruned = ColumnPruner.prunePlan(plan);
+            limits.reserveBytes(
+                ChunkBufferEstimator.estimateFirstBytes(
+                    pruned, context.memory().getPool().getCapacityBytes()));
+            return new BufferMemory(limits).runExecution(() -> shared.getRows(pruned));
+          });
     }
   }
 

@@ -74,7 +74,9 @@ public abstract class ArrayAllocator {
     int newLength =
         Math.clamp(
             Math.max(checkLength(requiredLength), 2L * length), MIN_ARRAY_LENGTH, MAX_ARRAY_LENGTH);
-    reserveBytes((long) (newLength - length) * elementBytes);
+    reserveBytes(
+        ArrayFootprint.computeBytes((long) newLength * elementBytes)
+            - ArrayFootprint.computeBytes((long) length * elementBytes));
     return newLength;
   }
 }

@@ -78,6 +78,7 @@ public final class OutOfMemoryHandler {
       throw new IllegalStateException("cannot subscribe to the JVM's allocation failures", error);
     }
     isInstalled = true;
+    ArrayFootprint.readRegionSize();
     QueryComputation.setGuard(new HeapGuard(new JvmHeap()));
   }
 

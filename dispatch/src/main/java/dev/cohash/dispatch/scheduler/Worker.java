@@ -102,6 +102,10 @@ public final class Worker {
   }
 
   /** Returns whether the result is no longer needed. */
+  public String getRoleName() {
+    return job.policy.user();
+  }
+
   public boolean isCanceled() {
     return isCanceled;
   }

@@ -13,9 +13,6 @@ public final class BufferMemory {
   private static final long UNCHARGED_BYTES =
       Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 256);
 
-  /** About the arrays of row indexes of a join and an aggregation, which they do not charge. */
-  private static final long OPERATOR_BYTES = 1 << 20;
-
   private static final ScopedValue<BufferMemory> CURRENT = ScopedValue.newInstance();
 
   private final ExecutionLimits limits;
@@ -25,11 +22,7 @@ public final class BufferMemory {
   /** The buffers stay charged until {@code limits} is closed. */
   public BufferMemory(ExecutionLimits limits) {
     this.limits = limits;
-    if (QueryComputation.allowsUnchargedBuffers()) {
-      coveredBytes = UNCHARGED_BYTES;
-    } else {
-      usedBytes = OPERATOR_BYTES;
-    }
+    coveredBytes = QueryComputation.allowsUnchargedBuffers() ? UNCHARGED_BYTES : 0;
   }
 
   /** Runs {@code execution}, whose buffers on this thread are charged to this object. */

@@ -143,6 +143,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
       Task task, List<byte[]> results, BooleanSupplier cancellation) {
     long byteCount = results.stream().mapToLong(Batch::getDecodedByteCount).sum();
     return submitMerge(
+        task.policy().user(),
         memory -> {
           new ExecutionLimits(cancellation, memory).reserveBytes(byteCount);
           OptimizedFragment fragment = decodeFragment(task);
@@ -160,6 +161,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   public CompletableFuture<GroupSample> mergeSamples(
       Task task, List<byte[]> results, List<GroupSample> samples) {
     return submitMerge(
+        task.policy().user(),
         memory -> {
           return new GroupSampler(
                   decodeFragment(task).decodeMergeFragment(),
@@ -173,6 +175,7 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> mergeRange(Worker worker, RangeMerge merge) {
     return submitMerge(
+        worker.getRoleName(),
         memory -> {
           ExecutionContext context =
               ExecutionContext.createSerial(() -> passCheckpoint(worker), memory);
@@ -296,8 +299,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
 
   /** Gives {@code merge} a reservation of its own. */
   private <T> CompletableFuture<T> submitMerge(
-      Function<MemoryAccount, T> merge, ExecutorService executor) {
-    MemoryAccount memory = getMemoryPool().openAccount();
+      String roleName, Function<MemoryAccount, T> merge, ExecutorService executor) {
+    MemoryAccount memory = getMemoryPool().openAccount(roleName, () -> {});
     return submitComputation(memory, () -> merge.apply(memory), executor)
         .whenComplete((_, _) -> memory.close());
   }
