@@ -14,7 +14,8 @@ Applying a batch writes its rows again, and nothing checked that there is room.
 
 A node refuses the last piece of a batch unless as many bytes are free as the batch has there. If all replicas of a partition are full, no substitute takes their copies.
 That omitted the key and join indexes, with which a text key needs 1.31 times as much, as another model showed in `text_key_exceeds_space_check.py`. The check now adds 8 and 4 bytes for each row that gets them.
-This reserves nothing. Concurrent batches, other programs, and the descendants that an update rewrites can still fill both disks before a batch is applied.
+At first the check reserved nothing, so concurrent batches could each count on the same space. It now keeps that space for a batch until the node has applied it, dropped it, or learned that it is only a substitute (`DiskFailureTest`).
+Other programs, compaction, and the descendants that an update rewrites can still fill both disks before a batch is applied.
 
 ## Test
 

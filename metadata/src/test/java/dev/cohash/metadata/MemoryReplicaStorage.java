@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * A node's disk in memory. A delta is a string, and a replica is the list of its deltas. Like the
@@ -265,6 +266,9 @@ public final class MemoryReplicaStorage implements ReplicaStorage {
         .ifPresent(deltas -> unsyncedDeletions.put(stagingId, deltas));
     writeCount++;
   }
+
+  @Override
+  public void releaseReservations(LongPredicate stagingIdFilter) {}
 
   @Override
   public synchronized Set<Long> listBacklogFileIds() {

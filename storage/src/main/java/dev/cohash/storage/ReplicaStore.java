@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -291,8 +292,16 @@ public final class ReplicaStore implements AutoCloseable {
           replicas.recordAppliedBatch(stagingId);
           outcomes.putAll(translateReadFaults(() -> applier.applyBatch(contentIds)));
         });
+    if (!outcomes.containsValue(ApplyOutcome.FAILED)) {
+      releaseReservations(id -> id == stagingId);
+    }
     maintenance.requestCompaction();
     return outcomes;
+  }
+
+  /** Lets other batches use the space that {@link StagingWriter#checkSpaceToApply} has reserved. */
+  public void releaseReservations(LongPredicate stagingIdFilter) {
+    stagingArea.releaseReservations(stagingIdFilter);
   }
 
   public void syncReplicas() {

@@ -6,14 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.partition.ReplicaState;
+import dev.cohash.storage.staging.StagingWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +51,35 @@ class DiskFailureTest {
       assertRecovers(disk, root, store);
     }
     assertThat(imageCount).isGreaterThan(100);
+  }
+
+  @Test
+  void batchLeavesTheSpaceThatEarlierOnesNeedUntilTheyAreApplied() {
+    TestDisk disk = new TestDisk();
+    List<Delta> deltas = model.insertRows(400);
+    long byteCount = deltas.stream().mapToLong(delta -> delta.bytes().length).sum();
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      LongConsumer stager =
+          stagingId -> {
+            try (StagingWriter writer = store.beginStaging(stagingId)) {
+              deltas.forEach(delta -> writer.appendDelta(0, delta.bytes()));
+              writer.checkSpaceToApply();
+              writer.finishStaging();
+            }
+          };
+      // Applying one batch needs at least byteCount, and less than twice as much.
+      disk.setReportedFreeByteCount(2 * byteCount - 1);
+      stager.accept(1);
+
+      assertThatThrownBy(() -> stager.accept(2)).hasMessageContaining("other batches need");
+
+      assertThat(store.applyBatch(1, 1, Map.of(0, PartitionEntry.computeContentId(0, 1))))
+          .containsEntry(0, ApplyOutcome.APPLIED);
+      stager.accept(2);
+      store.dropStagedBatch(2);
+      stager.accept(3);
+      assertThat(store.listStagingIds()).containsExactly(1L, 3L);
+    }
   }
 
   @Test

@@ -12,10 +12,16 @@ import java.util.function.Consumer;
 final class TestDisk extends Disk {
   private long freeByteCount = Long.MAX_VALUE;
   private Consumer<Path> syncListener = _ -> {};
+  private long reportedFreeByteCount = Long.MAX_VALUE;
   private boolean failsDeletions;
 
   void setFreeByteCount(long freeByteCount) {
     this.freeByteCount = freeByteCount;
+  }
+
+  /** Sets what {@link #measureFreeBytes} returns, without limiting the writes. */
+  void setReportedFreeByteCount(long reportedFreeByteCount) {
+    this.reportedFreeByteCount = reportedFreeByteCount;
   }
 
   void setFailsDeletions(boolean failsDeletions) {
@@ -24,6 +30,11 @@ final class TestDisk extends Disk {
 
   void setSyncListener(Consumer<Path> syncListener) {
     this.syncListener = syncListener;
+  }
+
+  @Override
+  public long measureFreeBytes(Path file) {
+    return reportedFreeByteCount;
   }
 
   @Override

@@ -191,6 +191,8 @@ public final class StagingService {
           writer.appendDelta(copy.deltas().partitionIndex(), DeltaEncoder.encodeStepBoundary());
         }
         copier.copyDeltas(copy.deltas(), writer);
+        // The step is applied as a part of this batch.
+        store.releaseReservations(id -> id != stagingId && id == copy.deltas().stagingId());
       }
       if (piece.relay() != null) {
         copyReplicatedDeltas(piece.stagingId(), piece.relay(), writer);

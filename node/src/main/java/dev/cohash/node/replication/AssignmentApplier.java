@@ -7,6 +7,7 @@ import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.storage.ApplyOutcome;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -82,6 +83,7 @@ record AssignmentApplier(
                 PartitionEntry.computeContentId(delta.previousContentId(), delta.stagingId()));
       }
     }
+    releaseReservations(batches.values());
     Set<Integer> blockedIndexes = new HashSet<>(skippedPartitionIndexes);
     batches.forEach(
         (loadVersion, batch) -> {
@@ -103,6 +105,20 @@ record AssignmentApplier(
                   });
         });
     return blockedIndexes.isEmpty() && replicas.stream().noneMatch(ReplicaProgress::needsCopy);
+  }
+
+  /** A committed batch that this node only holds for other replicas needs no further space. */
+  private void releaseReservations(Collection<Batch> unappliedBatches) {
+    Set<Long> unappliedIds =
+        unappliedBatches.stream().map(Batch::stagingId).collect(Collectors.toSet());
+    Set<Long> heldIds =
+        assignment.copies().heldDeltas().values().stream()
+            .flatMap(List::stream)
+            .map(PendingDelta::stagingId)
+            .collect(Collectors.toSet());
+    storage.releaseReservations(
+        id ->
+            !unappliedIds.contains(id) && (heldIds.contains(id) || assignment.isBatchReleased(id)));
   }
 
   /** Empties the replicas that predate a discard, so that the discard's delta applies to them. */

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -132,6 +133,11 @@ record DiskReplicaStorage(int nodeId, Path identityFile, ReplicaStore store)
   @Override
   public void dropStagedBatch(long stagingId) {
     store.dropStagedBatch(stagingId);
+  }
+
+  @Override
+  public void releaseReservations(LongPredicate stagingIdFilter) {
+    store.releaseReservations(stagingIdFilter);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * What replication needs of a node's disk, so that a simulation can supply one. Thread-safe. A
@@ -73,6 +74,9 @@ public interface ReplicaStorage {
   Writer<ReadDeltas.Delta> beginStaging(long stagingId);
 
   void dropStagedBatch(long stagingId);
+
+  /** Stops keeping disk space free for the application of some staged batches. */
+  void releaseReservations(LongPredicate stagingIdFilter);
 
   Set<Long> listBacklogFileIds();
 

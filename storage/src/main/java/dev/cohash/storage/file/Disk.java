@@ -117,6 +117,11 @@ public class Disk {
     }
   }
 
+  /** Returns the usable space of the file system that has the existing {@code file}. */
+  public long measureFreeBytes(Path file) {
+    return file.toFile().getUsableSpace();
+  }
+
   /**
    * Returns the time of the last write to a file or change of its attributes, which unlike the
    * modification time cannot be set. A file that cannot be examined has the time 0.

@@ -2,6 +2,8 @@ package dev.cohash.storage.staging;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.CorruptDataException;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +54,9 @@ public final class StagingArea {
   private final SetMultimap<Long, StagingWriter> openWriters = HashMultimap.create();
 
   private final Map<Long, Long> indexBytesByStagingId = new HashMap<>();
+
+  /** The batches that may yet need space to be applied here; guarded by this. */
+  private final Set<Long> reservedIds = new HashSet<>();
 
   private final AtomicLong lossCount = new AtomicLong();
 
@@ -93,6 +100,30 @@ public final class StagingArea {
 
   synchronized void removeWriter(long stagingId, StagingWriter writer) {
     openWriters.remove(stagingId, writer);
+    if (!entries.containsKey(stagingId) && !openWriters.containsKey(stagingId)) {
+      reservedIds.remove(stagingId);
+    }
+  }
+
+  /** Fails with 53100 unless {@code freeByteCount} suffices for this and all reserved batches. */
+  synchronized void reserveSpace(long stagingId, long freeByteCount) {
+    long neededByteCount = estimateAppliedBytes(stagingId);
+    long reservedByteCount =
+        reservedIds.stream()
+            .filter(id -> id != stagingId)
+            .mapToLong(this::estimateAppliedBytes)
+            .sum();
+    if (freeByteCount - reservedByteCount < neededByteCount) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "applying the batch needs about %d bytes of disk space, and %d are free, of which other batches need %d"
+              .formatted(neededByteCount, freeByteCount, reservedByteCount));
+    }
+    reservedIds.add(stagingId);
+  }
+
+  public synchronized void releaseReservations(LongPredicate stagingIdFilter) {
+    reservedIds.removeIf(stagingIdFilter::test);
   }
 
   /** Includes the unfinished files of the batch. */
@@ -126,6 +157,7 @@ public final class StagingArea {
     List<Entry> files;
     synchronized (this) {
       files = entries.remove(stagingId);
+      reservedIds.remove(stagingId);
       indexBytesByStagingId.remove(stagingId);
     }
     if (files != null) {

@@ -3,8 +3,6 @@ package dev.cohash.storage.staging;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.ImmutableIntArray;
-import dev.cohash.common.error.SqlException;
-import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Disk;
@@ -66,17 +64,11 @@ public final class StagingWriter implements AutoCloseable {
   /**
    * Fails with 53100 unless the disk has room to apply all deltas of the batch, which writes their
    * rows again, with indexes. A batch that commits without it makes its partitions unreadable.
+   * Later batches leave that room until {@link StagingArea#releaseReservations}.
    */
   public void checkSpaceToApply() {
     output.flushBuffer();
-    long neededByteCount = area.estimateAppliedBytes(stagingId);
-    long freeByteCount = temporaryPath.toFile().getUsableSpace();
-    if (freeByteCount < neededByteCount) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "applying the batch needs about %d bytes of disk space, and %d are free"
-              .formatted(neededByteCount, freeByteCount));
-    }
+    area.reserveSpace(stagingId, disk.measureFreeBytes(temporaryPath));
   }
 
   long estimateAppliedBytes() {
