@@ -204,6 +204,25 @@ class ReplicationSimulationTest {
     cluster.disks.put(nodeId, backups.getOrDefault(nodeId, new MemoryReplicaStorage()).copyDisk());
   }
 
+  /**
+   * If every coordinator and most nodes have restarted, an erased witness may have been the only
+   * one with a later version. No other state may need ACCEPT METADATA.
+   */
+  private void acceptLogIfOnlyTheErasedWitnessIsAwaited() {
+    boolean needsOperator =
+        cluster.checker.isDiskLost()
+            && cluster.coordinators.values().stream()
+                .map(coordinator -> coordinator.submitter().publisher().getSynchronizer())
+                .map(synchronizer -> List.copyOf(synchronizer.getAbsentWitnessIds()))
+                .allMatch(
+                    ids ->
+                        ids.size() == 1
+                            && !cluster.disks.get(ids.getFirst()).readVersion().hasPlacement());
+    if (needsOperator) {
+      cluster.acceptLog(List.copyOf(cluster.getState().membership().getActiveNodeIds()));
+    }
+  }
+
   private void healCluster() {
     cluster.simulation.setNetworkFaults(NetworkFaults.NONE);
     cluster.simulation.setNetworkPartition((_, _) -> false);
@@ -215,6 +234,7 @@ class ReplicationSimulationTest {
         .filter(id -> !cluster.nodes.containsKey(id))
         .forEach(cluster::startNode);
     cluster.simulation.runFor(Duration.ofSeconds(20));
+    acceptLogIfOnlyTheErasedWitnessIsAwaited();
     cluster.runUntil(cluster::isConverged, Duration.ofMinutes(5));
     cluster.checker.recordRecovery();
 

@@ -241,6 +241,16 @@ final class SimulatedCluster {
     return survivor;
   }
 
+  /** Appends the command of ACCEPT METADATA for the running {@code nodeIds}. */
+  void acceptLog(List<Integer> nodeIds) {
+    MetadataState state = getState();
+    List<Long> processIds =
+        nodeIds.stream().map(id -> state.membership().getIncarnation(id).processId()).toList();
+    log.appendCommand(
+        new Command.ReplaceWitnesses(
+            state.resolveWitnesses().catalogVersion(), null, nodeIds, processIds));
+  }
+
   int pickNode() {
     List<Integer> nodeIds = new ArrayList<>(disks.keySet());
     return nodeIds.get(random.nextInt(nodeIds.size()));

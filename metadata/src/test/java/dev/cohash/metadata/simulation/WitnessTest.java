@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.state.Command;
-import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
@@ -77,7 +76,7 @@ class WitnessTest {
     restartCoordinators();
     assertLogTrusted(false);
 
-    acceptLog(List.of(0, 1));
+    cluster.acceptLog(List.of(0, 1));
     assertLogTrusted(true);
   }
 
@@ -85,7 +84,7 @@ class WitnessTest {
   void memberThatIsNoWitnessIsAwaitedAfterTheNextPowerLoss() {
     startCluster(3);
     cluster.stopNode(2);
-    acceptLog(List.of(0, 1));
+    cluster.acceptLog(List.of(0, 1));
     assertLogTrusted(true);
 
     restartAllProcesses();
@@ -146,7 +145,7 @@ class WitnessTest {
     cluster.startNode(2);
     assertLogTrusted(false);
 
-    acceptLog(List.of(0, 1, 2));
+    cluster.acceptLog(List.of(0, 1, 2));
     assertLogTrusted(true);
   }
 
@@ -163,7 +162,7 @@ class WitnessTest {
         (source, destination) ->
             cutAddresses.contains(source) != cutAddresses.contains(destination));
     cluster.simulation.runFor(VerifyProcess.VALIDITY);
-    acceptLog(List.of(3, 4));
+    cluster.acceptLog(List.of(3, 4));
     stopCoordinators();
     IntStream.range(3, 5).forEach(cluster::stopNode);
 
@@ -354,16 +353,6 @@ class WitnessTest {
     stopCoordinators();
     List.copyOf(cluster.nodes.keySet()).forEach(cluster::startNode);
     restartCoordinators();
-  }
-
-  /** Appends the command of ACCEPT METADATA for the running {@code nodeIds}. */
-  private void acceptLog(List<Integer> nodeIds) {
-    MetadataState state = cluster.getState();
-    List<Long> processIds =
-        nodeIds.stream().map(id -> state.membership().getIncarnation(id).processId()).toList();
-    cluster.log.appendCommand(
-        new Command.ReplaceWitnesses(
-            state.resolveWitnesses().catalogVersion(), null, nodeIds, processIds));
   }
 
   /** Also waits for their messages. */
