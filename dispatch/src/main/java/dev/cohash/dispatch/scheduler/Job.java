@@ -245,7 +245,11 @@ public final class Job {
       return new Priority(Phase.CLOSING, userStatus, 0);
     }
     int finishedCount = costs.getFinishedStepCount();
-    int stepCount = finishedCount + countQueuedSteps() + usedCoreCount;
+    // The only step of an exact lookup is in none of these counts while its worker is parked.
+    int stepCount =
+        Math.max(
+            policy.goal().requiresExact() ? 1 : 0,
+            finishedCount + countQueuedSteps() + usedCoreCount);
     if (stepCount <= MAX_SHORT_JOB_STEP_COUNT
         && usedNanos < MAX_SHORT_JOB_NANOS
         && policy.sampleShare() < 1

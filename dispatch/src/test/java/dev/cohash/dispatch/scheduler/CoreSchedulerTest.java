@@ -119,6 +119,21 @@ class CoreSchedulerTest {
   }
 
   @Test
+  void lookupThatIsPreemptedInItsOnlyStepKeepsItsPrecedence() {
+    for (int roleIndex = 0; roleIndex < 12; roleIndex++) {
+      var _ = new Scan("analyst" + roleIndex, Goal.REQUIRE_EXACT, 1_000, Duration.ofMinutes(10));
+    }
+    Scan lookup = new Scan("dashboard", Goal.REQUIRE_EXACT, 40, ofSeconds(3));
+    scheduler.cancelQueue(lookup.job, lookup.queue);
+    StepQueue onlyStep = StepQueue.fromPartitions(new int[] {0}, lookup::startWorker);
+    scheduler.addQueue(lookup.job, onlyStep);
+
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(onlyStep.getCompletion()).isCompleted();
+  }
+
+  @Test
   void readsEveryBucketOnceInAnOrderThatDependsOnTheQuery() {
     Scan first = startScan(Goal.ESTIMATE, 2);
     Scan second = startScan(Goal.ESTIMATE, 2);
