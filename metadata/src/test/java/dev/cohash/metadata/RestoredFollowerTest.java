@@ -148,7 +148,10 @@ class RestoredFollowerTest {
     Path root = getDirectory(coordinatorIndex).resolve(GROUP_DIRECTORY);
     return RecordingFile.readAllEvents(recordingFile).stream()
         .filter(
-            event -> !event.hasField("path") || Path.of(event.getString("path")).startsWith(root))
+            event ->
+                event.hasField("path")
+                    ? Path.of(event.getString("path")).startsWith(root)
+                    : event.getEventType().getName().equals("jdk.MethodTrace"))
         .sorted(Comparator.comparing(RecordedEvent::getStartTime))
         .map(
             event ->

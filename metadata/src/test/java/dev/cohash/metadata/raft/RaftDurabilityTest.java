@@ -144,6 +144,7 @@ class RaftDurabilityTest {
       recording.dump(eventFile);
     }
     assertThat(RecordingFile.readAllEvents(eventFile))
+        .filteredOn(event -> event.hasField("path"))
         .map(event -> Path.of(event.getString("path")))
         .anyMatch(path -> path.startsWith(dataDirectory) && path.endsWith("current"));
   }
