@@ -250,6 +250,7 @@ public final class MetadataService implements AutoCloseable {
 
   /** Applies {@code change} once, and returns its notices, such as for a skipped IF EXISTS. */
   public List<String> changeCatalog(CatalogChange change) {
+    Futures.awaitResult(publisher.awaitCatalogVisibility());
     CommandResult result = submitCommand(new Command.ChangeCatalog(random.nextLong(), change));
     confirmChange();
     return ((CommandResult.Applied) result).notices();
@@ -270,6 +271,7 @@ public final class MetadataService implements AutoCloseable {
 
   /** Commits a transaction that has neither rows nor a batch id. */
   public void commitSchemaChanges(TransactionChanges changes) {
+    Futures.awaitResult(publisher.awaitCatalogVisibility());
     submitCommand(new Command.CommitSchemaChanges(random.nextLong(), changes));
     confirmChange();
   }

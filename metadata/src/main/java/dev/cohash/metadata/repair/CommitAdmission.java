@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 
 /**
  * Queues commits while many versions are withheld. The log withholds a limited number, and beyond
- * it publishes versions that no replica may have applied. Thread-safe; its state is confined to the
- * event loop.
+ * it publishes versions that no replica may have applied. It does the same if a schema change
+ * follows a withheld one. Thread-safe; its state is confined to the event loop.
  */
 final class CommitAdmission {
   /** Half of the log's limit. The rest is for the commits that other coordinators have admitted. */
@@ -22,10 +22,13 @@ final class CommitAdmission {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
 
+  private record QueuedCommit(boolean changesCatalog, CompletableFuture<Void> admission) {}
+
   private final Consensus consensus;
   private final EventLoop eventLoop;
-  private final Queue<CompletableFuture<Void>> queuedCommits = new ArrayDeque<>();
+  private final Queue<QueuedCommit> queuedCommits = new ArrayDeque<>();
   private int undecidedCount;
+  private boolean hasUndecidedCatalogChange;
 
   CommitAdmission(Consensus consensus, EventLoop eventLoop) {
     this.consensus = consensus;
@@ -33,11 +36,12 @@ final class CommitAdmission {
   }
 
   /** Starts {@code submission} in its turn. Fails with 57P03 if the quorum is lost before that. */
-  <T> CompletableFuture<T> admitCommit(Supplier<CompletableFuture<T>> submission) {
+  <T> CompletableFuture<T> admitCommit(
+      boolean changesCatalog, Supplier<CompletableFuture<T>> submission) {
     CompletableFuture<Void> admission = new CompletableFuture<>();
     eventLoop.execute(
         () -> {
-          queuedCommits.add(admission);
+          queuedCommits.add(new QueuedCommit(changesCatalog, admission));
           if (queuedCommits.size() == 1) {
             admitQueuedCommits();
           }
@@ -45,16 +49,30 @@ final class CommitAdmission {
     return admission.thenCompose(
         _ ->
             Futures.composeOn(eventLoop, submission)
-                .whenCompleteAsync((_, _) -> undecidedCount--, eventLoop));
+                .whenCompleteAsync(
+                    (_, _) -> {
+                      undecidedCount--;
+                      hasUndecidedCatalogChange &= !changesCatalog;
+                    },
+                    eventLoop));
+  }
+
+  private boolean isAdmissible(QueuedCommit commit) {
+    MetadataState state = consensus.getLocalState();
+    long withheldCount = state.getLoadVersion() - state.getVisibleVersion();
+    boolean hasPendingCatalogChange =
+        hasUndecidedCatalogChange || state.transactions().previousCatalog() != null;
+    return withheldCount + undecidedCount < MAX_ADMITTED_COUNT
+        && !(commit.changesCatalog() && hasPendingCatalogChange);
   }
 
   /** Repeats until the queue is empty. */
   private void admitQueuedCommits() {
-    MetadataState state = consensus.getLocalState();
-    long withheldCount = state.getLoadVersion() - state.getVisibleVersion();
-    while (!queuedCommits.isEmpty() && withheldCount + undecidedCount < MAX_ADMITTED_COUNT) {
+    while (!queuedCommits.isEmpty() && isAdmissible(queuedCommits.element())) {
+      QueuedCommit commit = queuedCommits.remove();
       undecidedCount++;
-      queuedCommits.remove().complete(null);
+      hasUndecidedCatalogChange |= commit.changesCatalog();
+      commit.admission().complete(null);
     }
     if (queuedCommits.isEmpty()) {
       return;
@@ -65,7 +83,7 @@ final class CommitAdmission {
             .whenCompleteAsync(
                 (_, failure) -> {
                   while (failure != null && !queuedCommits.isEmpty()) {
-                    queuedCommits.remove().completeExceptionally(failure);
+                    queuedCommits.remove().admission().completeExceptionally(failure);
                   }
                   admitQueuedCommits();
                 },

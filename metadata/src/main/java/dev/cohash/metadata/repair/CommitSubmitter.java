@@ -25,9 +25,11 @@ public record CommitSubmitter(VersionPublisher publisher, OpenBatches openBatche
     if (!commit.deltas().isEmpty() && staging.openStagingIds().contains(commit.stagingId())) {
       staging.checkBacklog();
     }
+    boolean changesCatalog =
+        commit.transaction() != null && !commit.transaction().catalogChanges().isEmpty();
     return publisher
         .getAdmission()
-        .admitCommit(() -> submitEntries(commit, entryTimeout))
+        .admitCommit(changesCatalog, () -> submitEntries(commit, entryTimeout))
         .thenCompose(
             decided -> {
               CommitResult result = ((CommandResult.CommitDecided) decided).result();

@@ -5,6 +5,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
+import dev.cohash.metadata.state.TransactionState;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.Futures;
 import java.time.Duration;
@@ -81,6 +82,18 @@ public final class VersionPublisher {
                   "Send the batch again with the same cohash.batch_id.",
                   failure);
             });
+  }
+
+  /**
+   * Completes when no withheld batch of the local state changes the catalog, since a further change
+   * would publish it unapplied. Without a quorum it completes too, and that change then fails.
+   */
+  public CompletableFuture<Void> awaitCatalogVisibility() {
+    TransactionState.PreviousCatalog previous =
+        consensus.getLocalState().transactions().previousCatalog();
+    return previous == null
+        ? CompletableFuture.completedFuture(null)
+        : awaitVisibility(previous.nextLoadVersion()).exceptionally(_ -> null);
   }
 
   /**
