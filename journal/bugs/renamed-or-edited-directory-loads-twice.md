@@ -15,3 +15,4 @@
   A shared file stops the load if it has rows and only one loaded directory had it. The directory's inode was rejected: an id must be equal on every machine that sees the files. Tests: `ResumePlannerTest`, `renamed_and_edited_directory_loads_twice.py`.
 - **Its cost.** The second of two unrelated directories that share such a file needs `--duplicates load`, unless the first is in the command or still beside it.
 - **Other spellings** loaded twice too, as a third model showed in `respelled_date_partition_loads_twice.py`. New ids hash the canonical text of each value; the path's own spelling still matches older ids.
+  That text first changed with the column's type (`moved_partition_loads_twice_after_type_change.py`); it is now equal for dates and timestamps. A moved partition with an unusual spelling is still new after its column became text.

@@ -8,6 +8,7 @@ from psycopg import sql
 GRANTS_QUERY = """
     SELECT grantee, privilege_type, {column}, is_grantable = 'YES' FROM information_schema.{view}
     WHERE table_schema = %s AND table_name = %s AND grantee <> grantor"""
+COLUMNS_QUERY = "SELECT column_name FROM information_schema.columns WHERE table_schema = %s AND table_name = %s"
 
 
 class Grant(NamedTuple):
@@ -35,6 +36,8 @@ def list_grants(session: psycopg.Connection, schema: str, name: str) -> set[Gran
 def restore_grants(session: psycopg.Connection, schema: str, name: str, expected: set[Grant]) -> None:
     """Changes only what differs, so that an automatic grant to PUBLIC stays automatic."""
     current = list_grants(session, schema, name)
+    column_names = {None} | {column_name for (column_name,) in session.execute(COLUMNS_QUERY, (schema, name))}
+    expected = {grant for grant in expected if grant.column_name in column_names}
     for template, grants in [
         ("REVOKE {privilege} ON {relation} FROM {grantee}", current - expected),
         ("GRANT {privilege} ON {relation} TO {grantee} {option}", expected - current),

@@ -75,8 +75,3 @@
   where table_schema = {{ quote_text(relation.schema) }} and table_name = {{ quote_text(relation.identifier) }}
     and grantor = current_user and grantee <> grantor
 {% endmacro %}
-
-{# A new relation already has the automatic grant to PUBLIC, and its creator's default privileges. #}
-{% macro cohash__apply_grants(relation, grant_config, should_revoke) %}
-  {{ return(default__apply_grants(relation, grant_config, should_revoke=true)) }}
-{% endmacro %}

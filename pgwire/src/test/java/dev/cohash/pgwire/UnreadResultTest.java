@@ -57,14 +57,27 @@ class UnreadResultTest {
   }
 
   @Test
-  void refusesALargeResultWithoutWaitingForMemory() throws IOException {
+  void revokesALargerQueryWithoutWaitingForItsMemory() throws IOException {
     AtomicBoolean isRevoked = new AtomicBoolean();
     try (MemoryAccount query = database.pool.openAccount(null, () -> isRevoked.set(true))) {
       query.reserveBytes(60_000_000, () -> {});
 
-      assertThat(sendQuery("maria", "large", LONG_TIMEOUT).replyType()).isEqualTo('E');
-      assertThat(isRevoked).isFalse();
+      assertThat(sendQuery("maria", "large", LONG_TIMEOUT).replyType()).isEqualTo('T');
+      assertThat(isRevoked).isTrue();
     }
+  }
+
+  @Test
+  void refusesTheLargestResultWithoutWaitingForMemory() throws IOException {
+    AtomicBoolean isRevoked = new AtomicBoolean();
+    for (int index = 0; index < 6; index++) {
+      MemoryAccount query = database.pool.openAccount(null, () -> isRevoked.set(true));
+      closer.register(query::close);
+      query.reserveBytes(10_000_000, () -> {});
+    }
+
+    assertThat(sendQuery("maria", "large", LONG_TIMEOUT).replyType()).isEqualTo('E');
+    assertThat(isRevoked).isFalse();
   }
 
   @Test

@@ -11,6 +11,9 @@ import dev.cohash.load.copy.FileHeader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,9 +113,18 @@ final class FileRows {
     }
     Object value =
         TextFormat.parseValue(column.type(), text, options.getTimeZone(), options.getDateOrder());
-    return value instanceof BigDecimal number
-        ? number.stripTrailingZeros().toPlainString()
-        : TextFormat.formatValue(column.type(), value, options.getTimeZone());
+    if (value instanceof Instant instant) {
+      value = LocalDateTime.ofInstant(instant, options.getTimeZone());
+    }
+    // The text must not change with the column's type, as from date to timestamp.
+    return switch (value) {
+      case LocalDateTime time when time.toLocalTime().equals(LocalTime.MIDNIGHT) ->
+          time.toLocalDate().toString();
+      case LocalDateTime time ->
+          TextFormat.formatValue(DataType.TIMESTAMP, time, options.getTimeZone());
+      case BigDecimal number -> number.stripTrailingZeros().toPlainString();
+      default -> TextFormat.formatValue(column.type(), value, options.getTimeZone());
+    };
   }
 
   private List<Column> listFileColumns() {

@@ -506,43 +506,64 @@ final class ResumePlanner {
       }
     }
     DirectoryBatchId id = directory.id().get();
-    // A later load of the directory may have applied only added files, so the first one counts.
     List<CommittedId> repeatedIds =
         listAnchors(batch).stream()
             .flatMap(anchor -> idsByAnchor.get(anchor).stream())
             .filter(
                 committed ->
-                    sharesTable(committed.id(), id)
-                        && committed.hasName(batch.name())
-                        && (committed.id().location().equals(id.location())
-                            || (!committed.id().anchor().isEmpty()
-                                && !isAtOriginalPath(committed.id())
-                                && directory.mayHaveValuesOf(committed))))
+                    sharesTable(committed.id(), id) && mayBeEarlierLoad(committed, directory))
             .toList();
+    // A later load of the directory may have applied only added files, so the first one counts.
     long firstVersion = getFirstVersion(repeatedIds);
     Set<String> ownLocations =
         repeatedIds.stream().map(committed -> committed.id().location()).collect(toSet());
     for (CommittedId other : idsByLocation.values()) {
-      String location = other.id().location();
       if (getCommittedVersion(other.text()) > firstVersion
-          && !ownLocations.contains(location)
+          && !ownLocations.contains(other.id().location())
           && sharesTable(other.id(), id)
-          && !isOrderedByCommand(location, directory, firstVersion)) {
+          && !isOrderedByCommand(other, directory, repeatedIds)) {
         throw createOrderError(batch, other.getName());
       }
     }
   }
 
   /**
-   * Returns whether this command has the directory at {@code location} either after {@code
-   * directory}, or before it as it was in their first loads.
+   * The directory has the largest file of {@code committed}. Under another name, no other load may
+   * have had it.
    */
-  private boolean isOrderedByCommand(String location, Directory directory, long firstVersion) {
+  private boolean mayBeEarlierLoad(CommittedId committed, Directory directory) {
+    DirectoryBatchId loadedId = committed.id();
+    String name = directory.batch().name();
+    if (loadedId.location().equals(directory.id().get().location())) {
+      return committed.hasName(name);
+    }
+    return !loadedId.anchor().isEmpty()
+        && !isAtOriginalPath(loadedId)
+        && directory.mayHaveValuesOf(committed)
+        && (committed.hasName(name)
+            || (getBatchIdPrefix(committed.getName()).equals(getBatchIdPrefix(name))
+                && idsByAnchor.get(loadedId.anchor()).stream()
+                    .allMatch(other -> other.id().location().equals(loadedId.location()))
+                && !hasOriginalSibling(directory.batch(), committed)));
+  }
+
+  /**
+   * Returns whether this command has the directory of {@code load} either after {@code directory},
+   * or before it as in both the first and the last of {@code repeatedIds}.
+   */
+  private boolean isOrderedByCommand(
+      CommittedId load, Directory directory, List<CommittedId> repeatedIds) {
+    String location = load.id().location();
     return directoriesByLocation.get(location).stream()
         .anyMatch(
             other ->
                 other.index() >= directory.index()
-                    || getFirstVersion(idsByLocation.get(location)) < firstVersion);
+                    || (getFirstVersion(idsByLocation.get(location)) < getFirstVersion(repeatedIds)
+                        && repeatedIds.stream()
+                            .anyMatch(
+                                own ->
+                                    getCommittedVersion(own.text())
+                                        > getCommittedVersion(load.text()))));
   }
 
   /** Returns {@code Long.MAX_VALUE} if {@code ids} is empty. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param functions the SQL functions that the query calls
  * @param resolvesOverloads whether a call means the function that matches best. Before format 5, it
  *     meant a built-in function that accepts the arguments, or else the first on the search path.
+ *     The keys of grouping sets then also matched expressions that are written otherwise.
  * @param constantIds by the text of a regclass constant, the id of the view or the OID of the table
  *     or index that it meant; null if there is none, and before format 5
  */

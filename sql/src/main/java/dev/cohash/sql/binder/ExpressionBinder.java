@@ -78,7 +78,9 @@ final class ExpressionBinder {
     context.countExpression();
     Expression value = context.bindNested(() -> bindNode(expression));
     SelectCalls calls = scope.calls();
-    return calls == null || scope.clause() == Clause.WHERE
+    return calls == null
+            || scope.clause() == Clause.WHERE
+            || (scope.view() != null && !scope.view().resolvesOverloads())
         ? value
         : calls.keyTags().tagPossibleKey(expression, value);
   }

@@ -4,6 +4,7 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedQuery;
+import dev.cohash.sql.type.Types;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -70,17 +71,28 @@ final class GroupingKeyTags {
     }
   }
 
-  /** Null for a cast, since an implicit one matches an explicit one, as in PostgreSQL. */
+  /**
+   * Null where PostgreSQL gives several spellings one form, as for casts, nested conjunctions, LIKE
+   * and IN.
+   */
   private static @Nullable Object getOperator(ParsedExpression expression) {
     return switch (expression) {
-      case ParsedExpression.Operation operation -> operation.symbol();
-      case ParsedExpression.Predicate predicate -> predicate.kind();
-      case ParsedExpression.FunctionCall call -> List.of(call.name().name());
+      case ParsedExpression.Operation operation ->
+          operation.symbol().contains("~~") ? null : operation.symbol();
+      case ParsedExpression.Predicate predicate ->
+          switch (predicate.kind()) {
+            case AND, OR, NOT -> null;
+            case IN -> predicate.operands().size() == 2 ? "=" : null;
+            default -> predicate.kind();
+          };
+      case ParsedExpression.FunctionCall call ->
+          call.arguments().size() == 1 && Types.findType(call.name().name()).isPresent()
+              ? null
+              : List.of(call.name().name());
       case ParsedExpression.Case parsedCase ->
           parsedCase.conditions().getFirst() instanceof ParsedExpression.Implied
               ? "simple case"
               : "case";
-      case ParsedExpression.ArrayComparison _ -> ParsedExpression.PredicateKind.IN;
       default -> null;
     };
   }

@@ -1,0 +1,41 @@
+"""An upsert of a grown directory reverts a correction that another command has loaded from an earlier sibling.
+
+Promise (docs/cli.md): with `--upsert`, the loader stops before it repeats a largest file, if another command has loaded
+a directory into its table since the first load of that file.
+
+Trigger: history/corrections is first loaded before history/day-1. It is then overwritten, and loaded by a command of its
+own. Then day-1 gains a file, and the command for history/ is repeated. `--control` omits corrections from the first load.
+
+Expected: product 1 keeps its corrected price.
+"""
+import subprocess
+
+from harness import COHASH, IS_CONTROL, report_inconclusive, report_result, start_cluster
+
+
+def write_file(path, text):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+
+
+def run_loader(cluster, *arguments):
+    """Returns the exit code."""
+    command = [COHASH, "load", "--url", cluster.get_url(), *map(str, arguments)]
+    return subprocess.run(command, timeout=300).returncode
+
+
+with start_cluster(2, 8, 1, "--max-heap", 1024) as cluster:
+    connection = cluster.open_connection(options="-c cohash.answer_mode=exact -c cohash.deadline=60s")
+    root = cluster.directory.parent / "history"
+    connection.execute("CREATE TABLE prices (id int PRIMARY KEY, price int)")
+    if not IS_CONTROL:
+        write_file(root / "corrections/prices.csv", "id,price\n9,9\n")
+    write_file(root / "day-1/prices.csv", "id,price\n1,10\n2,10\n")
+    first_exit_code = run_loader(cluster, "--upsert", root)
+    write_file(root / "corrections/prices.csv", "id,price\n1,20\n")
+    if first_exit_code != 0 or run_loader(cluster, "--upsert", root / "corrections") != 0:
+        report_inconclusive("one of the first two loads failed")
+    write_file(root / "day-1/prices.late.csv", "id,price\n4,1\n")
+    exit_code = run_loader(cluster, "--upsert", root)
+    price = connection.execute("SELECT price FROM prices WHERE id = 1").fetchone()[0]
+report_result(price == 20, f"expected price 20; observed {price}, with exit code {exit_code}")
