@@ -70,6 +70,7 @@ public final class Planner {
       List.of(
           KeyReducer::reduceKeys,
           NullSimplifier::removeNullTests,
+          (plan, _) -> AliasRemover.replaceCopies(plan),
           ColumnPruner::pruneColumns,
           (plan, _) -> AliasRemover.removeAliases(plan),
           RepeatedSubplans::removeBarriers,

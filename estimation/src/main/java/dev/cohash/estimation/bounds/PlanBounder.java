@@ -6,7 +6,6 @@ import com.google.common.collect.Streams;
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
-import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.estimation.bounds.aggregate.AggregateBounder;
@@ -23,7 +22,6 @@ import dev.cohash.estimation.bounds.relation.SortBounder;
 import dev.cohash.estimation.bounds.replicate.ReplicateBounder;
 import dev.cohash.estimation.bounds.source.HeldGroups;
 import dev.cohash.estimation.bounds.source.Source;
-import dev.cohash.estimation.bounds.source.UnseenMatches;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.window.LimitBounder;
 import dev.cohash.estimation.bounds.window.RankComparisons;
@@ -181,15 +179,11 @@ public final class PlanBounder {
 
   private BoundedPlan boundJoin(PlanNode.Join join, BoundedPlan left, BoundedPlan right) {
     IncompleteBroadcastJoin broadcastJoin = new IncompleteBroadcastJoin(join, left, right, context);
-    Optional<UnseenMatches> matches =
-        Optional.ofNullable(sources.apply(join.right()))
-            .filter(_ -> broadcastJoin.isApplicable() || join.type() == JoinType.INNER)
-            .flatMap(source -> source.describeMatches(join));
-    if (matches.isPresent() && broadcastJoin.isApplicable()) {
-      return broadcastJoin.boundJoin(matches.get());
-    }
-    BoundedPlan pairs = new JoinBounder(join, left, right, context).boundJoin();
-    return matches.map(unseen -> broadcastJoin.weighPairs(pairs, unseen)).orElse(pairs);
+    return Optional.ofNullable(sources.apply(join.right()))
+        .filter(_ -> broadcastJoin.isApplicable())
+        .flatMap(source -> source.describeMatches(join))
+        .map(broadcastJoin::boundJoin)
+        .orElseGet(() -> new JoinBounder(join, left, right, context).boundJoin());
   }
 
   private BoundedPlan boundWindowFilter(

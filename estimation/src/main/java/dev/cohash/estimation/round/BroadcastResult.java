@@ -76,6 +76,13 @@ public final class BroadcastResult {
         });
   }
 
+  /** Returns whether no partition was read in part. */
+  boolean hasWholeUnits() {
+    return bucketCounts.stream()
+        .flatMap(List::stream)
+        .allMatch(count -> count % Buckets.COUNT == 0);
+  }
+
   Optional<List<Integer>> findBucketCounts() {
     return bucketCounts;
   }

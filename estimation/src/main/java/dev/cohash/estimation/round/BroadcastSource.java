@@ -2,6 +2,7 @@ package dev.cohash.estimation.round;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
@@ -14,6 +15,7 @@ import dev.cohash.estimation.types.RelationType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A broadcast relation as the nodes read it, from the fragment's input {@code inputIndex}.
@@ -69,6 +71,17 @@ record BroadcastSource(
           case ANTI -> isRightUnique && weighsUnmatchedRows;
           case LEFT, FULL -> weighsUnmatchedRows;
         };
+  }
+
+  /** Returns whether the rows of {@code join} with equal group keys match in one unit. */
+  boolean hasOneUnitPerGroup(PlanNode.Join join, Predicate<Variable> isGroupKey) {
+    UnseenMatchAnalysis analysis = new UnseenMatchAnalysis(join, result, ranges, scope);
+    return analysis.describeMatches() instanceof UnseenMatches.WholeKeys
+        && analysis.listUnitKeys().stream()
+            .allMatch(
+                key ->
+                    isGroupKey.test(key.left())
+                        || (join.type() == JoinType.INNER && isGroupKey.test(key.right())));
   }
 
   /** Returns the most rows, at least 1, that the nodes' {@code join} counts for one left row. */

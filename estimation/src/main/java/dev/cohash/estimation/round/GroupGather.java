@@ -25,6 +25,7 @@ import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.PlanFacts;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.relation.UnsharedUnits;
 import dev.cohash.estimation.bounds.source.GroupErrors;
 import dev.cohash.estimation.bounds.source.Source;
 import dev.cohash.estimation.bounds.value.BoundedValue;
@@ -34,6 +35,7 @@ import dev.cohash.estimation.manifest.CertaintyStratum;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
+import dev.cohash.estimation.round.BroadcastGroups.Usage;
 import dev.cohash.estimation.statistics.AggregateDecomposition;
 import dev.cohash.estimation.statistics.GroupErrorEstimator;
 import dev.cohash.estimation.statistics.GroupEstimator;
@@ -44,6 +46,7 @@ import dev.cohash.estimation.statistics.PercentileSelector;
 import dev.cohash.estimation.statistics.PointEstimates;
 import dev.cohash.estimation.statistics.SampledValueSets;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
+import dev.cohash.estimation.statistics.WeightedFormulas;
 import dev.cohash.estimation.types.AggregateTypes;
 import dev.cohash.estimation.types.GroupSupport;
 import dev.cohash.estimation.types.RelationType;
@@ -81,6 +84,7 @@ public final class GroupGather implements GatherTask {
   private final Fragment fragment;
   private final double maxGroupCount;
   private final BitSet stratum;
+  private final Usage usage;
 
   /**
    * @param filter is {@link GroupFilter#NONE} unless the input rows are certain
@@ -105,6 +109,13 @@ public final class GroupGather implements GatherTask {
             ? null
             : new AggregateBounder(
                 aggregate, plan.rows(), scope.createContext(null, BoundingContext.ERROR_RATE));
+    usage = new BroadcastGroups(scope.query(), aggregate, plan).classifyUsage();
+    if (bounder != null && usage == Usage.SAMPLE) {
+      bounder.weighGroups();
+    }
+    if (bounder != null && plan.rows().state().isWeighted()) {
+      WeightedFormulas.findFormulas(aggregate, source, scope.query()).forEach(bounder::addFormula);
+    }
     PlanNode.Aggregate plain =
         bounder == null
             ? filter.filterAggregate(aggregate, plan.rows().node())
@@ -150,6 +161,9 @@ public final class GroupGather implements GatherTask {
   private MomentDesign designMoments(List<AggregateCall> totals) {
     MomentDesign moments =
         MomentDesign.designMoments(source, aggregate, totals, scope.query()).addStratum(stratum);
+    if (bounder != null) {
+      moments = moments.replaceUnlimitedTotals(bounder.getUnlimitedOutputs());
+    }
     return supportsVariants() ? moments : moments.removeBlocks();
   }
 
@@ -201,9 +215,10 @@ public final class GroupGather implements GatherTask {
                 design.outliers(),
                 design.stratum())
             : null;
-    double unsharedRatio = plan.computeUnsharedRatio(result);
+    UnsharedUnits unsharedUnits =
+        plan.measureUnsharedUnits((PlanNode.Gather) aggregate.input(), result);
     if (design == null || sample == null || sample.isComplete()) {
-      return interpretSelection(new PercentileSelector.Selection(mergedRows, false), unsharedRatio);
+      return interpretSelection(new PercentileSelector.Selection(mergedRows, false), unsharedUnits);
     }
     Set<Expression> smoothExpressions = design.smoothExpressions();
     GroupCandidates domains = new GroupCandidates(aggregate, source, scope, replicatedQueries);
@@ -222,7 +237,7 @@ public final class GroupGather implements GatherTask {
                 isSummedAgain,
                 adjustContext(mergedRows, context));
         BoundedPlan seen = estimator.estimateGroups(smoothExpressions);
-        BoundedPlan groups = finishGroups(seen, unsharedRatio);
+        BoundedPlan groups = finishGroups(seen, unsharedUnits);
         if (aggregate.keys().isEmpty()) {
           return groups;
         }
@@ -266,6 +281,7 @@ public final class GroupGather implements GatherTask {
         return allowForUnmatchedGroups(
             deriveGroupType(sample.getRowType(), support.describeSupport(rows), context),
             this,
+            unsharedUnits,
             context);
       }
 
@@ -391,7 +407,7 @@ public final class GroupGather implements GatherTask {
               finishGroups(
                   SampledValueSets.estimateGroups(
                       decomposition, rows, sample.groupDivisor(), context),
-                  0);
+                  plan.measureUnsharedUnits((PlanNode.Gather) aggregate.input(), result));
           return aggregate.keys().isEmpty() ? groups : groups.addUnseenRows(UnseenRows.UNKNOWN);
         },
         context ->
@@ -448,10 +464,11 @@ public final class GroupGather implements GatherTask {
     return interpretSelection(
         new PercentileSelector(decomposition, mergedRows, fragment.inputs(), context, runner)
             .selectPercentiles(),
-        0);
+        UnsharedUnits.NONE);
   }
 
-  private Source interpretSelection(PercentileSelector.Selection selection, double unsharedRatio) {
+  private Source interpretSelection(
+      PercentileSelector.Selection selection, UnsharedUnits unsharedUnits) {
     Source groups =
         context ->
             finishGroups(
@@ -460,24 +477,31 @@ public final class GroupGather implements GatherTask {
                         decomposition.createFinalPlan(selection.mergedRows()))
                     : PercentileSelector.boundByBins(
                         decomposition, selection.mergedRows(), context),
-                unsharedRatio);
+                unsharedUnits);
     return Source.createTyped(
         groups,
         context ->
             allowForUnmatchedGroups(
-                deriveGroupType(RowType.COMPLETE, GroupSupport.UNKNOWN, context), groups, context));
+                deriveGroupType(
+                    RowType.COMPLETE,
+                    usage == Usage.SAMPLE ? GroupSupport.ALL_SEEN : GroupSupport.UNKNOWN,
+                    context),
+                groups,
+                unsharedUnits,
+                context));
   }
 
   /**
-   * The weights of a broadcast apply within each group. No other group stands for one whose matches
-   * are missing, so an aggregate of the groups is sound only if hardly any are.
+   * Unless the groups have weights, none stands for one whose matches are missing. An aggregate of
+   * them is then sound only if hardly any are.
    */
   private RelationType allowForUnmatchedGroups(
-      RelationType type, Source source, BoundingContext context) {
-    if (!plan.rows().state().isWeighted()
-        || aggregate.keys().isEmpty()
-        || !Plans.containsMatch(scope.query(), this::summarizesGroups)) {
+      RelationType type, Source source, UnsharedUnits unsharedUnits, BoundingContext context) {
+    if (usage == Usage.SEPARATE) {
       return type;
+    }
+    if (usage == Usage.SAMPLE && !unsharedUnits.hasUncorrectedBias()) {
+      return type.sampleRows();
     }
     BoundedPlan groups = context.materializePlan(source.boundRows(context));
     List<Expression> conditions =
@@ -578,8 +602,8 @@ public final class GroupGather implements GatherTask {
                     .anyMatch(term -> Expressions.containsMatch(term, values::contains)));
   }
 
-  private BoundedPlan finishGroups(BoundedPlan plain, double unsharedRatio) {
-    return (bounder == null ? plain : bounder.boundGroups(plain, unsharedRatio))
+  private BoundedPlan finishGroups(BoundedPlan plain, UnsharedUnits unsharedUnits) {
+    return (bounder == null ? plain : bounder.boundGroups(plain, unsharedUnits))
         .retainVariables(aggregate.getOutputs());
   }
 

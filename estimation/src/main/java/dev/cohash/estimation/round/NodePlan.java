@@ -1,11 +1,17 @@
 package dev.cohash.estimation.round;
 
+import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import com.google.common.primitives.Ints;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.JoinKey;
+import dev.cohash.common.plan.JoinType;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
@@ -16,7 +22,10 @@ import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.PlanBounder;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.PlanFacts;
+import dev.cohash.estimation.bounds.relation.UnsharedUnits;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.types.RelationType;
 import dev.cohash.estimation.types.RowType;
@@ -28,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The input of a Gather, with its Broadcast nodes replaced by the results of earlier rounds.
@@ -78,24 +88,81 @@ public record NodePlan(
     return new SourceTypes(broadcasts, scannedRows, scope, context).deriveType(gather.input());
   }
 
-  /**
-   * Returns the buckets of {@code result} that a broadcast lacks, per bucket that all have. Every
-   * round reads the buckets of a partition in the same order.
-   */
-  double computeUnsharedRatio(FragmentResult result) {
+  /** Compares the units of {@code result}, the round of {@code gather}, with the broadcasts'. */
+  UnsharedUnits measureUnsharedUnits(PlanNode.Gather gather, FragmentResult result) {
+    List<PlanNode.Join> joins = listWeightedJoins(gather);
     List<List<Integer>> broadcastCounts =
-        broadcasts.values().stream()
-            .filter(BroadcastSource::isSample)
-            .flatMap(source -> source.result().findBucketCounts().stream())
+        joins.stream()
+            .map(join -> getBroadcast(join).result().findBucketCounts().orElseThrow())
             .toList();
     if (broadcastCounts.isEmpty()) {
-      return 0;
+      return UnsharedUnits.NONE;
     }
-    int[] counts = result.getBucketCounts(broadcastCounts.getFirst().size());
-    double countedSum = Arrays.stream(counts).sum();
-    broadcastCounts.forEach(
-        other -> Arrays.setAll(counts, index -> Math.min(counts[index], other.get(index))));
-    return countedSum / Math.max(1, Arrays.stream(counts).sum()) - 1;
+    double ratio =
+        computeUnsharedRatio(
+            Ints.asList(result.getBucketCounts(broadcastCounts.getFirst().size())),
+            broadcastCounts);
+    double mutualRatio =
+        broadcastCounts.stream()
+            .mapToDouble(counts -> computeUnsharedRatio(counts, broadcastCounts))
+            .reduce(0, Math::max);
+    // In a partly read partition, a row without a match looks like one whose match is missing.
+    boolean hasAmbiguousRows =
+        joins.stream()
+            .anyMatch(
+                join ->
+                    (join.type() == JoinType.LEFT || join.type() == JoinType.ANTI)
+                        && !getBroadcast(join).result().hasWholeUnits());
+    return hasAmbiguousRows || mutualRatio > SupportThresholds.MAX_RELATIVE_BIAS
+        ? new UnsharedUnits(ZERO, createDouble(Math.max(ratio, mutualRatio)))
+        : new UnsharedUnits(createDouble(ratio), ZERO);
+  }
+
+  /**
+   * Returns the buckets of {@code counts} that one of {@code otherCounts} lacks, per bucket that
+   * all have. Every round reads the buckets of a partition in the same order.
+   */
+  private static double computeUnsharedRatio(
+      List<Integer> counts, List<List<Integer>> otherCounts) {
+    int[] sharedCounts = Ints.toArray(counts);
+    double countedSum = Arrays.stream(sharedCounts).sum();
+    otherCounts.forEach(
+        other ->
+            Arrays.setAll(sharedCounts, index -> Math.min(sharedCounts[index], other.get(index))));
+    return Math.max(0, countedSum / Math.max(1, Arrays.stream(sharedCounts).sum()) - 1);
+  }
+
+  /**
+   * Returns whether only one broadcast is incomplete, and the rows of {@code gather} that agree on
+   * {@code keys} have their matches in one of its units.
+   */
+  boolean hasOneUnitPerGroup(PlanNode.Gather gather, List<Variable> keys) {
+    List<PlanNode.Join> joins = listWeightedJoins(gather);
+    PlanFacts facts = new PlanFacts(gather.input());
+    return joins.size() == 1
+        && rows.state().sampleKeys().size() == 1
+        && getBroadcast(joins.getFirst())
+            .hasOneUnitPerGroup(
+                joins.getFirst(),
+                key ->
+                    keys.stream()
+                        .filter(groupKey -> !rows.isUncertain(groupKey))
+                        .map(facts::inlineProjections)
+                        .anyMatch(facts.inlineProjections(key)::equals));
+  }
+
+  private List<PlanNode.Join> listWeightedJoins(PlanNode.Gather gather) {
+    return Streams.stream(
+            Traverser.<PlanNode>forTree(
+                    node -> node instanceof PlanNode.Broadcast ? List.of() : node.getInputs())
+                .breadthFirst(gather))
+        .flatMap(node -> node instanceof PlanNode.Join join ? Stream.of(join) : Stream.empty())
+        .filter(join -> join.right() instanceof PlanNode.Broadcast && getBroadcast(join).isSample())
+        .toList();
+  }
+
+  private BroadcastSource getBroadcast(PlanNode.Join join) {
+    return requireNonNull(broadcasts.get(join.right()));
   }
 
   public RowSource createSource(GatherExchange site, QueryScope scope) {

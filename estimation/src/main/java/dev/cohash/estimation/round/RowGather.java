@@ -1,7 +1,13 @@
 package dev.cohash.estimation.round;
 
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
+
 import com.google.common.primitives.Ints;
 import dev.cohash.common.analysis.Locality;
+import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Fragment;
 import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
@@ -11,8 +17,10 @@ import dev.cohash.common.stage.GatherExchange;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
+import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.UnsharedUnits;
 import dev.cohash.estimation.bounds.source.Source;
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.manifest.RowSource;
 import dev.cohash.estimation.statistics.PartitionSample;
 import dev.cohash.estimation.statistics.UnseenRowEstimator;
@@ -58,9 +66,12 @@ public final class RowGather implements GatherTask {
       PlanNode mergedRows,
       Function<PlanNode, Optional<Batch>> replicatedQueries) {
     int rowCount = ((PlanNode.Values) mergedRows).rows().rowCount();
-    BoundedPlan seen = plan.rows().replaceNode(mergedRows).replaceOrder(List.of());
+    UnsharedUnits unsharedUnits = plan.measureUnsharedUnits(site.gather(), result);
+    BoundedPlan seen =
+        correctWeights(plan.rows().replaceNode(mergedRows).replaceOrder(List.of()), unsharedUnits);
     Source complete =
-        Source.createTyped(_ -> seen, context -> deriveRowType(RowType.COMPLETE, result, context));
+        Source.createTyped(
+            _ -> seen, context -> deriveRowType(RowType.COMPLETE, seen, unsharedUnits, context));
     boolean isSampled = rowSample.share() < 1;
     if (!site.isPartitioned()
         || (!isSampled
@@ -78,7 +89,11 @@ public final class RowGather implements GatherTask {
                   new UnseenRowEstimator(sample, context)
                       .describeSampledRows(outputs, rowCount, rowSample.share())),
           context ->
-              deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), result, context));
+              deriveRowType(
+                  new UnseenRowEstimator(sample, context).getRowType(),
+                  seen,
+                  unsharedUnits,
+                  context));
     }
     boolean foundOnlyPartition =
         rowCount > 0 && source.getProperties().getLocality(List.of()) instanceof Locality.Confined;
@@ -94,7 +109,8 @@ public final class RowGather implements GatherTask {
 
       @Override
       public RelationType deriveType(BoundingContext context) {
-        return deriveRowType(new UnseenRowEstimator(sample, context).getRowType(), result, context);
+        return deriveRowType(
+            new UnseenRowEstimator(sample, context).getRowType(), seen, unsharedUnits, context);
       }
 
       @Override
@@ -105,11 +121,26 @@ public final class RowGather implements GatherTask {
     };
   }
 
+  private BoundedPlan correctWeights(BoundedPlan rows, UnsharedUnits unsharedUnits) {
+    if (unsharedUnits.correctedRatio().equals(ZERO)) {
+      return rows;
+    }
+    ProjectionBuilder columns =
+        new ProjectionBuilder(scope.createContext(null, BoundingContext.ERROR_RATE));
+    Expression factor =
+        selectCase(
+            rows.state().isSameFamily(), createSum(ONE, unsharedUnits.correctedRatio()), ONE);
+    RowState state = columns.bindState(rows.state().multiplyWeight(factor));
+    return new BoundedPlan(
+        columns.buildPlan(rows.node()), rows.values(), state, rows.unseenRows(), rows.order());
+  }
+
   private RelationType deriveRowType(
-      RowType scannedRows, FragmentResult result, BoundingContext context) {
+      RowType scannedRows, BoundedPlan seen, UnsharedUnits unsharedUnits, BoundingContext context) {
     RelationType type = plan.deriveType(site.gather(), scannedRows, scope, context);
     return type.rows() == RowType.WEIGHTED_SAMPLE
-            && plan.computeUnsharedRatio(result) > SupportThresholds.MAX_RELATIVE_BIAS
+            && unsharedUnits.hasUncorrectedBias()
+            && context.countRows(seen.node(), seen.state().hasEqualSampleKeys()) > 0
         ? type.replaceRows(RowType.BOUNDED)
         : type;
   }

@@ -23,6 +23,7 @@ import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.source.UnseenMatches;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.manifest.Extent;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
@@ -95,14 +96,22 @@ final class UnseenMatchAnalysis {
             mayBeMissing,
             counted.predicate(),
             1 / counted.share(),
+            right.hasWholeUnits(),
             (int) maxMatchCount,
-            narrowAggregates(hashKeys));
+            narrowAggregates(hashKeys),
+            broadcastRanges);
       }
     }
     return new UnseenMatches.Scattered(
         weight,
         scope.createFamilyHashes().describeFamilies(join, Optional.empty()),
         describePairs());
+  }
+
+  /** Returns the join keys that decide the unit of all matches, if the matches have only one. */
+  List<JoinKey> listUnitKeys() {
+    return findHashKeys(join.keys().stream().filter(key -> !key.nullsEqual()).toList())
+        .orElse(join.keys());
   }
 
   /** Returns join keys whose left values hash to the partition of their matches. */
@@ -130,10 +139,17 @@ final class UnseenMatchAnalysis {
 
   /** A round does not report which buckets it counted, but those of its rows are among them. */
   private CountedKeys findSeenBuckets(List<JoinKey> hashKeys) {
-    List<Literal> buckets =
-        right.listValues(
-            createBucketId(hashKeys.stream().map(JoinKey::right).toList()),
-            MAX_LISTED_BUCKET_COUNT);
+    Expression bucketId = createBucketId(hashKeys.stream().map(JoinKey::right).toList());
+    List<Literal> buckets = right.listValues(bucketId, MAX_LISTED_BUCKET_COUNT);
+    // Unless the hash keys alone decide a match, an unmatched row can cause its bucket to be seen.
+    boolean mayShowOwnBucket =
+        join.keys().size() > hashKeys.size() || !join.condition().equals(Literal.TRUE);
+    if (mayShowOwnBucket
+        && right.listValues(bucketId, Long.MAX_VALUE).size()
+            < (1 - SupportThresholds.MAX_RELATIVE_BIAS)
+                * right.findBucketCounts().orElseThrow().stream().mapToInt(count -> count).sum()) {
+      return new CountedKeys(Literal.FALSE, 0);
+    }
     List<Expression> arguments =
         new ArrayList<>(List.of(createBucketId(hashKeys.stream().map(JoinKey::left).toList())));
     arguments.addAll(buckets);

@@ -225,6 +225,11 @@ public final class AggregateDecomposition {
     return isEqual(setIndex, createBigint(0));
   }
 
+  /** See {@link MomentDesign#unlimitedTotals}. */
+  boolean isUnlimited(Variable total) {
+    return design != null && design.unlimitedTotals().contains(total);
+  }
+
   /** Returns the number of rows that have a value of a set. */
   Variable getValueWeight() {
     return valueWeight;

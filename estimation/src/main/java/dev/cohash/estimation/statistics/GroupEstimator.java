@@ -217,6 +217,9 @@ public final class GroupEstimator {
             clampRange(recorded, bounds.getHardRange().addOffsetOutward(total.getSeenTotal(group)));
     IntToDoubleFunction estimates =
         group -> {
+          if (decomposition.isUnlimited(call.output())) {
+            return total.getStratifiedEstimate(group);
+          }
           double estimate = findMidpoint(recorded).orElse(total.getStratifiedEstimate(group));
           return Double.isFinite(estimate)
               ? clampValue(estimate, hardRanges.apply(group))

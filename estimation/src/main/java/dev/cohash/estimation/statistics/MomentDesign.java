@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
  * @param covariates for the totals that by themselves do not use {@code rowCovariate}
  * @param smoothExpressions need the products of each pair of their totals
  * @param conditionalTotals those to which only some rows of a group may contribute
+ * @param unlimitedTotals those that keep the scale of the rows, even where the manifest limits them
  * @param hasBlocks whether each total is also computed by {@link UnitBlocks}
  * @param outliers the partitions whose totals are counted but not scaled
  * @param stratum those of {@code outliers} that are not scaled only because the sample includes
@@ -42,6 +44,7 @@ public record MomentDesign(
     Map<Variable, Covariate> covariates,
     Set<Expression> smoothExpressions,
     Set<Variable> conditionalTotals,
+    Set<Variable> unlimitedTotals,
     boolean hasBlocks,
     BitSet outliers,
     BitSet stratum) {
@@ -77,6 +80,7 @@ public record MomentDesign(
         covariates,
         smoothExpressions,
         conditionalTotals,
+        Set.of(),
         needsBlocks(source, aggregate, totals.size(), query),
         source.findOutliers(summands),
         new BitSet());
@@ -122,7 +126,7 @@ public record MomentDesign(
     };
   }
 
-  private static Set<Expression> findSmoothExpressions(
+  static Set<Expression> findSmoothExpressions(
       PlanNode.Aggregate aggregate, List<AggregateCall> totals, PlanNode query) {
     AggregateCopies copies = new AggregateCopies(aggregate, query);
     Set<Expression> expressions = new LinkedHashSet<>();
@@ -162,7 +166,27 @@ public record MomentDesign(
   /** Returns this design for groups that no variants will read. */
   public MomentDesign removeBlocks() {
     return new MomentDesign(
-        rowCovariate, covariates, smoothExpressions, conditionalTotals, false, outliers, stratum);
+        rowCovariate,
+        covariates,
+        smoothExpressions,
+        conditionalTotals,
+        unlimitedTotals,
+        false,
+        outliers,
+        stratum);
+  }
+
+  /** Returns this design with {@code totals} as its {@link #unlimitedTotals}. */
+  public MomentDesign replaceUnlimitedTotals(Set<Variable> totals) {
+    return new MomentDesign(
+        rowCovariate,
+        Map.copyOf(Maps.filterKeys(covariates, total -> !totals.contains(total))),
+        smoothExpressions,
+        conditionalTotals,
+        totals,
+        hasBlocks,
+        outliers,
+        stratum);
   }
 
   /** Returns this design for a sample that includes {@code partitions} on purpose. */
@@ -172,7 +196,14 @@ public record MomentDesign(
     BitSet unscaled = (BitSet) partitions.clone();
     unscaled.or(outliers);
     return new MomentDesign(
-        rowCovariate, covariates, smoothExpressions, conditionalTotals, hasBlocks, unscaled, added);
+        rowCovariate,
+        covariates,
+        smoothExpressions,
+        conditionalTotals,
+        unlimitedTotals,
+        hasBlocks,
+        unscaled,
+        added);
   }
 
   Covariate getCovariate(Variable total) {

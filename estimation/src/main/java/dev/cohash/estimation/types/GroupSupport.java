@@ -23,4 +23,8 @@ public record GroupSupport(
   /** For groups whose sampling units were not counted. */
   public static final GroupSupport UNKNOWN =
       new GroupSupport(RowType.SEEN_GROUPS, true, Set.of(), Set.of(), Set.of(), Set.of());
+
+  /** For the groups of a round that counted every unit. */
+  public static final GroupSupport ALL_SEEN =
+      new GroupSupport(RowType.COMPLETE, false, Set.of(), Set.of(), Set.of(), Set.of());
 }

@@ -22,6 +22,12 @@ record JoinTypes(
   RelationType deriveType() {
     boolean hasExactMatches =
         left.addValues(right.values()).areExact(Plans.getReferencedVariables(join));
+    RowType rows = deriveRows(hasExactMatches ? right.rows() : RowType.BOUNDED);
+    // Weights make up for the unseen matches of complete rows as for those of a sample.
+    boolean isWeighted =
+        rows == RowType.WEIGHTED_SAMPLE
+            && join.right() instanceof PlanNode.Broadcast
+            && right.rows().isSample();
     Map<Expression, ValueType> values = new HashMap<>();
     for (Variable output : join.left().getOutputs()) {
       values.put(
@@ -39,7 +45,7 @@ record JoinTypes(
           joinValue(
               right.getValueType(output),
               hasExactMatches ? right.rows() : RowType.BOUNDED,
-              left.rows(),
+              isWeighted ? rows : left.rows(),
               join.type() == JoinType.FULL && isLeftUnique(),
               join.type() != JoinType.INNER));
       if (right.rows().isSample()
@@ -49,7 +55,7 @@ record JoinTypes(
         values.computeIfPresent(output, (_, value) -> value.setTrait(Trait.BROADCAST, true));
       }
     }
-    return new RelationType(deriveRows(hasExactMatches ? right.rows() : RowType.BOUNDED), values);
+    return new RelationType(rows, values);
   }
 
   private RowType deriveRows(RowType matches) {
@@ -63,10 +69,7 @@ record JoinTypes(
     if (join.right() instanceof PlanNode.Broadcast) {
       // The nodes do not scale a broadcast, except by the weights of its matches.
       if ((rows.isSample() || rows == RowType.COMPLETE) && matches == RowType.SAMPLE) {
-        return inputs.hasUnbiasedWeights(join)
-                && (join.type() == JoinType.INNER || !readsPlaceholders())
-            ? RowType.WEIGHTED_SAMPLE
-            : RowType.BOUNDED;
+        return inputs.hasUnbiasedWeights(join) ? RowType.WEIGHTED_SAMPLE : RowType.BOUNDED;
       }
       return join.type() == JoinType.LEFT && isRightUnique() ? rows : RowType.BOUNDED;
     }
@@ -105,12 +108,6 @@ record JoinTypes(
     // A sampled row is itself a large part of the estimate of its sparse group.
     return joined.widenTo(
         otherRows.isSample() && joined.hasTrait(Trait.SPARSE) ? Kind.BOUNDED : Kind.ADDITIVE);
-  }
-
-  /** Returns whether the join reads a value that an earlier broadcast may have left unknown. */
-  private boolean readsPlaceholders() {
-    return Plans.getReferencedVariables(join).stream()
-        .anyMatch(variable -> left.getValueType(variable).hasTrait(Trait.BROADCAST));
   }
 
   private boolean isColocated() {

@@ -72,9 +72,15 @@ public record TypeChecker(PropertyDeriver properties, Inputs inputs) {
           new JoinTypes(join, deriveType(join.left()), deriveType(join.right()), properties, inputs)
               .deriveType();
       case PlanNode.Aggregate aggregate -> {
-        AggregateTypes rules =
-            new AggregateTypes(aggregate, deriveAggregatedType(aggregate), GroupSupport.UNKNOWN);
-        yield isLocal(node) ? rules.deriveLocalType() : rules.deriveType();
+        RelationType input = deriveAggregatedType(aggregate);
+        AggregateTypes rules = new AggregateTypes(aggregate, input, GroupSupport.UNKNOWN);
+        RelationType groups = isLocal(node) ? rules.deriveLocalType() : rules.deriveType();
+        // The weights of a broadcast apply within a group. No group stands for an unmatched one.
+        boolean mayLackGroups =
+            input.rows() == RowType.WEIGHTED_SAMPLE
+                && !aggregate.keys().isEmpty()
+                && Plans.containsMatch(aggregate, PlanNode.Broadcast.class::isInstance);
+        yield mayLackGroups ? groups.replaceRows(RowType.BOUNDED) : groups;
       }
       case PlanNode.Window window ->
           new WindowTypes(window, deriveWindowInputType(window), isLocal(window)).deriveType();

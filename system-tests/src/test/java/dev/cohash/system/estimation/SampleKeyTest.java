@@ -103,12 +103,9 @@ final class SampleKeyTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT sum(n) FROM g",
-        "SELECT count(*) FROM g",
-        "SELECT sum(n) OVER (), product_id FROM g",
+        "SELECT sum(n) FROM g JOIN (SELECT product_id FROM g WHERE product_id > 1) AS h USING (product_id)",
+        "SELECT sum(m) FROM (SELECT sum(n) AS m FROM g GROUP BY product_id / 2) AS t",
         "SELECT sum(n) FROM (SELECT count(*) AS n FROM sales LEFT JOIN products USING (product_id) WHERE brand < 150 GROUP BY sale_id / 3) AS t",
-        "SELECT sum(n) FROM (SELECT sum(brand) AS n FROM sales LEFT JOIN products USING (product_id) GROUP BY product_id) AS t",
-        "SELECT sum(n) FROM (SELECT count(*) AS n FROM sales s WHERE NOT EXISTS (SELECT 1 FROM products p WHERE p.product_id = s.product_id AND brand < 100) GROUP BY product_id) AS t",
         "SELECT count(*) FROM sales JOIN products USING (product_id) WHERE sale_id % 50 = 0 AND NOT EXISTS (SELECT 1 FROM brands b WHERE b.brand = products.brand AND b.brand % 2 = 0)"
       })
   void hidesATotalThatNoWeightMakesUpFor(String sql) {
@@ -118,12 +115,10 @@ final class SampleKeyTest {
   }
 
   @Test
-  void hidesPairsOfOneFamilyIfOnlyTheBroadcastLacksPartitions() {
-    assertThat(
-            runWithIncompleteBroadcast(
-                    "SELECT sum(refund) FROM returns JOIN orders ON orders.id = order_id")
-                .getFirst())
-        .isNull();
+  void scalesPairsOfOneFamilyIfOnlyTheBroadcastLacksPartitions() {
+    String sql = "SELECT sum(refund) FROM returns JOIN orders ON orders.id = order_id";
+    assertThat(parseValue(runWithIncompleteBroadcast(sql)))
+        .isCloseTo(parseValue(warehouse.computeTruth(sql).rows().getFirst()), withinPercentage(10));
     assertThat(
             parseValue(
                 runWithIncompleteBroadcast(

@@ -13,10 +13,10 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.applyFunction;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
-import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
@@ -43,14 +43,15 @@ import dev.cohash.estimation.bounds.relation.ExpressionBounder;
 import dev.cohash.estimation.bounds.relation.ExtremeCalls;
 import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
 import dev.cohash.estimation.bounds.relation.RowState;
+import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.SortBounder;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.relation.UnsharedUnits;
 import dev.cohash.estimation.bounds.relation.WindowFrames;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.MonthIntervals;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.RoundingErrors;
-import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,17 +87,22 @@ public final class AggregateBounder {
   private final Map<Expression, BoundedValue> values = new LinkedHashMap<>();
   private final ProjectionBuilder inputColumns;
   private final List<UnaryOperator<PlanNode>> inputWindows = new ArrayList<>();
+  private final Map<WeightedFormula, Map<Variable, Expression>> sumsByFormula =
+      new LinkedHashMap<>();
   private final UnseenGroups unseenGroups;
   private final RowState rowState;
-  private final RowState groupState;
+  private RowState groupState;
+
+  /** Variables that {@link #boundGroups} assigns. The coordinator's input has final weights. */
+  private final UnsharedUnits unsharedUnits;
 
   /** Whether the keys of a row are certain. Any other row may belong to another group. */
   private final Expression hasCertainKeys;
 
-  /** The share of a group's rows that pair two rows of one family, after a broadcast join. */
-  private final Expression sameFamilyShare;
-
   private @Nullable AggregateCall currentCall;
+
+  /** The leading {@link #plainCalls} that serve the calls themselves; 0 during construction. */
+  private int limitedCallCount;
 
   public AggregateBounder(
       PlanNode.Aggregate aggregate, BoundedPlan input, BoundingContext context) {
@@ -117,9 +124,19 @@ public final class AggregateBounder {
     RowState inputState =
         certainties.isEmpty() ? input.state() : input.state().limitDeviations(PLUS_INFINITY);
     rowState = inputColumns.bindState(inputState.restrictRows(Literal.TRUE, hasCertainKeys));
+    unsharedUnits =
+        context.canExecute() || !rowState.isWeighted()
+            ? UnsharedUnits.NONE
+            : new UnsharedUnits(
+                context.createVariable("corrected_ratio", DataType.DOUBLE),
+                context.createVariable("uncorrected_ratio", DataType.DOUBLE));
     Reduction reduction =
         new Reduction(
-            this::reduceTerm, rowState, input.unseenRows(), unseenGroups.findExclusions());
+            this::reduceTerm,
+            rowState,
+            input.unseenRows(),
+            unseenGroups.findExclusions(),
+            unsharedUnits);
     groupState =
         aggregate.keys().isEmpty() || rowState.isCertain()
             ? RowState.CERTAIN
@@ -138,25 +155,7 @@ public final class AggregateBounder {
       currentCall = createPlainCall(AggregateFunction.MIN, key.type(), key);
       values.put(key, boundKey(key, reduction));
     }
-    sameFamilyShare = reduceSameFamilyShare();
-  }
-
-  private Expression reduceSameFamilyShare() {
-    List<Expression> conditions =
-        rowState.sampleKeys().stream()
-            .filter(key -> !(key.familyHash() instanceof Literal))
-            .map(key -> isTrue(isEqual(key.hash(), key.familyHash())))
-            .toList();
-    if (conditions.isEmpty() || context.canExecute()) {
-      return ZERO;
-    }
-    currentCall = createPlainCall(AggregateFunction.COUNT, DataType.BIGINT);
-    Expression pairCount =
-        reduceSupport(
-            AggregateFunction.SUM,
-            keepWhere(createAnd(rowState.estimated(), createOr(conditions)), ONE));
-    return createQuotient(
-        pairCount, reduceSupport(AggregateFunction.SUM, keepWhere(rowState.estimated(), ONE)));
+    limitedCallCount = plainCalls.size();
   }
 
   /**
@@ -226,6 +225,92 @@ public final class AggregateBounder {
         && input.unseenRows().stream().allMatch(rows -> rows.frequency().isSample());
   }
 
+  /**
+   * Makes the groups a weighted sample, given that the matches of each are in one unit of the only
+   * incomplete broadcast. Call it before {@link #getPlainAggregate}.
+   */
+  public void weighGroups() {
+    currentCall = createPlainCall(AggregateFunction.COUNT, DataType.BIGINT);
+    Expression weightSum =
+        WeightedSum.sumWeightedTerm(
+            this::reduceTerm,
+            keepWhere(rowState.estimated(), rowState.weight()),
+            rowState,
+            unsharedUnits);
+    Expression rowCount =
+        reduceSupport(AggregateFunction.SUM, keepWhere(rowState.estimated(), ONE));
+    SampleKey key = rowState.sampleKeys().getFirst();
+    Expression hash =
+        reduceTerm(AggregateFunction.BIT_OR, key.hash(), DataType.BIGINT, Reduction.Side.ESTIMATE);
+    groupState =
+        groupState
+            .multiplyWeight(
+                selectCase(
+                    isTrue(isLess(ZERO, rowCount)), createQuotient(weightSum, rowCount), ZERO))
+            .addSampleKeys(List.of(new SampleKey(hash, key.minKeyCount())));
+  }
+
+  /**
+   * Gives {@code formula} an estimate of its own, over rows on the nodes. Call it before {@link
+   * #getPlainAggregate}.
+   */
+  public void addFormula(WeightedFormula formula) {
+    Map<AggregateCall, BoundedValue> operands = new LinkedHashMap<>();
+    for (AggregateCall call : aggregate.calls()) {
+      if (Expressions.getVariables(formula.expression()).contains(call.output())) {
+        operands.put(
+            call,
+            new ExpressionBounder(input, inputColumns::bindExpression)
+                .boundExpression(Reduction.getAggregatedValue(call.arguments(), call.filter())));
+      }
+    }
+    // A group that lacks no match needs no weights.
+    Expression isCertain =
+        createAnd(
+            rowState.certain(),
+            createAnd(operands.values().stream().map(BoundedValue::isCertain).toList()));
+    Expression isScaled =
+        input.unseenRows().isEmpty()
+            ? isTrue(
+                reduceTerm(
+                    AggregateFunction.MAX,
+                    negatePredicate(isTrue(isCertain)),
+                    DataType.BOOLEAN,
+                    Reduction.Side.ESTIMATE))
+            : Literal.TRUE;
+    Map<Variable, Expression> sums = new HashMap<>();
+    operands.forEach(
+        (call, value) -> {
+          currentCall = call;
+          Expression term =
+              keepWhere(
+                  rowState.estimated(),
+                  call.function() == AggregateFunction.COUNT
+                      ? selectCase(isAbsent(value.estimate()), ZERO, ONE)
+                      : ValueEncoding.encodeExpression(value.estimate()));
+          sums.put(
+              call.output(),
+              selectCase(
+                  isScaled,
+                  WeightedSum.sumWeightedTerm(
+                      this::reduceTerm,
+                      createProduct(term, rowState.weight()),
+                      rowState,
+                      unsharedUnits),
+                  reduceTerm(
+                      AggregateFunction.SUM, term, DataType.DOUBLE, Reduction.Side.ESTIMATE)));
+        });
+    sumsByFormula.put(formula, sums);
+  }
+
+  /** Returns the plain outputs for formulas and weights, which must all be scaled alike. */
+  public Set<Variable> getUnlimitedOutputs() {
+    return plainCalls.stream()
+        .skip(limitedCallCount)
+        .map(AggregateCall::output)
+        .collect(Collectors.toSet());
+  }
+
   public PlanNode.Aggregate getPlainAggregate() {
     PlanNode node = inputColumns.buildPlan(input.node());
     for (UnaryOperator<PlanNode> window : inputWindows) {
@@ -241,17 +326,16 @@ public final class AggregateBounder {
 
   /** Returns the bounded groups, given the result of {@link #getPlainAggregate}. */
   public BoundedPlan boundGroups(BoundedPlan plain) {
-    return boundGroups(plain, 0);
+    return boundGroups(plain, UnsharedUnits.NONE);
   }
 
-  /**
-   * The same after a join to an incomplete broadcast.
-   *
-   * @param unsharedRatio the counted units that a broadcast lacks, per unit that it has too. A pair
-   *     of one family has the weight 1, which is too low by this ratio.
-   */
-  public BoundedPlan boundGroups(BoundedPlan plain, double unsharedRatio) {
+  /** The same, given also the {@code measuredUnits} of the round that computed {@code plain}. */
+  public BoundedPlan boundGroups(BoundedPlan plain, UnsharedUnits measuredUnits) {
     ProjectionBuilder sides = new ProjectionBuilder(context);
+    if (unsharedUnits instanceof UnsharedUnits(Variable corrected, Variable uncorrected)) {
+      sides.assignVariable(corrected, measuredUnits.correctedRatio());
+      sides.assignVariable(uncorrected, measuredUnits.uncorrectedRatio());
+    }
     for (Placeholder item : placeholders) {
       BoundedValue value = plain.getValue(item.output());
       sides.assignVariable(
@@ -275,20 +359,9 @@ public final class AggregateBounder {
     }
     ProjectionBuilder columns = new ProjectionBuilder(context);
     Map<Expression, BoundedValue> boundValues = new LinkedHashMap<>();
-    Expression pairSupport =
-        unsharedRatio > SupportThresholds.MAX_RELATIVE_BIAS && !sameFamilyShare.equals(ZERO)
-            ? selectCase(
-                isTrue(
-                    isLess(
-                        createDouble(SupportThresholds.MAX_RELATIVE_BIAS / unsharedRatio),
-                        sameFamilyShare)),
-                ZERO,
-                ONE)
-            : ONE;
     values.forEach(
         (output, value) ->
-            boundValues.put(
-                output, columns.bindValue(inheritSupport(value, plain).limitSupport(pairSupport))));
+            boundValues.put(output, columns.bindValue(inheritSupport(value, plain))));
     for (Variable key : aggregate.keys()) {
       // An uncertain variable is no column of the plan, so its estimate needs another one.
       boundValues.computeIfPresent(
@@ -299,6 +372,13 @@ public final class AggregateBounder {
             return value.replaceEstimate(estimate);
           });
     }
+    BoundedPlan totals =
+        new BoundedPlan(node, Map.copyOf(boundValues), groupState, List.of(), List.of());
+    sumsByFormula.forEach(
+        (formula, sums) ->
+            boundValues.put(
+                formula.expression(),
+                columns.bindValue(formula.boundFormula(totals, sums, columns))));
     RowState state = columns.bindState(groupState);
     List<UnseenRows> unseenRows = new ArrayList<>();
     if (!aggregate.keys().isEmpty()) {
@@ -313,14 +393,14 @@ public final class AggregateBounder {
   }
 
   /**
-   * Gives {@code value} the support of the outputs of {@code plain}, if the nodes computed those.
+   * Gives {@code value} the support of its unweighted estimate, which is its first operand among
+   * the outputs of {@code plain}.
    */
   private BoundedValue inheritSupport(BoundedValue value, BoundedPlan plain) {
     Set<Variable> operands = Expressions.getVariables(value.estimate());
     return placeholders.stream()
         .filter(item -> operands.contains(item.placeholder()))
         .map(item -> plain.getValue(item.output()))
-        .filter(operand -> !operand.hasFullSupport())
         .findFirst()
         .map(operand -> value.limitSupport(operand.support()))
         .orElse(value);
@@ -610,6 +690,7 @@ public final class AggregateBounder {
   private Variable addCall(AggregateCall call, Reduction.Side side) {
     Variable output =
         plainCalls.stream()
+            .skip(limitedCallCount)
             .filter(other -> other.equals(call.replaceOutput(other.output())))
             .map(AggregateCall::output)
             .filter(other -> other.type().equals(call.output().type()))

@@ -34,6 +34,7 @@ import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.RowState;
 import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.relation.UnsharedUnits;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.RoundingErrors;
@@ -83,15 +84,19 @@ public final class Reduction {
   /** For unseen rows of which a group has at most one, the seen rows that rule it out. */
   private final Map<UnseenRows, Expression> exclusions;
 
+  private final UnsharedUnits unsharedUnits;
+
   public Reduction(Reducer reducer, RowState state, List<UnseenRows> unseenRows) {
-    this(reducer, state, unseenRows, Map.of());
+    this(reducer, state, unseenRows, Map.of(), UnsharedUnits.NONE);
   }
 
   public Reduction(
       Reducer reducer,
       RowState state,
       List<UnseenRows> unseenRows,
-      Map<UnseenRows, Expression> exclusions) {
+      Map<UnseenRows, Expression> exclusions,
+      UnsharedUnits unsharedUnits) {
+    this.unsharedUnits = unsharedUnits;
     this.exclusions = exclusions;
     this.reducer = reducer;
     this.state = state;
@@ -108,7 +113,7 @@ public final class Reduction {
             state.deviationLimit(),
             ONE,
             List.of());
-    return new Reduction(reducer, unweighted, unseenRows, exclusions);
+    return new Reduction(reducer, unweighted, unseenRows, exclusions, UnsharedUnits.NONE);
   }
 
   /** Returns the value that a call aggregates: NULL for the rows that it ignores. */
@@ -300,7 +305,7 @@ public final class Reduction {
       // The estimate is rounded only once, after it is weighted and expanded.
       sum = sum.replaceEstimate(ValueEncoding.encodeExpression(estimate));
     }
-    WeightedSum weighted = new WeightedSum(reducer, terms);
+    WeightedSum weighted = new WeightedSum(reducer, terms, state, unsharedUnits);
     Expression support = ONE;
     if (state.isWeighted()) {
       terms = terms.replaceEstimate(createProduct(terms.estimate(), state.weight()));
@@ -308,7 +313,7 @@ public final class Reduction {
       sum =
           sum.replaceEstimate(
               weighted.computeEstimate(sum.estimate(), terms.estimate(), unseenRows));
-      support = weighted.computeSupport(terms.estimate(), state.sampleKeys(), unseenRows);
+      support = weighted.computeSupport(terms.estimate(), unseenRows);
     }
     if (!sampleRange.isEmpty()) {
       sum = expandSample(sum, terms, sampleRange);

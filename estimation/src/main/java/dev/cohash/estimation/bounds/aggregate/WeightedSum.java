@@ -10,9 +10,11 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAtMost;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isLess;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 
 import dev.cohash.common.plan.AggregateFunction;
@@ -22,19 +24,48 @@ import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.estimation.bounds.aggregate.Reduction.Side;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
-import dev.cohash.estimation.bounds.relation.SampleKey;
+import dev.cohash.estimation.bounds.relation.RowState;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.relation.UnsharedUnits;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The parts of a sum that are particular to rows with a {@link RowState#weight}.
  *
  * @param terms what each row adds to the sum, without its weight
  */
-record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
+record WeightedSum(
+    Reduction.Reducer reducer, BoundedValue terms, RowState state, UnsharedUnits unsharedUnits) {
+
+  /** Returns the sum of {@code weightedTerm}, corrected for {@link #unsharedUnits}. */
+  static Expression sumWeightedTerm(
+      Reduction.Reducer reducer,
+      Expression weightedTerm,
+      RowState state,
+      UnsharedUnits unsharedUnits) {
+    return createSum(
+        reducer.reduceTerm(AggregateFunction.SUM, weightedTerm, ZERO.type(), Side.ESTIMATE),
+        scaleSum(reducer, weightedTerm, state.isSameFamily(), unsharedUnits.correctedRatio()));
+  }
+
+  /** Returns {@code factor} times the sum of {@code term} where {@code predicate} holds, or 0. */
+  private static Expression scaleSum(
+      Reduction.Reducer reducer, Expression term, Expression predicate, Expression factor) {
+    if (factor.equals(ZERO) || predicate.equals(Literal.FALSE)) {
+      return ZERO;
+    }
+    Expression sum =
+        reducer.reduceTerm(
+            AggregateFunction.SUM, keepWhere(predicate, term), ZERO.type(), Side.ESTIMATE);
+    return selectCase(
+        isEqual(factor, ZERO), ZERO, createProduct(factor, createCoalesce(sum, ZERO)));
+  }
 
   /**
    * Returns the sum of {@code weightedTerm}. If every missing match has a placeholder row, that is
@@ -42,7 +73,7 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
    */
   Expression computeEstimate(
       Expression unweighted, Expression weightedTerm, List<UnseenRows> unseenRows) {
-    Expression estimate = sumTerm(weightedTerm, Side.ESTIMATE);
+    Expression estimate = sumWeightedTerm(reducer, weightedTerm, state, unsharedUnits);
     Expression applies = Expressions.createNot(isAbsent(unweighted));
     if (hasOnlyPlaceholders(unseenRows)) {
       Expression low = sumTerm(terms.low(), Side.ESTIMATE);
@@ -61,14 +92,25 @@ record WeightedSum(Reduction.Reducer reducer, BoundedValue terms) {
    * unbiased only together with the samples that lack its key, so a total of few keys is too high
    * wherever it is seen. The result is 0 or 1, since sums that share their keys cannot pool them.
    */
-  Expression computeSupport(
-      Expression weightedTerm, List<SampleKey> keys, List<UnseenRows> unseenRows) {
+  Expression computeSupport(Expression weightedTerm, List<UnseenRows> unseenRows) {
     Expression contributes = isTrue(Expressions.createNot(isEqual(weightedTerm, ZERO)));
     List<Expression> conditions =
-        keys.stream()
+        state.sampleKeys().stream()
             .filter(key -> key.minKeyCount() > 1)
             .map(key -> reducer.hasMinKeyCount(key, contributes))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    Expression bias =
+        scaleSum(
+            reducer, weightedTerm, state.hasEqualSampleKeys(), unsharedUnits.uncorrectedRatio());
+    if (!bias.equals(ZERO)) {
+      Expression maxBias =
+          createProduct(
+              createCoalesce(sumTerm(weightedTerm, Side.ESTIMATE), ZERO),
+              createDouble(SupportThresholds.MAX_RELATIVE_BIAS));
+      conditions.add(
+          isAtMost(
+              applyFunction(ScalarFunction.ABS, bias), applyFunction(ScalarFunction.ABS, maxBias)));
+    }
     if (conditions.isEmpty()) {
       return ONE;
     }

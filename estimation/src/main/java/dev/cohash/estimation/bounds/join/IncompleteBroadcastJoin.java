@@ -8,9 +8,12 @@ import static dev.cohash.common.plan.Expressions.createIsNotNull;
 import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.negatePredicate;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
+import static java.util.Objects.requireNonNull;
 
 import dev.cohash.common.plan.Assignment;
 import dev.cohash.common.plan.Expression;
@@ -26,18 +29,22 @@ import dev.cohash.common.type.CommonTypes;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
+import dev.cohash.estimation.bounds.relation.ExpressionBounder;
+import dev.cohash.estimation.bounds.relation.FilterBounder;
 import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
 import dev.cohash.estimation.bounds.relation.RowState;
 import dev.cohash.estimation.bounds.relation.SampleKey;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
 import dev.cohash.estimation.bounds.source.UnseenMatches;
 import dev.cohash.estimation.bounds.value.BoundedValue;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.SupportThresholds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,16 +56,39 @@ import java.util.stream.Stream;
 public record IncompleteBroadcastJoin(
     PlanNode.Join join, BoundedPlan left, BoundedPlan right, BoundingContext context) {
 
-  /** Returns whether the engine can decide each pair, and output it as one row. */
+  /** Returns whether the engine can output each pair as one row. */
   public boolean isApplicable() {
-    return Plans.getReferencedVariables(join).stream().noneMatch(left::isUncertain)
-        && (join.type() == JoinType.INNER || join.type() == JoinType.LEFT || isRightUnique());
+    return join.type() == JoinType.INNER || join.type() == JoinType.LEFT || isRightUnique();
   }
 
   public BoundedPlan boundJoin(UnseenMatches matches) {
+    Map<Boolean, List<Expression>> conjunctsByUncertainty =
+        Expressions.splitConjuncts(join.condition()).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    conjunct -> join.type() == JoinType.INNER && left.isUncertain(conjunct)));
+    PlanNode.Join pairs =
+        new PlanNode.Join(
+            join.type(),
+            join.left(),
+            join.right(),
+            join.keys(),
+            createAnd(requireNonNull(conjunctsByUncertainty.get(false))));
+    return FilterBounder.boundFilter(
+        new IncompleteBroadcastJoin(pairs, left, right, context).boundPairs(matches),
+        createAnd(requireNonNull(conjunctsByUncertainty.get(true))),
+        false,
+        context);
+  }
+
+  private BoundedPlan boundPairs(UnseenMatches matches) {
     List<UnseenRows> unseenRows =
         new ArrayList<>(
             new UnseenRowJoin(join, left, right, context).joinUnseenRows(isRightUnique()));
+    if (!listUncertainOperands().isEmpty() && !isRightUnique()) {
+      // A left row with an uncertain key may match any number of rows, seen or not.
+      unseenRows.add(UnseenRows.UNKNOWN);
+    }
     BoundedPlan rows =
         switch (matches) {
           case UnseenMatches.WholeKeys keys -> addPlaceholders(keys);
@@ -68,9 +98,7 @@ public record IncompleteBroadcastJoin(
                   UnseenRows pairs) -> {
             unseenRows.add(pairs);
             yield join.type() == JoinType.INNER
-                ? weighPairs(
-                    left.replaceNode(join.replaceInputs(List.of(left.node(), right.node()))),
-                    matches)
+                ? weighPairs(matches)
                 : addPlaceholders(
                     new UnseenMatches.WholeKeys(
                         weight,
@@ -78,54 +106,84 @@ public record IncompleteBroadcastJoin(
                         Literal.TRUE,
                         Literal.FALSE,
                         Double.POSITIVE_INFINITY,
+                        false,
                         1,
-                        right.unseenRows().getFirst()));
+                        right.unseenRows().getFirst(),
+                        Map.of()));
           }
         };
     return rows.replaceUnseenRows(unseenRows);
   }
 
-  /** Weights {@code pairs}, the rows of an inner join, for the matches that are missing. */
-  public BoundedPlan weighPairs(BoundedPlan pairs, UnseenMatches matches) {
+  private List<Variable> listUncertainOperands() {
+    return Plans.getReferencedVariables(join).stream().filter(left::isUncertain).toList();
+  }
+
+  /** The join reads the estimates of uncertain values, such as those of an earlier broadcast. */
+  private PlanNode appendEstimates() {
+    return Plans.appendAssignments(
+        left.node(),
+        listUncertainOperands().stream()
+            .map(operand -> new Assignment(operand, left.getValue(operand).estimate()))
+            .toList());
+  }
+
+  /** Returns a predicate for the left rows in which the join reads only true values. */
+  private Expression createHasCertainOperands() {
+    return createAnd(
+        listUncertainOperands().stream()
+            .map(operand -> isTrue(left.getValue(operand).isCertain()))
+            .toList());
+  }
+
+  private BoundedPlan weighPairs(UnseenMatches matches) {
     ProjectionBuilder columns = new ProjectionBuilder(context);
-    // The join may read the columns of an earlier broadcast, which placeholders lack.
-    Map<Variable, Expression> estimates = new HashMap<>();
-    Plans.getReferencedVariables(join).stream()
-        .filter(left::isUncertain)
-        .forEach(variable -> estimates.put(variable, left.getValue(variable).estimate()));
-    UnseenMatches.Families families =
-        new UnseenMatches.Families(
-            matches.families().leftHash(),
-            Expressions.substituteVariables(matches.families().rightHash(), estimates));
     RowState state =
-        columns.bindState(
-            weighRows(pairs.state(), families, createDouble(matches.matchWeight()), matches));
+        weighRows(
+            left.state().restrictRows(Literal.TRUE, createHasCertainOperands()),
+            matches,
+            createDouble(matches.matchWeight()),
+            ONE);
+    state = columns.bindState(state);
     return new BoundedPlan(
-        columns.buildPlan(pairs.node()), pairs.values(), state, pairs.unseenRows(), List.of());
+        columns.buildPlan(join.replaceInputs(List.of(appendEstimates(), right.node()))),
+        left.values(),
+        state,
+        List.of(),
+        List.of());
   }
 
   /**
-   * Multiplies the weight of each row by {@code weight}, unless its right family is also that of
-   * the left row or of an earlier broadcast's row, whose absence already has a weight.
+   * Multiplies the weight of each row by {@code weight}. {@code sameFamilyWeight} replaces that if
+   * the right family is also that of the left row or of an earlier broadcast's row, whose absence
+   * already has a weight.
    */
-  private static RowState weighRows(
-      RowState state, UnseenMatches.Families families, Expression weight, UnseenMatches matches) {
-    Expression rightHash = families.rightHash();
+  private RowState weighRows(
+      RowState state, UnseenMatches matches, Expression weight, Expression sameFamilyWeight) {
+    Expression rightHash = keepWhere(createHasKeys(), matches.families().rightHash());
     Expression isSameFamily =
         createOr(
             Stream.concat(
-                    Stream.of(families.leftHash()),
+                    Stream.of(matches.families().leftHash()),
                     state.sampleKeys().stream().map(SampleKey::hash))
                 .map(hash -> isTrue(createComparison(ScalarFunction.EQUAL, hash, rightHash)))
                 .toList());
     return state
-        .multiplyWeight(selectCase(isSameFamily, ONE, weight))
+        .multiplyWeight(selectCase(isSameFamily, sameFamilyWeight, weight))
         .addSampleKeys(
             List.of(
                 new SampleKey(
                     rightHash,
-                    families.leftHash(),
+                    matches.families().leftHash(),
                     SupportThresholds.fromRatio(matches.matchWeight() - 1).getMinSelectedCount())));
+  }
+
+  private Expression createHasKeys() {
+    return createAnd(
+        join.keys().stream()
+            .filter(key -> !key.nullsEqual())
+            .map(key -> createIsNotNull(key.left()))
+            .toList());
   }
 
   /** Gives a left row whose matches may be missing one placeholder row for each possible match. */
@@ -134,20 +192,28 @@ public record IncompleteBroadcastJoin(
     PlanNode pairs =
         new PlanNode.Join(
             JoinType.LEFT,
-            left.node(),
+            appendEstimates(),
             Plans.appendAssignments(right.node(), List.of(new Assignment(marker, Literal.TRUE))),
             join.keys(),
-            join.condition());
+            createAnd(
+                Expressions.splitConjuncts(join.condition()).stream()
+                    .map(
+                        conjunct ->
+                            left.isUncertain(conjunct)
+                                ? ExpressionBounder.suppressErrors(
+                                    conjunct, createHasCertainOperands())
+                                : conjunct)
+                    .toList()));
     ProjectionBuilder flags = new ProjectionBuilder(context);
     Expression isJoined = flags.bindExpression(isTrue(marker));
-    Expression hasKeys =
-        createAnd(
-            join.keys().stream()
-                .filter(key -> !key.nullsEqual())
-                .map(key -> createIsNotNull(key.left()))
-                .toList());
+    Expression hasKeys = createHasKeys();
+    Expression isDecided = flags.bindExpression(createHasCertainOperands());
+    Expression isUndecided = negatePredicate(isDecided);
     Variable isPlaceholder =
-        flags.bindVariable(createAnd(negatePredicate(isJoined), hasKeys, matches.mayBeMissing()));
+        flags.bindVariable(
+            createAnd(
+                negatePredicate(isJoined),
+                createOr(isUndecided, createAnd(hasKeys, matches.mayBeMissing()))));
     Map<Variable, Expression> knownKeys = findKnownKeys();
     PlanNode node = flags.buildPlan(replaceValues(pairs, knownKeys));
 
@@ -162,13 +228,22 @@ public record IncompleteBroadcastJoin(
         switch (join.type()) {
           case INNER, SEMI -> {
             node = Plans.createFilter(node, createOr(isJoined, isPlaceholder));
-            yield left.state().restrictRows(isJoined, isJoined);
+            yield left.state().restrictRows(isJoined, createAnd(isJoined, isDecided));
           }
           case ANTI -> {
-            node = Plans.createFilter(node, negatePredicate(isJoined));
-            yield left.state().restrictRows(Literal.TRUE, negatePredicate(isPlaceholder));
+            node = Plans.createFilter(node, createOr(negatePredicate(isJoined), isUndecided));
+            yield left.state()
+                .restrictRows(
+                    negatePredicate(isJoined),
+                    createAnd(negatePredicate(isPlaceholder), isDecided));
           }
-          case LEFT, FULL -> left.state().restrictRows(isOriginal, isOriginal);
+          case LEFT, FULL ->
+              left.state()
+                  .restrictRows(
+                      isOriginal,
+                      createAnd(
+                          isOriginal,
+                          isRightUnique() ? Literal.TRUE : createOr(isDecided, isPlaceholder)));
         };
     // The rows whose keys were counted represent the placeholders, whether or not they match.
     Expression unmatchedWeight =
@@ -193,23 +268,32 @@ public record IncompleteBroadcastJoin(
         values.put(
             variable,
             columns.bindValue(
-                boundRightValue(variable, isPlaceholder, matches.rightRows())
+                boundRightValue(variable, isPlaceholder, isUndecided, matches)
                     .replaceEstimate(estimate)));
       }
     }
-    RowState weighted = columns.bindState(weighRows(state, matches.families(), weight, matches));
+    // The broadcast may lack the family of a counted left row, which then represents no row.
+    Expression sameFamilyWeight = matches.hasWholeUnits() ? createLeast(weight, ONE) : ONE;
+    RowState weighted = columns.bindState(weighRows(state, matches, weight, sameFamilyWeight));
     return new BoundedPlan(columns.buildPlan(node), values, weighted, List.of(), List.of());
   }
 
   private static BoundedValue boundRightValue(
-      Variable variable, Expression isPlaceholder, UnseenRows rows) {
+      Variable variable,
+      Expression isPlaceholder,
+      Expression isUndecided,
+      UnseenMatches.WholeKeys matches) {
     BoundedValue seen = BoundedValue.createCertain(variable);
-    BoundedValue unseen = BoundedValue.createInRange(variable, rows.getRange(variable));
+    BoundedValue unseen =
+        BoundedValue.createInRange(variable, matches.rightRows().getRange(variable));
+    BoundedValue any =
+        BoundedValue.createInRange(
+            variable, matches.rightRanges().getOrDefault(variable, Range.UNBOUNDED));
     return new BoundedValue(
         variable,
-        selectCase(isPlaceholder, unseen.low(), seen.low()),
-        selectCase(isPlaceholder, unseen.high(), seen.high()),
-        isPlaceholder,
+        selectCase(isUndecided, any.low(), selectCase(isPlaceholder, unseen.low(), seen.low())),
+        selectCase(isUndecided, any.high(), selectCase(isPlaceholder, unseen.high(), seen.high())),
+        createOr(isPlaceholder, isUndecided),
         isPlaceholder);
   }
 
@@ -219,6 +303,7 @@ public record IncompleteBroadcastJoin(
     for (JoinKey key : join.keys()) {
       DataType type = key.right().type();
       if (join.type() == JoinType.INNER
+          && !left.isUncertain(key.left())
           && (type.equals(key.left().type()) || CommonTypes.isLosslessCast(key.left().type(), type))
           && type.hasIdenticalEquals()) {
         knownKeys.put(key.right(), createCast(key.left(), type));

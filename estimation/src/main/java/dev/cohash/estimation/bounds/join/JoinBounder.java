@@ -34,6 +34,7 @@ import dev.cohash.estimation.bounds.relation.BoundedPlan;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ExpressionBounder;
 import dev.cohash.estimation.bounds.relation.FilterBounder;
+import dev.cohash.estimation.bounds.relation.PlanFacts;
 import dev.cohash.estimation.bounds.relation.ProjectionBuilder;
 import dev.cohash.estimation.bounds.relation.RowState;
 import dev.cohash.estimation.bounds.relation.SampleKey;
@@ -263,7 +264,15 @@ public final class JoinBounder {
               match.possible(),
               createOr(match.estimated(), negatePredicate(isFirst)),
               match.certain());
-      extendWithNulls(join.right().getOutputs(), right, shown, mayMatchUnseen, unseenRows, columns);
+      List<Variable> outputs = new ArrayList<>(join.right().getOutputs());
+      if (listsGroupingSets()) {
+        // Only a grand total exists without a match, so every group keeps its keys.
+        List<Variable> setIndex = List.of(join.keys().getFirst().right());
+        extendWithNulls(setIndex, right, shown, mayMatchUnseen, unseenRows, columns);
+        outputs.removeAll(setIndex);
+        shown = new Match(match.possible(), match.possible(), match.certain());
+      }
+      extendWithNulls(outputs, right, shown, mayMatchUnseen, unseenRows, columns);
     }
     Expression mayMatch = createOr(match.possible(), createAnd(isFirst, mayMatchUnseen));
     Expression isKept =
@@ -278,6 +287,17 @@ public final class JoinBounder {
             limitDeviations(getLeftRowState(match, mayMatch, isFirst), isJoined, unseenRows));
     return new BoundedPlan(
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
+  }
+
+  /** Returns whether the join matches the list of a query's grouping sets with their groups. */
+  private boolean listsGroupingSets() {
+    if (!(join.left() instanceof PlanNode.Values) || join.keys().size() != 1) {
+      return false;
+    }
+    Variable key = join.keys().getFirst().right();
+    return new PlanFacts(join.right()).getDefiningNode(key) instanceof PlanNode.Expand expand
+        && Plans.getBranchValues(expand, expand.outputs().indexOf(key)).stream()
+            .allMatch(Literal.class::isInstance);
   }
 
   /** Returns each left row once, without the pairs, which may be quadratically many. */
@@ -410,6 +430,14 @@ public final class JoinBounder {
       List<UnseenRows> unseenRows,
       ProjectionBuilder columns) {
     side.values().keySet().forEach(values::remove);
+    // A formula keeps its own estimate and interval in the rows that certainly have its operands.
+    side.values()
+        .forEach(
+            (formula, value) -> {
+              if (!(formula instanceof Variable)) {
+                values.put(formula, columns.bindValue(restrictFormula(value, match)));
+              }
+            });
     boolean hasCertainMatches =
         side.state().isCertain() && uncertainCondition.equals(Literal.TRUE) && unseenRows.isEmpty();
     for (Variable variable : variables) {
@@ -437,6 +465,14 @@ public final class JoinBounder {
                   isTrue(value.unvalidated()),
                   value.support())));
     }
+  }
+
+  private static BoundedValue restrictFormula(BoundedValue value, Match match) {
+    return value
+        .replaceEstimate(keepWhere(match.estimated(), value.estimate()))
+        .replaceBounds(
+            keepWhere(match.certain(), value.low()), keepWhere(match.certain(), value.high()))
+        .replaceUnvalidated(isTrue(value.unvalidated()));
   }
 
   private static BoundedValue getUnseenValue(Variable variable, List<UnseenRows> unseenRows) {

@@ -2,13 +2,17 @@ package dev.cohash.estimation.bounds.relation;
 
 import static dev.cohash.common.plan.Expressions.createAnd;
 import static dev.cohash.common.plan.Expressions.createDouble;
+import static dev.cohash.common.plan.Expressions.createOr;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ONE;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.PLUS_INFINITY;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.isTrue;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Literal;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,6 +90,26 @@ public record RowState(
 
   public boolean isWeighted() {
     return !weight.equals(ONE);
+  }
+
+  /** Returns a predicate for the rows that pair a family with its own rows in a broadcast. */
+  public Expression isSameFamily() {
+    return createOr(
+        sampleKeys.stream()
+            .filter(key -> !(key.familyHash() instanceof Literal))
+            .map(key -> isTrue(isEqual(key.hash(), key.familyHash())))
+            .toList());
+  }
+
+  /** Returns a predicate for those rows, and for the rows with one family in two broadcasts. */
+  public Expression hasEqualSampleKeys() {
+    List<Expression> conditions = new ArrayList<>(List.of(isSameFamily()));
+    for (int index = 0; index < sampleKeys.size(); index++) {
+      for (SampleKey earlier : sampleKeys.subList(0, index)) {
+        conditions.add(isTrue(isEqual(sampleKeys.get(index).hash(), earlier.hash())));
+      }
+    }
+    return createOr(conditions);
   }
 
   public RowState limitDeviations(Expression limit) {

@@ -2,6 +2,8 @@ package dev.cohash.estimation.bounds.source;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.estimation.bounds.relation.UnseenRows;
+import dev.cohash.estimation.bounds.value.Range;
+import java.util.Map;
 
 /**
  * Describes the matches that a join on the nodes lacks, because its broadcast input lacks sampling
@@ -29,8 +31,10 @@ public sealed interface UnseenMatches {
    *     was counted
    * @param countedWeight the inverse of the share of keys that satisfy {@code isCounted}, which is
    *     infinite if there is none
+   * @param hasWholeUnits whether {@code isCounted} holds for every key whose unit was counted
    * @param maxMatchCount the most matches that one left row can have
    * @param rightRows the missing right rows
+   * @param rightRanges the values of all right rows, seen or missing
    */
   record WholeKeys(
       double matchWeight,
@@ -38,8 +42,10 @@ public sealed interface UnseenMatches {
       Expression mayBeMissing,
       Expression isCounted,
       double countedWeight,
+      boolean hasWholeUnits,
       int maxMatchCount,
-      UnseenRows rightRows)
+      UnseenRows rightRows,
+      Map<Expression, Range> rightRanges)
       implements UnseenMatches {}
 
   /** Any left row may have further matches, which are {@code pairs} over all left partitions. */
