@@ -22,7 +22,8 @@ The original overload of 16 nodes was not repeated, so it is not shown that this
 
 ## Test
 
-`small_final_plans_end_coordinator.py`, `ArrayFootprintTest`, `MemoryPoolTest` and `ResultMemoryTest`.
+`coordinator_only_queries_starve_other_roles.py`, `ArrayFootprintTest`, `MemoryPoolTest` and `ResultMemoryTest`. The second exit has no script: it occurred in one run by hand, after
+bursts of writes and beside lookups. A script with only the 300 joins, for 35 s, also passed without the fix, and was removed.
 
 ## Cost
 
