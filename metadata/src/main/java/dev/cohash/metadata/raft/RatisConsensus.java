@@ -182,6 +182,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   /** See {@link CoordinatorLocator#getAddresses}. */
+  @Override
   public List<Address> getAddresses() {
     return locator.getAddresses();
   }

@@ -241,7 +241,8 @@ public final class NodeSynchronizer {
             state.revision(),
             transport.getLocalAddress(),
             timeout.toMillis() * 3 / 4,
-            state.getClusterId());
+            state.getClusterId(),
+            List.copyOf(consensus.getAddresses()));
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(

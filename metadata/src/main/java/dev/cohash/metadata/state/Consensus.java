@@ -1,6 +1,8 @@
 package dev.cohash.metadata.state;
 
+import dev.cohash.rpc.Address;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Replicates a {@link MetadataStore}. Methods do not block; futures complete on the event loop. */
@@ -25,6 +27,9 @@ public interface Consensus {
 
   /** Returns the state that this coordinator has applied. */
   MetadataState getLocalState();
+
+  /** Returns the address at which to reach each listed coordinator. */
+  List<Address> getAddresses();
 
   /** Returns whether this coordinator believes that it leads. Only efficiency depends on it. */
   boolean isLeader();

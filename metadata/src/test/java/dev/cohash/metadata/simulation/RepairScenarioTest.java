@@ -268,7 +268,8 @@ class RepairScenarioTest {
               state.revision(),
               transport.getLocalAddress(),
               1_000,
-              state.getClusterId());
+              state.getClusterId(),
+              List.of());
       CompletableFuture<NodeReport> report =
           transport.sendRequest(node.getAddress(), request, TIMEOUT);
       cluster.runUntil(report::isDone, TIMEOUT);

@@ -131,6 +131,12 @@ final class SimulatedConsensus implements Consensus {
     return log.states.get(appliedCount - 1);
   }
 
+  /** A simulated node lists every coordinator. */
+  @Override
+  public List<Address> getAddresses() {
+    return List.of();
+  }
+
   @Override
   public boolean isLeader() {
     return isLeader.getAsBoolean();

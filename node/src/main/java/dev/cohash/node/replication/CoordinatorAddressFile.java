@@ -12,8 +12,8 @@ import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the addresses of the coordinators that have polled a node, so that it finds them after a
- * restart. Methods block.
+ * Stores the addresses of the coordinators that a node has learned from a known one, so that it
+ * finds them after a restart. Methods block.
  *
  * @param listedAddresses the node's {@code --coordinators}
  */

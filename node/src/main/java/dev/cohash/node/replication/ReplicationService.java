@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +82,7 @@ public final class ReplicationService implements AutoCloseable {
   private final List<VersionWait> versionWaits = new ArrayList<>();
   private CompletableFuture<?> fileCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> addressWrite = CompletableFuture.completedFuture(null);
-  private int storedAddressCount;
+  private List<Address> storedAddresses;
   private int coordinatorIndex;
   private long minRevision;
   private long minLoadVersion;
@@ -98,7 +99,7 @@ public final class ReplicationService implements AutoCloseable {
     this.context = context;
     this.coordinatorAddresses = new ArrayList<>(coordinatorAddresses);
     this.addressWriter = addressWriter;
-    storedAddressCount = coordinatorAddresses.size();
+    storedAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
@@ -307,7 +308,7 @@ public final class ReplicationService implements AutoCloseable {
         && !coordinatorAddresses.contains(request.coordinator())) {
       coordinatorAddresses.add(request.coordinator());
     }
-    storeLearnedAddresses();
+    storeMemberAddresses(request);
     CompletableFuture<Void> synced;
     if (request.revision() == reconciler.getAssignment().revision()
         && !reconciler.hasLostDeltas()) {
@@ -325,15 +326,23 @@ public final class ReplicationService implements AutoCloseable {
         .thenApply(_ -> reconciler.createReport(isVerified()));
   }
 
-  /** The next poll repeats a failed write. */
-  private void storeLearnedAddresses() {
-    if (storedAddressCount < coordinatorAddresses.size() && addressWrite.isDone()) {
-      List<Address> addresses = List.copyOf(coordinatorAddresses);
+  /**
+   * Only a known coordinator names members, since one of a copy of the cluster polls this node too.
+   * The next poll repeats a failed write.
+   */
+  private void storeMemberAddresses(SyncRequest request) {
+    if (storedAddresses.contains(request.coordinator())
+        && !storedAddresses.containsAll(request.memberAddresses())
+        && addressWrite.isDone()) {
+      List<Address> addresses =
+          Stream.concat(storedAddresses.stream(), request.memberAddresses().stream())
+              .distinct()
+              .toList();
       addressWrite =
           context
               .disk()
               .runWrite(() -> addressWriter.accept(addresses))
-              .thenRun(() -> storedAddressCount = addresses.size());
+              .thenRun(() -> storedAddresses = addresses);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.rpc.replication;
 
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
+import java.util.List;
 
 /**
  * Tells a node the revision that {@code coordinator} has. The node fetches and applies its
@@ -10,7 +11,14 @@ import dev.cohash.rpc.Request;
  * @param nodeId the intended recipient; another node may have taken its port
  * @param maxWaitMillis after this time the node reports even if it is still applying
  * @param clusterId a node of this cluster also uses a {@code coordinator} that it does not list
+ * @param memberAddresses all coordinators that the sender knows, which a node stores if it already
+ *     has the sender's address on its disk or in its list
  */
 public record SyncRequest(
-    int nodeId, long revision, Address coordinator, long maxWaitMillis, long clusterId)
+    int nodeId,
+    long revision,
+    Address coordinator,
+    long maxWaitMillis,
+    long clusterId,
+    List<Address> memberAddresses)
     implements Request<NodeReport> {}

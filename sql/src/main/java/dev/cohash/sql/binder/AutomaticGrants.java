@@ -13,6 +13,7 @@ import dev.cohash.common.catalog.Role;
 import dev.cohash.common.catalog.Schema;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.View;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.sql.statement.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +89,15 @@ record AutomaticGrants(StatementContext context) {
     Securable defaults = new Securable.OfDefaults(Role.PUBLIC.id(), schemaName, false);
     boolean grantsNewViews =
         schemaName.equals(Schema.PUBLIC) || authorizer.findAcl(defaults).isPresent();
-    BoundQuery _ = FromBinder.bindViewQuery(context, view, FromBinder.parseView(view));
+    try {
+      BoundQuery _ = FromBinder.bindViewQuery(context, view, FromBinder.parseView(view));
+    } catch (SqlException e) {
+      if (!e.getSqlState().getCode().startsWith("42")) {
+        throw e;
+      }
+      // The text is no longer valid, so nothing proves that the grant was explicit.
+      return true;
+    }
     return !access.isConfidential(view)
         || (grantsNewViews
             && nextDefinition.listDependencyNames().stream()
