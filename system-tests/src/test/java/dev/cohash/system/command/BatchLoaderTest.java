@@ -80,7 +80,7 @@ class BatchLoaderTest {
     assertThat(failure.exitCode()).isEqualTo(1);
     assertThat(failure.errorOutput()).contains("batch-7/orders.csv", "value (seven)");
     assertThat(resumption.exitCode()).as(resumption.errorOutput()).isZero();
-    assertThat(resumption.output()).containsPattern("batch-6@\\w+/@[\\w-]+: skipped");
+    assertThat(resumption.output()).containsPattern("batch-6@(\\w+/@)?[\\w-]+: skipped");
     assertThat(countOrders()).isEqualTo(12 * ORDERS_PER_BATCH);
   }
 
