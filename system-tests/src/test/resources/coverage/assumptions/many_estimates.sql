@@ -1,7 +1,7 @@
 -- One formula reads many estimates, or rests on many rare events.
 SET partitions = 200;
 CREATE TABLE sales (sale_id integer PRIMARY KEY, week integer, product_id integer, amount integer) DISTRIBUTED BY (sale_id);
-INSERT INTO sales SELECT i, i % 30, floor({500..2000} * u), 100 + {80..120} * v FROM draws WHERE i <= 18000;
+INSERT INTO sales SELECT i, i % 30, floor({500..2000} * u), 100 + 100 * v FROM draws WHERE i <= 18000;
 
 SELECT least(sum(amount) FILTER (WHERE week = 0), sum(amount) FILTER (WHERE week = 1), sum(amount) FILTER (WHERE week = 2), sum(amount) FILTER (WHERE
   week = 3), sum(amount) FILTER (WHERE week = 4), sum(amount) FILTER (WHERE week = 5), sum(amount) FILTER (WHERE week = 6), sum(amount) FILTER (WHERE
@@ -34,6 +34,18 @@ SELECT sum(amount) AS basket FROM ((SELECT amount FROM sales WHERE product_id = 
   sale_id DESC LIMIT 1) UNION ALL (SELECT amount FROM sales WHERE product_id = 20 ORDER BY sale_id DESC LIMIT 1) UNION ALL (SELECT amount FROM sales
   WHERE product_id = 21 ORDER BY sale_id DESC LIMIT 1) UNION ALL (SELECT amount FROM sales WHERE product_id = 22 ORDER BY sale_id DESC LIMIT 1) UNION
   ALL (SELECT amount FROM sales WHERE product_id = 23 ORDER BY sale_id DESC LIMIT 1)) AS latest;
+SELECT (sum(amount) FILTER (WHERE week = 0) > 90000)::integer + (sum(amount) FILTER (WHERE week = 1) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 2) > 90000)::integer + (sum(amount) FILTER (WHERE week = 3) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 4) > 90000)::integer + (sum(amount) FILTER (WHERE week = 5) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 6) > 90000)::integer + (sum(amount) FILTER (WHERE week = 7) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 8) > 90000)::integer + (sum(amount) FILTER (WHERE week = 9) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 10) > 90000)::integer + (sum(amount) FILTER (WHERE week = 11) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 12) > 90000)::integer + (sum(amount) FILTER (WHERE week = 13) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 14) > 90000)::integer + (sum(amount) FILTER (WHERE week = 15) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 16) > 90000)::integer + (sum(amount) FILTER (WHERE week = 17) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 18) > 90000)::integer + (sum(amount) FILTER (WHERE week = 19) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 20) > 90000)::integer + (sum(amount) FILTER (WHERE week = 21) > 90000)::integer
+  + (sum(amount) FILTER (WHERE week = 22) > 90000)::integer + (sum(amount) FILTER (WHERE week = 23) > 90000)::integer AS week_count FROM sales;
 SELECT min(revenue) AS lowest, max(revenue) AS highest FROM (SELECT sum(amount) AS revenue FROM sales WHERE week = 0 UNION ALL SELECT sum(amount) AS
   revenue FROM sales WHERE week = 1 UNION ALL SELECT sum(amount) AS revenue FROM sales WHERE week = 2 UNION ALL SELECT sum(amount) AS revenue FROM sales
   WHERE week = 3 UNION ALL SELECT sum(amount) AS revenue FROM sales WHERE week = 4 UNION ALL SELECT sum(amount) AS revenue FROM sales WHERE week = 5

@@ -48,6 +48,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -179,20 +180,23 @@ record HeldAggregateBounder(
   }
 
   /**
-   * Orders the groups by their largest estimate, relative to the sum of its column's magnitudes in
-   * the sample.
+   * Orders the groups by their largest total or formula, relative to the sum of its column's
+   * magnitudes in the sample.
    */
   private PlanNode selectLargestGroups(ReplicatePlan sampled, HeldGroups groups) {
     Expression size = ZERO;
-    for (Map.Entry<Variable, Double> total : sampled.measureTotals().entrySet()) {
+    for (Map.Entry<Expression, Double> total : sampled.measureTotals().entrySet()) {
+      Expression value =
+          Objects.requireNonNullElse(groups.smoothColumns().get(total.getKey()), total.getKey());
       Expression magnitude =
           DoubleExpressions.applyFunction(
-              ScalarFunction.ABS, ValueEncoding.encodeExpression(total.getKey()));
+              ScalarFunction.ABS, ValueEncoding.encodeExpression(value));
       size =
           createGreatest(
               size,
               DoubleExpressions.createQuotient(
-                  magnitude, Expressions.createDouble(Math.max(1, total.getValue()))));
+                  magnitude,
+                  Expressions.createDouble(total.getValue() > 0 ? total.getValue() : 1)));
     }
     Variable sortKey = context.createVariable("size", DataType.DOUBLE);
     return new PlanNode.Limit(

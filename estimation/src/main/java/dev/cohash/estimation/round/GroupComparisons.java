@@ -49,10 +49,16 @@ final class GroupComparisons {
   /** For each variable that is the least or greatest of several values, their count. */
   private final Map<Expression, Long> operandCounts = new HashMap<>();
 
+  /** For each variable, the thresholds on estimates on which it depends. */
+  private final Map<Expression, Set<Expression>> thresholds = new HashMap<>();
+
   private long maxOperandCount = 1;
 
   /** The most rows that unions and grouping sets have put beside each group. */
   private long branchCount = 1;
+
+  /** The most estimates that a CASE on known values spreads over rows, as an unpivot does. */
+  private long maxCaseBranchCount = 1;
 
   /** The variables that an outer join may have set to NULL beside most of the groups. */
   private final Set<Expression> optionalValues = new HashSet<>();
@@ -80,7 +86,9 @@ final class GroupComparisons {
     BoundingContext adjusted =
         comparisons.combinesComparisons
             ? context.compareGroups(
-                LongMath.saturatedMultiply(groupCount.getAsLong(), comparisons.branchCount),
+                LongMath.saturatedMultiply(
+                    LongMath.saturatedMultiply(groupCount.getAsLong(), comparisons.branchCount),
+                    comparisons.maxCaseBranchCount),
                 comparisons.selectedExtremes,
                 comparisons.comparesOnlyExtremes)
             : context.limitSharingCount(comparisons.maxSharingCount);
@@ -206,8 +214,35 @@ final class GroupComparisons {
       branchCount = LongMath.saturatedMultiply(branchCount, expand.projections().size());
     }
     for (Expression expression : Plans.getExpressions(node)) {
-      maxOperandCount = Math.max(maxOperandCount, countOperands(expression));
+      if (!combinesComparisons) {
+        maxCaseBranchCount = Math.max(maxCaseBranchCount, countCaseBranches(expression));
+      }
+      maxOperandCount =
+          Math.max(
+              maxOperandCount,
+              Math.max(countOperands(expression), listThresholds(expression).size()));
     }
+  }
+
+  /** Returns the steps in {@code expression} each of which one missed interval can decide. */
+  private Set<Expression> listThresholds(Expression expression) {
+    Set<Expression> steps = new HashSet<>(thresholds.getOrDefault(expression, Set.of()));
+    if (expression instanceof Call call) {
+      call.arguments().forEach(argument -> steps.addAll(listThresholds(argument)));
+      boolean isStep =
+          switch (call.function()) {
+            case ABS, LEAST, GREATEST -> true;
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+                !isGuard(call)
+                    || call.arguments().stream().noneMatch(functions::containsKey)
+                    || call.arguments().stream().allMatch(this::isEstimate);
+            default -> false;
+          };
+      if (isStep && isEstimate(call)) {
+        steps.add(call);
+      }
+    }
+    return steps;
   }
 
   /**
@@ -223,6 +258,17 @@ final class GroupComparisons {
         (call.function() == ScalarFunction.LEAST || call.function() == ScalarFunction.GREATEST)
             && isEstimate(call);
     return counts.reduce(0, selectsEstimate ? LongMath::saturatedAdd : Math::max);
+  }
+
+  private long countCaseBranches(Expression expression) {
+    if (!(expression instanceof Call call) || !isEstimate(call)) {
+      return isEstimate(expression) ? 1 : 0;
+    }
+    boolean isUnpivot =
+        call.function() == ScalarFunction.CASE && !isEstimate(call.arguments().getFirst());
+    return call.arguments().stream()
+        .mapToLong(this::countCaseBranches)
+        .reduce(0, isUnpivot ? Long::sum : Math::max);
   }
 
   private void addSelectedExtremes(PlanNode node) {
@@ -383,6 +429,7 @@ final class GroupComparisons {
     if (isEstimate(value)) {
       estimates.add(output);
       operandCounts.merge(output, countOperands(value), Math::max);
+      thresholds.computeIfAbsent(output, _ -> new HashSet<>()).addAll(listThresholds(value));
       functions.computeIfAbsent(output, _ -> functions.get(value));
     }
   }

@@ -137,19 +137,19 @@ final class UnseenMatchAnalysis {
     return Optional.empty();
   }
 
-  /** A round does not report which buckets it counted, but those of its rows are among them. */
+  /**
+   * A round does not report which buckets it counted, but those of its rows are among them. They
+   * favor the keys with a match unless they are nearly all.
+   */
   private CountedKeys findSeenBuckets(List<JoinKey> hashKeys) {
     Expression bucketId = createBucketId(hashKeys.stream().map(JoinKey::right).toList());
-    List<Literal> buckets = right.listValues(bucketId, MAX_LISTED_BUCKET_COUNT);
-    // Unless the hash keys alone decide a match, an unmatched row can cause its bucket to be seen.
-    boolean mayShowOwnBucket =
-        join.keys().size() > hashKeys.size() || !join.condition().equals(Literal.TRUE);
-    if (mayShowOwnBucket
-        && right.listValues(bucketId, Long.MAX_VALUE).size()
-            < (1 - SupportThresholds.MAX_RELATIVE_BIAS)
-                * right.findBucketCounts().orElseThrow().stream().mapToInt(count -> count).sum()) {
-      return new CountedKeys(Literal.FALSE, 0);
-    }
+    int countedBucketCount =
+        right.findBucketCounts().orElseThrow().stream().mapToInt(count -> count).sum();
+    boolean hasMostBuckets =
+        right.listValues(bucketId, countedBucketCount).size()
+            >= (1 - SupportThresholds.MAX_RELATIVE_BIAS) * countedBucketCount;
+    List<Literal> buckets =
+        hasMostBuckets ? right.listValues(bucketId, MAX_LISTED_BUCKET_COUNT) : List.of();
     List<Expression> arguments =
         new ArrayList<>(List.of(createBucketId(hashKeys.stream().map(JoinKey::left).toList())));
     arguments.addAll(buckets);

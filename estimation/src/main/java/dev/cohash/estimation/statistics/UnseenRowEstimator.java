@@ -149,7 +149,9 @@ public final class UnseenRowEstimator {
             seen.findUnseenRange(call.output())
                 .orElseGet(() -> boundUnseenTotal(TotalBounds.getBounds(call, sample)));
         if (isCount && !skipsRows) {
-          range = new Range(1, Math.max(1, range.high()));
+          // Only the manifest can prove that the group has exactly one row.
+          double maxCount = TotalBounds.getBounds(call, sample).getHardRange().high();
+          range = new Range(1, Math.max(Math.clamp(maxCount, 1, 2), range.high()));
         }
       }
       ranges.put(call.output(), range);

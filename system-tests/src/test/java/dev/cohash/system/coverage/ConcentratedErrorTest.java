@@ -2,6 +2,7 @@ package dev.cohash.system.coverage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.bench.check.AnswerCheck.CheckedInterval;
 import dev.cohash.demo.client.ResultTable;
 import dev.cohash.system.estimation.InProcessWarehouse;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +36,26 @@ final class ConcentratedErrorTest {
   @AfterAll
   static void closeWarehouse() {
     warehouse.close();
+  }
+
+  /** Two products of three rows each have a quotient that is 1,000 times the usual one. */
+  @Test
+  void allowsForTheErrorOfTheLargestQuotient() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT sum(ratio * ratio) AS n FROM (SELECT sum(amount)::float8 / sum(CASE WHEN product_id IN (11, 12) THEN 1 ELSE 1000 END) AS ratio FROM sales GROUP BY product_id) p");
+    double expected = Double.parseDouble(query.computeTruth().getValue(0, "n"));
+    query.holdResults();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int draw = 0; draw < 3; draw++) {
+      ResultTable answer = query.runSample(70, random).table();
+      String low = answer.rows().getFirst().get(1);
+      String high = answer.rows().getFirst().get(2);
+      assertThat(
+              new CheckedInterval("n", 0, null, low, high, String.valueOf(expected)).coversTruth())
+          .as("%s in [%s, %s]", expected, low, high)
+          .isTrue();
+    }
   }
 
   @ParameterizedTest

@@ -99,6 +99,7 @@ record Scenario(
           "many_estimates",
           "sampled_groups",
           "selected_group",
+          "sparse_broadcast",
           "unequal_keys");
 
   private static final Pattern RANDOM_INTEGER = Pattern.compile("\\{(\\d+)\\.\\.(\\d+)}");

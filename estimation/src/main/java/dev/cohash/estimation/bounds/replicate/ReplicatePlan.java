@@ -41,7 +41,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -179,25 +178,11 @@ public record ReplicatePlan(
     return assignments;
   }
 
-  /** Returns the sum of the magnitudes of each total of the first input. */
-  public Map<Variable, Double> measureTotals() {
-    Map<Variable, Double> sums = new LinkedHashMap<>();
-    inputs
-        .getFirst()
-        .getErrors()
-        .columns()
-        .forEach(
-            (value, column) -> {
-              if (value instanceof Variable total) {
-                sums.put(
-                    total,
-                    Arrays.stream(column.estimates())
-                        .filter(Double::isFinite)
-                        .map(Math::abs)
-                        .sum());
-              }
-            });
-    return sums;
+  /** Returns the sum of the magnitudes of each total and formula of the first input. */
+  public Map<Expression, Double> measureTotals() {
+    return Maps.transformValues(
+        inputs.getFirst().getErrors().columns(),
+        column -> Arrays.stream(column.estimates()).filter(Double::isFinite).map(Math::abs).sum());
   }
 
   int countGroups() {
