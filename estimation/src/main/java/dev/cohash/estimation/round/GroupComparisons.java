@@ -12,6 +12,7 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
+import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.aggregate.Reduction;
 import dev.cohash.estimation.bounds.relation.BoundingContext;
 import dev.cohash.estimation.bounds.relation.ExtremeCalls;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -60,7 +62,7 @@ final class GroupComparisons {
   /** The most estimates that a CASE on known values spreads over rows, as an unpivot does. */
   private long maxCaseBranchCount = 1;
 
-  /** The variables that an outer join may have set to NULL beside most of the groups. */
+  /** The variables other than totals that may be NULL beside most of the groups. */
   private final Set<Expression> optionalValues = new HashSet<>();
 
   private boolean isSortedByEstimate;
@@ -78,10 +80,19 @@ final class GroupComparisons {
     functions.keySet().forEach(output -> Expressions.collectVariables(output, estimates));
   }
 
-  /** Returns the context in which to estimate {@code groups}, an Aggregate of {@code query}. */
+  /**
+   * Returns the context in which to estimate {@code groups}, an Aggregate of {@code query}.
+   *
+   * @param isNullable whether an expression may be NULL in an input row of {@code groups}
+   */
   static BoundingContext adjustContext(
-      PlanNode query, PlanNode.Aggregate groups, LongSupplier groupCount, BoundingContext context) {
+      PlanNode query,
+      PlanNode.Aggregate groups,
+      Predicate<Expression> isNullable,
+      LongSupplier groupCount,
+      BoundingContext context) {
     GroupComparisons comparisons = new GroupComparisons(groups);
+    comparisons.addOptionalOutputs(isNullable);
     comparisons.visitAncestors(query);
     BoundingContext adjusted =
         comparisons.combinesComparisons
@@ -101,6 +112,21 @@ final class GroupComparisons {
   static boolean areCompared(PlanNode query, PlanNode.Aggregate groups) {
     GroupComparisons comparisons = new GroupComparisons(groups);
     return comparisons.visitAncestors(query) && comparisons.combinesComparisons;
+  }
+
+  private void addOptionalOutputs(Predicate<Expression> isNullable) {
+    groups.keys().stream().filter(isNullable).forEach(optionalValues::add);
+    for (AggregateCall call : groups.calls()) {
+      boolean isOptional =
+          switch (call.function()) {
+            case MIN, MAX, ANY_VALUE ->
+                call.filter() != null || isNullable.test(call.arguments().getFirst());
+            default -> false;
+          };
+      if (isOptional) {
+        optionalValues.add(call.output());
+      }
+    }
   }
 
   /** Visits the operators above the groups bottom-up; returns whether {@code node} reads them. */
@@ -130,7 +156,12 @@ final class GroupComparisons {
           node instanceof PlanNode.Window window
               && Plans.getSortVariables(window.orderBy()).stream().anyMatch(this::isEstimate);
       if (node instanceof PlanNode.Sort sort && !sort.keys().isEmpty()) {
-        isSortedByEstimate = isEstimate(sort.keys().getFirst().variable());
+        // All groups may tie on a comparison, and the next key then selects among them.
+        Variable firstKey = sort.keys().getFirst().variable();
+        isSortedByEstimate =
+            isEstimate(firstKey)
+                && firstKey.type().kind() != TypeKind.BOOLEAN
+                && listThresholds(firstKey).isEmpty();
       } else if (node instanceof PlanNode.Join join && join.type() == JoinType.LEFT) {
         optionalValues.addAll(join.right().getOutputs());
       }
@@ -173,6 +204,9 @@ final class GroupComparisons {
                   call ->
                       switch (call.function()) {
                         case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> true;
+                        case LAG, LEAD ->
+                            !(call.arguments().get(1) instanceof Literal(_, Number offset)
+                                && Math.abs(offset.doubleValue()) <= 1);
                         default -> false;
                       });
       default -> false;
@@ -188,7 +222,25 @@ final class GroupComparisons {
     return (call.function() == ScalarFunction.CASE
             && IntStream.range(0, arguments.size() / 2)
                 .anyMatch(index -> !isGuard(arguments.get(2 * index))))
-        || Expressions.containsMatch(call, optionalValues::contains);
+        || (readsOptionalValue(call)
+            && Expressions.containsMatch(
+                call, operand -> estimates.contains(operand) && !optionalValues.contains(operand)));
+  }
+
+  /** A variance compares a maximum with NaN, but does not inherit the NULL of that maximum. */
+  private boolean readsOptionalValue(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return optionalValues.contains(expression);
+    }
+    boolean isNanTest =
+        call.function() == ScalarFunction.EQUAL
+            && call.arguments().getLast() instanceof Literal(_, Double value)
+            && value.isNaN();
+    boolean selectsByKey =
+        call.function() == ScalarFunction.CASE
+            && Expressions.containsMatch(call, groups.keys()::contains);
+    return selectsByKey
+        || (!isNanTest && call.arguments().stream().anyMatch(this::readsOptionalValue));
   }
 
   /** A formula is guarded against totals of 0 or 1, which few groups have. */
@@ -423,7 +475,7 @@ final class GroupComparisons {
     if (readsWeightedValue(value)) {
       weightedValues.add(output);
     }
-    if (Expressions.containsMatch(value, optionalValues::contains)) {
+    if (readsOptionalValue(value)) {
       optionalValues.add(output);
     }
     if (isEstimate(value)) {

@@ -338,6 +338,7 @@ public final class GroupGather implements GatherTask {
         GroupComparisons.adjustContext(
             scope.query(),
             aggregate,
+            source.getProperties()::isNullable,
             () -> decomposition.countGroups(mergedRows, context),
             context);
     return bounder == null

@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import com.google.common.collect.Iterables;
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.SupportThresholds;
@@ -215,26 +216,29 @@ final class FunctionEstimator {
   }
 
   /**
-   * Returns the support that the divisors which may be near 0 give the last result of {@link
-   * #computeEstimate}.
+   * Returns the support that the divisors and bases which may be near 0 give the last result of
+   * {@link #computeEstimate}. The square that a variance subtracts is only a small part of it.
    */
-  double computeDivisorSupport(int group) {
+  double computeOperandSupport(int group) {
     double support = 1;
-    for (int divisor : function.getDivisorSteps()) {
-      linearizeStep(group, divisor);
+    List<Integer> bases =
+        function.containsDifference(function.getResultStep()) ? List.of() : function.getBaseSteps();
+    for (int operand : Iterables.concat(function.getDivisorSteps(), bases)) {
+      linearizeStep(group, operand);
       double variance = weights.ratio() * (1 + weights.ratio()) * residualSquares;
-      if (variance > 0 && mayHaveEitherSign(divisor)) {
-        double maxError = SupportThresholds.MAX_RELATIVE_ERROR * function.getValue(divisor);
+      if (variance > 0 && mayHaveEitherSign(operand)) {
+        double maxError = SupportThresholds.MAX_RELATIVE_ERROR * function.getValue(operand);
         support = Math.min(support, maxError * maxError / variance);
       }
     }
     return support;
   }
 
-  /** {@code divisor} is the last linearized step. A variance is positive whatever its inputs. */
-  private boolean mayHaveEitherSign(int divisor) {
-    return function.isSigned(divisor)
-        || (!function.containsDifference(divisor) && hasSignedInput());
+  /** {@code step} is the last linearized step. A variance is positive whatever its inputs. */
+  private boolean mayHaveEitherSign(int step) {
+    return function.isSigned(step)
+        || function.addsOppositeSigns(step)
+        || (!function.containsDifference(step) && hasSignedInput());
   }
 
   /** Returns whether a total of the last linearized step has contributions of both signs. */

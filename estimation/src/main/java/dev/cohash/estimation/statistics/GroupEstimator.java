@@ -458,7 +458,7 @@ public final class GroupEstimator {
     Range valueRange = formulas.findRange(expression);
     double[] estimates = new double[groups.getGroupCount()];
     boolean[] areNull = new boolean[estimates.length];
-    double[] divisorSupports = new double[estimates.length];
+    double[] operandSupports = new double[estimates.length];
     for (int group = 0; group < estimates.length; group++) {
       double estimate =
           isRecorded
@@ -466,8 +466,8 @@ public final class GroupEstimator {
               : estimator.computeStratifiedEstimate(group);
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
-      divisorSupports[group] =
-          areNull[group] || isRecorded ? 1 : estimator.computeDivisorSupport(group);
+      operandSupports[group] =
+          areNull[group] || isRecorded ? 1 : estimator.computeOperandSupport(group);
     }
     List<double[]> spreadRowCounts =
         formulas.findSquaredDeviations(expression).values().stream()
@@ -506,7 +506,7 @@ public final class GroupEstimator {
         group ->
             operands.stream().anyMatch(total -> total.sampled().getSeenTotal(group) == 0)
                 || spreadRowCounts.stream().anyMatch(counts -> counts[group] < minRowCount),
-        BoundedValue.findLeastSupport(Stream.of(support, columns.addSupport(divisorSupports))));
+        BoundedValue.findLeastSupport(Stream.of(support, columns.addSupport(operandSupports))));
   }
 
   /**

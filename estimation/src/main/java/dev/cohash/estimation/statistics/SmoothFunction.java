@@ -30,6 +30,7 @@ public final class SmoothFunction {
   private final List<Variable> inputs;
   private final List<Step> steps = new ArrayList<>();
   private final List<Integer> divisorSteps = new ArrayList<>();
+  private final List<Integer> baseSteps = new ArrayList<>();
   private final Set<Integer> differenceSteps = new HashSet<>();
   private final Set<Integer> signedSteps = new HashSet<>();
   private final double[] values;
@@ -139,6 +140,21 @@ public final class SmoothFunction {
     return divisorSteps;
   }
 
+  /** Returns the steps that are squared or raised to another power. */
+  List<Integer> getBaseSteps() {
+    return baseSteps;
+  }
+
+  /** Returns whether a step contains a sum of terms with opposite signs at the last point. */
+  boolean addsOppositeSigns(int stepIndex) {
+    Step step = steps.get(stepIndex);
+    return step.function() != null
+        && ((step.function() == ScalarFunction.ADD
+                && values[step.left()] * values[step.right()] < 0)
+            || addsOppositeSigns(step.left())
+            || (step.right() != step.left() && addsOppositeSigns(step.right())));
+  }
+
   /** Returns whether a step contains a difference of totals, which may be near zero. */
   boolean containsDifference(int step) {
     return differenceSteps.contains(step);
@@ -233,6 +249,10 @@ public final class SmoothFunction {
       int right = call.arguments().size() > 1 ? addSteps(call.arguments().getLast()) : left;
       if (call.function() == ScalarFunction.DIVIDE) {
         divisorSteps.add(right);
+      } else if (call.function() == ScalarFunction.POWER
+          || (call.function() == ScalarFunction.MULTIPLY
+              && call.arguments().getFirst().equals(call.arguments().getLast()))) {
+        baseSteps.add(left);
       }
       boolean subtractsTotal =
           call.function() == ScalarFunction.SUBTRACT

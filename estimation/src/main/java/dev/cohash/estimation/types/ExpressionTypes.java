@@ -113,7 +113,6 @@ record ExpressionTypes(RelationType input) {
       case CASE, COALESCE, GREATEST, LEAST ->
           uses.stream().reduce(EstimateUses.NONE, EstimateUses::uniteUses);
       case REQUIRE_SINGLE_ROW -> uses.getLast();
-      case POWER -> uses.stream().reduce(uses.getFirst(), EstimateUses::addUses);
       default -> uses.stream().reduce(EstimateUses.NONE, EstimateUses::addUses);
     };
   }

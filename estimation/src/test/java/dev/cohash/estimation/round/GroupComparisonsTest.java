@@ -78,6 +78,7 @@ final class GroupComparisonsTest {
   }
 
   private long findSharingCount(PlanNode query) {
-    return GroupComparisons.adjustContext(query, groups, () -> 300, context).getMaxSharingCount();
+    return GroupComparisons.adjustContext(query, groups, _ -> false, () -> 300, context)
+        .getMaxSharingCount();
   }
 }

@@ -58,8 +58,8 @@ public final class ExpressionBounder {
   /** For each call that selects a branch, the rows in which the bounds allow several. */
   private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
 
-  /** For each quotient by an estimate, its support: 0 in the rows whose divisor may be near 0. */
-  private final Map<Expression, Expression> divisorSupports = new HashMap<>();
+  /** For each quotient or power, its support: 0 where the divisor or the base may be near 0. */
+  private final Map<Expression, Expression> operandSupports = new HashMap<>();
 
   /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
   private Expression guard = Literal.TRUE;
@@ -113,7 +113,7 @@ public final class ExpressionBounder {
         ? value.support()
         : BoundedValue.findLeastSupport(
             Stream.concat(
-                Stream.ofNullable(divisorSupports.get(expression)),
+                Stream.ofNullable(operandSupports.get(expression)),
                 Expressions.getOperands(expression).stream().map(this::findSupport)));
   }
 
@@ -213,8 +213,11 @@ public final class ExpressionBounder {
     return BoundedValue.fromParts(value.getParts().stream().map(binder).toList());
   }
 
-  /** Confines a linearized value to the bounds from interval arithmetic, which may prove it. */
-  private static BoundedValue applyLinearization(BoundedValue value, BoundedValue linearized) {
+  /**
+   * Confines a linearized value to the bounds from interval arithmetic, which may prove it. Those
+   * may be statistical too, so an estimate that is moved into them keeps its margins.
+   */
+  private BoundedValue applyLinearization(BoundedValue value, BoundedValue linearized) {
     Expression hasBounds = negatePredicate(isAbsent(value.low()));
     DataType type = value.estimate().type();
     UnaryOperator<Expression> confine =
@@ -224,14 +227,16 @@ public final class ExpressionBounder {
             hasBounds,
             ValueEncoding.isDecodable(linearized.estimate(), type),
             negatePredicate(value.isPoint()));
-    Expression estimate =
-        ValueEncoding.decodeExpression(
-            keepWhere(isUsable, confine.apply(linearized.estimate())), type);
+    Expression confined = binder.apply(keepWhere(isUsable, confine.apply(linearized.estimate())));
+    Expression estimate = ValueEncoding.decodeExpression(confined, type);
+    Expression offset = binder.apply(createDifference(confined, linearized.estimate()));
+    Expression low = createLeast(linearized.low(), createSum(linearized.low(), offset));
+    Expression high = createGreatest(linearized.high(), createSum(linearized.high(), offset));
     return value
         .replaceEstimate(createCoalesce(estimate, value.estimate()))
         .replaceBounds(
-            keepWhere(hasBounds, confine.apply(linearized.low())),
-            keepWhere(hasBounds, confine.apply(createCoalesce(linearized.high(), PLUS_INFINITY))));
+            keepWhere(hasBounds, confine.apply(low)),
+            keepWhere(hasBounds, confine.apply(createCoalesce(high, PLUS_INFINITY))));
   }
 
   private static Truth boundNullTest(BoundedValue value) {
@@ -295,6 +300,11 @@ public final class ExpressionBounder {
           arguments = List.of(arguments.getFirst(), boundDivisor(call, arguments.getLast()));
         }
       }
+      case POWER -> {
+        if (isUncertain(call.arguments().getFirst())) {
+          operandSupports.put(call, computePowerSupport(arguments.getFirst(), arguments.getLast()));
+        }
+      }
       default -> {}
     }
     List<Expression> estimates = new ArrayList<>();
@@ -335,7 +345,7 @@ public final class ExpressionBounder {
         quotient.arguments().getLast(),
         operand -> SignChanges.mayChangeSign(operand) && isUncertain(operand))) {
       Expression mayBeZero = mayOverlap(List.of(divisor, BoundedValue.createCertain(ZERO)));
-      divisorSupports.put(quotient, selectCase(mayBeZero, ZERO, ONE));
+      operandSupports.put(quotient, selectCase(mayBeZero, ZERO, ONE));
       return divisor;
     }
     Expression estimate = binder.apply(ValueEncoding.encodeExpression(divisor.estimate()));
@@ -344,7 +354,7 @@ public final class ExpressionBounder {
             createDouble(
                 2 * BoundingContext.NORMAL_QUANTILE * SupportThresholds.MAX_RELATIVE_ERROR),
             applyFunction(ScalarFunction.ABS, estimate));
-    divisorSupports.put(
+    operandSupports.put(
         quotient,
         selectCase(
             isTrue(isLess(maxWidth, createDifference(divisor.high(), divisor.low()))), ZERO, ONE));
@@ -357,6 +367,16 @@ public final class ExpressionBounder {
         divisor.replaceBounds(
             selectCase(mayBeZero, createLeast(low, divisor.low()), divisor.low()),
             selectCase(mayBeZero, createGreatest(high, divisor.high()), divisor.high())));
+  }
+
+  /** The square of a base that is within two margins of 0 may be mostly that of its error. */
+  private static Expression computePowerSupport(BoundedValue base, BoundedValue exponent) {
+    Expression half =
+        createProduct(ValueEncoding.encodeExpression(base.estimate()), createDouble(0.5));
+    Expression isBiased =
+        createAnd(
+            isLess(ONE, exponent.high()), isLess(base.low(), half), isLess(half, base.high()));
+    return selectCase(isTrue(isBiased), ZERO, ONE);
   }
 
   /** The estimate of a row count is scaled, so only its lower bound can show a second row. */

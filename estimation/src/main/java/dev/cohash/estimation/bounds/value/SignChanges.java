@@ -2,9 +2,11 @@ package dev.cohash.estimation.bounds.value;
 
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
+import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
+import java.util.Collections;
 
 /** Recognizes the operations whose result may be near 0 although their totals are far from it. */
 public final class SignChanges {
@@ -32,7 +34,10 @@ public final class SignChanges {
     return (minuend instanceof Variable
             && subtrahend instanceof Literal(_, Number value)
             && value.doubleValue() == 1)
-        || (isProduct(minuend, false) && isProduct(subtrahend, true));
+        || (isProduct(minuend, false)
+            && isProduct(subtrahend, true)
+            && Collections.disjoint(
+                Expressions.getVariables(minuend), Expressions.getVariables(subtrahend)));
   }
 
   private static boolean isProduct(Expression expression, boolean hasEqualFactors) {
