@@ -290,4 +290,16 @@ The same case is **looser** in its partition count: it accepts 2 or 3, where it 
 
 ## A survivor's disk that did not stay full
 
-`full_survivor_keeps_released_backlog` was skipped in one CI run: about 1 MB became free after the filler got its size. The script now fills the disk again, up to three times, and repeats its small batches. Its checks are unchanged. No other model has reviewed this change.
+`full_survivor_keeps_released_backlog` was skipped in one CI run: about 1 MB became free after the filler got its size. The script now fills the disk again, up to three times, and repeats its small batches. Its checks are unchanged. Another model read the change, and found it as strict.
+
+## Changes since d07c60ad
+
+Models that made none of these changes read their diffs, except where the table says otherwise.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FinalPlanDeadlineTest` | It also requires that the first wave requested 3 partitions, as its reviewer asked. | As strict as at first |
+| `CoverageSweepTest.estimatesRowsThatAreNoPlainSample` | One self-join runs at 30% instead of 10%, where its five pairs have only bounds. | **Looser** |
+| `DispatchScenarioTest` | Two cases of the removed CPU threshold became one, which does not exclude further cut-off partitions. | **Looser**, slightly |
+| `RestoredLogSimulationTest` | It draws one random number less, so its seeds give other histories. | As strict |
+| `BatchLoaderTest` | Its pattern allows the further hashes of a batch id. | As strict |

@@ -8,21 +8,9 @@ own. Then day-1 gains a file, and the command for history/ is repeated. `--contr
 
 Expected: product 1 keeps its corrected price.
 """
-import subprocess
 
-from harness import COHASH, IS_CONTROL, report_inconclusive, report_result, start_cluster
-
-
-def write_file(path, text):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_text(text)
-
-
-def run_loader(cluster, *arguments):
-    """Returns the exit code."""
-    command = [COHASH, "load", "--url", cluster.get_url(), *map(str, arguments)]
-    return subprocess.run(command, timeout=300).returncode
-
+from harness import IS_CONTROL, report_inconclusive, report_result, start_cluster
+from loader_commands import run_loader, write_file
 
 with start_cluster(2, 8, 1, "--max-heap", 1024) as cluster:
     connection = cluster.open_connection(options="-c cohash.answer_mode=exact -c cohash.deadline=60s")

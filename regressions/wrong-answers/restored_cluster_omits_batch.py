@@ -1,6 +1,6 @@
 """P1, P4: an exact answer omits an acknowledged batch after every process was restored from an earlier copy.
 
-No system can pass this: the disks equal those of a power loss before the batch (journal/bugs/restored-nodes-confirm-stale-log.md).
+No system that recovers from a power loss by itself can pass this: the disks equal those of a power loss before the batch (journal/bugs/restored-nodes-confirm-stale-log.md).
 
 Expected: the answer is approximate, an error, or exact with 200 rows.
 --control restarts the same processes from their current disks.
