@@ -303,3 +303,7 @@ Models that made none of these changes read their diffs, except where the table 
 | `DispatchScenarioTest` | Two cases of the removed CPU threshold became one, which does not exclude further cut-off partitions. | **Looser**, slightly |
 | `RestoredLogSimulationTest` | It draws one random number less, so its seeds give other histories. | As strict |
 | `BatchLoaderTest` | Its pattern allows the further hashes of a batch id. | As strict |
+| `UnreadResultTest`, `DivergedLogTest`, `WitnessTest`, `RaftDurabilityTest`, `RestoredFollowerTest` | They follow the new rules for revocation and witnesses, or ignore unrelated flight recorder events. | As strict or stricter |
+| `SampleKeyTest` | Six cases require an estimate within 10% instead of NULL; five moved to `BroadcastWeightTest`. | Not reviewed |
+| `ReplicationSimulationTest` | It accepts the log if only an erased witness is awaited. | **Looser** for recovery, by the new rule. Not reviewed. |
+| `DisagreeingCoordinatorTest` | Its setup waits until every log has the last entry. It had failed once under load, probably because the third coordinator lagged. | Not reviewed; no assertion changed |

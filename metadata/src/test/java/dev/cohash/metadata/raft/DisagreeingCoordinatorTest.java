@@ -112,6 +112,9 @@ class DisagreeingCoordinatorTest {
                   .noneMatch(store -> store.getState().staging().openStagingIds().isEmpty()));
       logs.subList(0, DISAGREEING_INDEX).forEach(RatisLog::takeSnapshot);
       appendEntry(logs, 4, new Command.EndRestore());
+      // A coordinator that lacks this entry may get the leader's snapshot instead, and then agrees.
+      InProcessCluster.waitUntil(
+          () -> logs.stream().map(log -> log.readStatus().lastEntry()).distinct().count() == 1);
     } finally {
       for (RatisLog log : logs) {
         log.close();
