@@ -6,3 +6,4 @@
 - **Fix.** `TransportRpcType` triggers that check every second, so the addition is abandoned after 6 s without a reply. That also covers a crash after the snapshot. A failed transfer is repeated after a second, also to an existing member.
 - **Test.** `failed_coordinator_addition_floods_log.py`, which measured 434 bytes of log a second.
 - **Cost.** A coordinator that needs a snapshot gets it up to a second later.
+- **Skips.** The script ends the new coordinator at its first `mkdir`, and was skipped in 2 of 5 runs on a busy machine. `strace` showed that each spool file, also those of the load warm-up, called `mkdir` on the existing directory. `SpoolFile` now creates it only if it is absent.

@@ -41,10 +41,12 @@ public final class SpoolFile implements AutoCloseable {
 
   /** The directory always looks empty, so a cleanup may have deleted it. */
   private static void restoreDirectory(Path directory) throws IOException {
-    try {
-      Files.createDirectory(directory);
-    } catch (FileAlreadyExistsException _) {
-      // The usual case.
+    if (Files.notExists(directory)) {
+      try {
+        Files.createDirectory(directory);
+      } catch (FileAlreadyExistsException _) {
+        // A concurrent batch has created it.
+      }
     }
   }
 
