@@ -17,14 +17,20 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Queries that no machine finishes in time, although every partition responds at once. */
+/**
+ * Queries that no machine finishes in time, although every partition responds at once. The work
+ * that must end before the deadline takes milliseconds on compiled code. The size of a first wave
+ * depends on the latency of the nodes, so {@code FirstWaveSizeTest} checks it in simulated time.
+ */
 class FinalPlanDeadlineTest {
+  private static final String SET_DEADLINE = "SET cohash.deadline = '15s'";
+
   /** The coordinator joins 4,000^3 rows, or 60^3 for the smallest sample. */
   private static final String GATHERED_JOIN =
       """
@@ -34,7 +40,7 @@ class FinalPlanDeadlineTest {
   /** Each partition joins its rows with 4,000^2 broadcast ones, or with 60^2. */
   private static final String BROADCAST_JOIN =
       """
-      SELECT count(*) FROM sales a, sales b, sales c, generate_series(1, 100) d
+      SELECT count(*) FROM sales a, sales b, sales c, generate_series(1, 4) d
       WHERE (a.id * b.id + c.id + d) % 2 >= 0""";
 
   /** The nodes return two rows for any sample, which the coordinator joins with 10^12 others. */
@@ -47,21 +53,24 @@ class FinalPlanDeadlineTest {
   @Test
   void finalPlanOverManyRowsIsEstimatedFromTheSmallestSample(@TempDir Path directory)
       throws IOException, SQLException {
-    assertThat(assertEstimate(directory, GATHERED_JOIN, 64e9))
-        .containsEntry("_partitions_included", "3")
-        .containsEntry("count", null)
-        .containsEntry("_status", "uncertain");
+    assertEstimates(
+        directory,
+        GATHERED_JOIN,
+        64e9,
+        row -> assertThat(row).containsEntry("count", null).containsEntry("_status", "uncertain"));
   }
 
   @Test
   void largeBroadcastIsEstimatedFromTheSmallestSample(@TempDir Path directory)
       throws IOException, SQLException {
-    Map<String, String> row = assertEstimate(directory, BROADCAST_JOIN, 64e11);
-    // A first wave requests 3 of 200 partitions, and ends with 2 after a quarter of its round.
-    assertThat(row.get("_partitions_included")).isIn("2", "3");
-    assertThat(row.get("detail")).contains("197 not sampled");
-    assertThat(row).containsEntry("_status", "present");
-    assertThat(Double.parseDouble(row.get("count"))).isCloseTo(64e11, withinPercentage(20));
+    assertEstimates(
+        directory,
+        BROADCAST_JOIN,
+        256e9,
+        row -> {
+          assertThat(row).containsEntry("_status", "present");
+          assertThat(Double.parseDouble(row.get("count"))).isCloseTo(256e9, withinPercentage(20));
+        });
   }
 
   @Test
@@ -69,7 +78,8 @@ class FinalPlanDeadlineTest {
       throws IOException, SQLException {
     try (TestCluster cluster = SalesFixture.startCluster(directory);
         Connection connection = cluster.openConnection()) {
-      execute(connection, "SET cohash.deadline = '5s'");
+      execute(connection, "SELECT region, count(*) FROM sales GROUP BY region");
+      execute(connection, SET_DEADLINE);
       assertSqlState("53000", () -> execute(connection, ENDLESS_FINAL_PLAN))
           .hasMessageContaining("could not be completed");
       await().atMost(Duration.ofMinutes(1)).until(() -> !isPlanRunning());
@@ -78,24 +88,39 @@ class FinalPlanDeadlineTest {
     }
   }
 
-  private static Map<String, String> assertEstimate(Path directory, String sql, double trueCount)
+  /** Checks a requested sample of the size of a first wave, and then the first wave itself. */
+  private static void assertEstimates(
+      Path directory, String sql, double trueCount, Consumer<Map<String, String>> rowAssertion)
       throws IOException, SQLException {
     try (TestCluster cluster = SalesFixture.startCluster(directory);
         Connection connection = cluster.openConnection()) {
-      execute(connection, "SET cohash.deadline = '15s'");
-      Map<String, String> row = new HashMap<>(queryRows(connection, sql).getFirst());
-      row.put(
-          "detail",
-          queryColumn(
-                  connection, "SELECT detail FROM cohash.queries ORDER BY query_id DESC LIMIT 1")
-              .getFirst());
-      assertThat(row).containsEntry("_answer", "approximate");
-      assertThat(parseBound(row.get("count_low"), 0)).isPositive().isLessThanOrEqualTo(trueCount);
-      assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
-          .isGreaterThanOrEqualTo(trueCount);
+      execute(connection, "SET cohash.sample_percent = 1.5");
+      Map<String, String> sampleRow = queryEstimate(connection, sql, trueCount);
+      assertThat(sampleRow).containsEntry("_partitions_included", "3").satisfies(rowAssertion);
+
+      execute(connection, "RESET cohash.sample_percent; " + SET_DEADLINE);
+      Map<String, String> row = queryEstimate(connection, sql, trueCount);
+      Map<String, String> logEntry =
+          queryRows(
+                  connection,
+                  "SELECT detail, timeline FROM cohash.queries ORDER BY query_id DESC LIMIT 1")
+              .getFirst();
+      assertThat(logEntry.get("timeline")).contains("last started on 100%", "first ended");
+      assertThat(logEntry.get("detail")).as("%s", logEntry).contains("not sampled");
+      assertThat(Integer.parseInt(row.get("_partitions_included"))).isGreaterThanOrEqualTo(2);
+      rowAssertion.accept(row);
       await().atMost(Duration.ofMinutes(1)).until(() -> !isPlanRunning());
-      return row;
     }
+  }
+
+  private static Map<String, String> queryEstimate(
+      Connection connection, String sql, double trueCount) throws SQLException {
+    Map<String, String> row = queryRows(connection, sql).getFirst();
+    assertThat(row).containsEntry("_answer", "approximate");
+    assertThat(parseBound(row.get("count_low"), 0)).isPositive().isLessThanOrEqualTo(trueCount);
+    assertThat(parseBound(row.get("count_high"), Double.POSITIVE_INFINITY))
+        .isGreaterThanOrEqualTo(trueCount);
+    return row;
   }
 
   private static double parseBound(@Nullable String bound, double openValue) {
