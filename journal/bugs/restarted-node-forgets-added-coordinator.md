@@ -7,4 +7,4 @@
 - **Test.** `restarted_node_forgets_added_coordinator.py`
 - **Cost.** One small file, written once for each learned address.
 - **A regression** that another model found: a node stored the address of any coordinator that polled it, including one of a copy with the same key, and later took that copy's metadata (`cloned_cluster_takes_over_nodes.py`).
-  It now stores only the members that a known coordinator names. Until it restarts, it still uses any that polls it, as in 0.4.0.
+  It now stores only the members that a known coordinator names. That [did not suffice](running-node-follows-cloned-coordinator.md).

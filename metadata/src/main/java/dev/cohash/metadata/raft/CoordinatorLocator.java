@@ -51,6 +51,7 @@ final class CoordinatorLocator implements AutoCloseable {
   private final int ownIndex;
   private final Path file;
   private final List<Address> listedAddresses;
+  private final List<Address> previousAddresses;
   private final List<Address> currentAddresses;
 
   /** Where each coordinator was last known to be. This one's changes once all know the new one. */
@@ -71,7 +72,8 @@ final class CoordinatorLocator implements AutoCloseable {
     listedAddresses = config.coordinatorAddresses();
     currentAddresses = new CopyOnWriteArrayList<>(listedAddresses);
     knownAddresses = new CopyOnWriteArrayList<>(listedAddresses);
-    storedAddresses = readAddresses();
+    previousAddresses = readAddresses();
+    storedAddresses = previousAddresses;
     for (int index = 0; index < Math.min(storedAddresses.size(), listedAddresses.size()); index++) {
       knownAddresses.set(index, storedAddresses.get(index));
     }
@@ -82,6 +84,10 @@ final class CoordinatorLocator implements AutoCloseable {
     return Collections.unmodifiableList(currentAddresses);
   }
 
+  List<Address> getPreviousAddresses() {
+    return previousAddresses;
+  }
+
   /** Call it once the data directory exists, and is known to be this coordinator's. */
   synchronized void start() {
     transport.registerBlockingHandler(ReadIdentity.class, _ -> getIdentity());
@@ -89,6 +95,9 @@ final class CoordinatorLocator implements AutoCloseable {
     if (hasMoved(ownIndex)) {
       IntStream.range(0, listedAddresses.size()).forEach(uninformedIndexes::add);
       uninformedIndexes.remove(ownIndex);
+    }
+    if (uninformedIndexes.isEmpty()) {
+      knownAddresses.set(ownIndex, listedAddresses.get(ownIndex));
     }
     storeAddresses();
     for (int index = 0; index < listedAddresses.size(); index++) {

@@ -187,6 +187,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return locator.getAddresses();
   }
 
+  @Override
+  public List<Address> getPreviousAddresses() {
+    return locator.getPreviousAddresses();
+  }
+
   /** Returns the members as of the local state. */
   public CoordinatorSet getMembers() {
     return store.findCoordinators().orElseGet(log::getMembers);

@@ -17,6 +17,7 @@ import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
+import dev.cohash.rpc.replication.ListCoordinators;
 import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
@@ -84,6 +85,7 @@ public final class NodeSynchronizer {
     rollbackDetector = new RollbackDetector(consensus, latestState);
     processVerifier = new ProcessVerifier(consensus, transport);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
+    transport.registerRequestHandler(ListCoordinators.class, _ -> listCoordinators());
     transport.getEventLoop().execute(this::pollUntilTrusted);
     transport
         .getEventLoop()
@@ -242,7 +244,8 @@ public final class NodeSynchronizer {
             transport.getLocalAddress(),
             timeout.toMillis() * 3 / 4,
             state.getClusterId(),
-            List.copyOf(consensus.getAddresses()));
+            List.copyOf(consensus.getAddresses()),
+ consensus.getPreviousAddresses());
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(
@@ -326,6 +329,12 @@ public final class NodeSynchronizer {
   /** Returns the pause between background polls that limits them to 1,000 requests a second. */
   static Duration computeMinPollInterval(int nodeCount) {
     return Duration.ofMillis(nodeCount);
+  }
+
+  private CompletableFuture<ListCoordinators.Members> listCoordinators() {
+    return CompletableFuture.completedFuture(
+        new ListCoordinators.Members(
+            consensus.getLocalState().getClusterId(), List.copyOf(consensus.getAddresses())));
   }
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {

@@ -31,6 +31,9 @@ public interface Consensus {
   /** Returns the address at which to reach each listed coordinator. */
   List<Address> getAddresses();
 
+  /** Returns the coordinators' addresses that this one had stored when its process started. */
+  List<Address> getPreviousAddresses();
+
   /** Returns whether this coordinator believes that it leads. Only efficiency depends on it. */
   boolean isLeader();
 }

@@ -269,6 +269,7 @@ class RepairScenarioTest {
               transport.getLocalAddress(),
               1_000,
               state.getClusterId(),
+              List.of(),
               List.of());
       CompletableFuture<NodeReport> report =
           transport.sendRequest(node.getAddress(), request, TIMEOUT);

@@ -138,6 +138,11 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
+  public List<Address> getPreviousAddresses() {
+    return List.of();
+  }
+
+  @Override
   public boolean isLeader() {
     return isLeader.getAsBoolean();
   }

@@ -67,6 +67,7 @@ public final class ReplicationService implements AutoCloseable {
 
   private final ReplicationContext context;
   private final List<Address> coordinatorAddresses;
+  private final CoordinatorAdmission admission;
   private final Consumer<List<Address>> addressWriter;
   private final Reconciler reconciler;
   private final ReplicaSource source;
@@ -98,6 +99,7 @@ public final class ReplicationService implements AutoCloseable {
       Runnable diskCloser) {
     this.context = context;
     this.coordinatorAddresses = new ArrayList<>(coordinatorAddresses);
+    admission = new CoordinatorAdmission(context.transport(), this.coordinatorAddresses);
     this.addressWriter = addressWriter;
     storedAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
@@ -303,11 +305,13 @@ public final class ReplicationService implements AutoCloseable {
 
   private CompletableFuture<NodeReport> handleSyncRequest(SyncRequest request) {
     checkRecipient(request.nodeId());
+    return request.clusterId() == reconciler.getAssignment().version().clusterId()
+        ? admission.admitSender(request).thenCompose(_ -> syncAndReport(request))
+        : syncAndReport(request);
+  }
+
+  private CompletableFuture<NodeReport> syncAndReport(SyncRequest request) {
     wasPolled = true;
-    if (request.clusterId() == reconciler.getAssignment().version().clusterId()
-        && !coordinatorAddresses.contains(request.coordinator())) {
-      coordinatorAddresses.add(request.coordinator());
-    }
     storeMemberAddresses(request);
     CompletableFuture<Void> synced;
     if (request.revision() == reconciler.getAssignment().revision()
@@ -326,10 +330,7 @@ public final class ReplicationService implements AutoCloseable {
         .thenApply(_ -> reconciler.createReport(isVerified()));
   }
 
-  /**
-   * Only a known coordinator names members, since one of a copy of the cluster polls this node too.
-   * The next poll repeats a failed write.
-   */
+  /** Only a stored coordinator names members. The next poll repeats a failed write. */
   private void storeMemberAddresses(SyncRequest request) {
     if (storedAddresses.contains(request.coordinator())
         && !storedAddresses.containsAll(request.memberAddresses())

@@ -10,9 +10,11 @@ import java.util.List;
  *
  * @param nodeId the intended recipient; another node may have taken its port
  * @param maxWaitMillis after this time the node reports even if it is still applying
- * @param clusterId a node of this cluster also uses a {@code coordinator} that it does not list
+ * @param clusterId a node of this cluster also uses a {@code coordinator} that it does not list, if
+ *     that one is in the group of those that it knows, and otherwise refuses it with 55000
  * @param memberAddresses all coordinators that the sender knows, which a node stores if it already
  *     has the sender's address on its disk or in its list
+ * @param previousAddresses the coordinators' addresses before the sender's process started
  */
 public record SyncRequest(
     int nodeId,
@@ -20,5 +22,6 @@ public record SyncRequest(
     Address coordinator,
     long maxWaitMillis,
     long clusterId,
-    List<Address> memberAddresses)
+    List<Address> memberAddresses,
+    List<Address> previousAddresses)
     implements Request<NodeReport> {}
