@@ -19,7 +19,7 @@ The log has a set W of witnesses, and at most one proposed set P. A *write quoru
 1. A change is acknowledged once a write quorum has its version on disk. That covers batches, schema and role changes, `DISCARD`, `RESTORE`, and a write that changes nothing because an earlier one did. "Batch" below stands for all of them.
 2. Proposing P is a new version. P replaces W once a write quorum of W has that version on disk.
 3. A coordinator trusts its log once a read quorum, by that log, has reported non-empty versions that the log includes, and that log's last batch is visible.
-   Unless that quorum consists of [verified processes](bugs/restored-nodes-confirm-stale-log.md), every witness must have reported. It first polls every other node of the log once, for up to a second. It may also adopt the trust of a majority of running coordinators.
+   Unless that quorum consists of [verified processes](bugs/restored-nodes-confirm-stale-log.md), every witness must have reported, and after a restart of half of them, [every coordinator](bugs/restored-cluster-ignores-absent-coordinator.md). It first polls every other node of the log once, for up to a second. It may also adopt the trust of a majority of running coordinators.
 4. An empty node gets its first version only from the latest state of a majority that trusts its log. A node never moves to a version that does not include its own.
 
 The leader proposes the serving nodes that have stored a version, without those that are decommissioned or lost.

@@ -35,9 +35,4 @@ The argument has two premises. The cluster recovers from a power loss without an
 
 To refuse these, every restart of a whole cluster would need an operator.
 
-An earlier version of this table claimed too much. [Cut-off nodes](cut-off-nodes-confirm-log-before-accept.md), [erased witnesses](erased-witness-completes-restored-quorum.md) and [other members](restored-log-ignores-listed-node.md) could be covered.
-
-## An absent coordinator
-
-A model showed that the cluster waits for an absent node, but not for an absent coordinator that has the later change (`restored_cluster_ignores_absent_coordinator.py`, which fails).
-That can be fixed, at the price of an operator after each power loss that a coordinator does not survive. It has not been attempted.
+An earlier version of this table claimed too much. [Cut-off nodes](cut-off-nodes-confirm-log-before-accept.md), [erased witnesses](erased-witness-completes-restored-quorum.md), [other members](restored-log-ignores-listed-node.md) and [absent coordinators](restored-cluster-ignores-absent-coordinator.md) could be covered.

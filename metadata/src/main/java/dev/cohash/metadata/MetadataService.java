@@ -291,6 +291,11 @@ public final class MetadataService implements AutoCloseable {
   /** Returns the hint of an error that a missing quorum causes. */
   public String createQuorumHint() {
     Set<Integer> absentIds = synchronizer.getAbsentWitnessIds();
+    Set<Integer> coordinatorIds = synchronizer.getAwaitedCoordinatorIds();
+    if (absentIds.isEmpty() && !coordinatorIds.isEmpty()) {
+      return "After a restart, the metadata waits for coordinators %s, which may know of later changes. Start them. To continue without them, run ACCEPT METADATA; see docs/operations.md."
+          .formatted(coordinatorIds);
+    }
     return absentIds.isEmpty()
         ? "Retry, or connect to another coordinator. If half of the nodes have lost their disks, see ACCEPT METADATA in docs/operations.md."
         : "After a restart, the metadata waits for nodes %s, which may know of later changes. Start them with their disks. To continue without them, run ACCEPT METADATA; see docs/operations.md."
@@ -438,7 +443,7 @@ public final class MetadataService implements AutoCloseable {
    */
   public List<String> decommissionNode(int nodeId) {
     // The log need not be trusted, since the nodes that could confirm it may be the destroyed ones.
-    checkQuorum();
+    Futures.awaitResult(consensus.readLatestState(WRITE_TIMEOUT)).checkPlaced();
     return membershipCommands.decommissionNode(nodeId);
   }
 
@@ -628,7 +633,8 @@ public final class MetadataService implements AutoCloseable {
       Futures.awaitResult(readVerifiedState(WRITE_TIMEOUT)).checkNoRollback();
     } catch (SqlException exception) {
       throw exception.getSqlState() == SqlState.CANNOT_CONNECT_NOW
-              && !synchronizer.getAbsentWitnessIds().isEmpty()
+              && !(synchronizer.getAbsentWitnessIds().isEmpty()
+                  && synchronizer.getAwaitedCoordinatorIds().isEmpty())
           ? new SqlException(
               exception.getSqlState(), exception.getMessage(), createQuorumHint(), exception)
           : exception;

@@ -12,6 +12,7 @@ import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,40 @@ class CoordinatorMembershipTest {
         cluster.awaitReady();
       }
       cluster.assertReplicas(0, "batch-0", "batch-1", "batch-2");
+    }
+  }
+
+  @Test
+  void emptyCoordinatorJoinsAtANewAddress() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 2, 4)) {
+      List<Address> addresses =
+          new ArrayList<>(cluster.getCoordinator(0).listCoordinators().values());
+      addresses.set(2, cluster.createAlternativeAddresses().get(2));
+      cluster.stopCoordinator(2);
+      cluster.wipeCoordinator(2);
+      cluster.loadBatch(0, "first");
+
+      cluster.startCoordinator(2, addresses);
+      for (int index = 0; index < 2; index++) {
+        cluster.stopCoordinator(index);
+        cluster.startCoordinator(index, addresses);
+      }
+      cluster.awaitReady();
+
+      cluster.stopCoordinator(0);
+      cluster.loadBatch(2, "second");
+      cluster.assertReplicas(2, "first", "second");
+    }
+  }
+
+  @Test
+  void nodesFollowTheOnlyCoordinatorToItsNewAddress() {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 4)) {
+      cluster.stopCoordinator(0);
+      cluster.startCoordinator(0, cluster.createAlternativeAddresses());
+      cluster.awaitReady();
+      cluster.loadBatch(0, "first");
+      cluster.assertReplicas(0, "first");
     }
   }
 

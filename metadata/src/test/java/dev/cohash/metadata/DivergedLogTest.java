@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.metadata.cluster.ClusterHealth;
 import dev.cohash.metadata.raft.RatisSettings;
 import dev.cohash.rpc.ChannelSecurity;
 import dev.cohash.rpc.cluster.Placement;
@@ -103,6 +104,72 @@ class DivergedLogTest {
     }
     cluster.getCoordinator(0).acceptMetadata();
     cluster.loadBatch(0, "accepted");
+  }
+
+  @Test
+  void decommissionOfTheNodeWithALaterVersionAllowsTheAcceptance() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 3, 3);
+    cluster.stopCoordinator(0);
+    cluster.backUpCoordinator(0);
+    cluster.startCoordinator(0);
+    cluster.awaitReady();
+    cluster.loadBatch(0, "lost");
+    cluster.awaitFullReplication(0);
+    IntStream.range(0, 3).forEach(cluster::stopNode);
+    cluster.stopCoordinator(0);
+    cluster.restoreCoordinator(0);
+    cluster.startCoordinator(0);
+    IntStream.range(0, 2).forEach(this::startWipedNode);
+    cluster.startNode(2);
+    assertRollback(0);
+    cluster.stopNode(2);
+
+    assertThat(cluster.getCoordinator(0).decommissionNode(2))
+        .singleElement()
+        .asString()
+        .contains("nodes [2]", "ACCEPT METADATA");
+
+    assertRollback(0);
+    waitUntil(
+        () ->
+            cluster.getCoordinator(0).checkHealth().nodes().stream()
+                    .filter(ClusterHealth.NodeStatus::reachable)
+                    .count()
+                == 2);
+    cluster.getCoordinator(0).acceptMetadata();
+    cluster.awaitReady();
+    assertThat(cluster.getCoordinator(0).readState(TIMEOUT).state().getLoadVersion()).isZero();
+  }
+
+  @Test
+  void restartedNodesDoNotOutvoteACoordinatorWithALaterLog() throws IOException {
+    cluster = new InProcessCluster(directory, 3, 2, 2);
+    IntStream.range(0, 3).forEach(cluster::stopCoordinator);
+    cluster.backUpCoordinator(0);
+    cluster.backUpCoordinator(1);
+    IntStream.range(0, 3).forEach(cluster::startCoordinator);
+    // No node acts on an open batch, so their disks equal ones that were restored.
+    cluster.getCoordinator(2).beginBatch();
+    cluster.awaitReady();
+    IntStream.range(0, 2).forEach(cluster::stopNode);
+    cluster.isolateCoordinators(2);
+    IntStream.range(0, 2).forEach(cluster::stopCoordinator);
+    for (int index = 0; index < 2; index++) {
+      cluster.restoreCoordinator(index);
+      cluster.startCoordinator(index);
+    }
+    IntStream.range(0, 2).forEach(cluster::startNode);
+
+    MetadataService restored = cluster.getCoordinator(0);
+    waitUntil(() -> restored.createQuorumHint().contains("coordinators [2]"));
+    assertThat(restored.readState(OBSERVATION_TIMEOUT).linearizable()).isFalse();
+
+    cluster.isolateCoordinators();
+    assertSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, restored::acceptMetadata);
+
+    cluster.stopCoordinator(2);
+    assertThat(restored.acceptMetadata()).last().asString().contains("coordinators [2] are down");
+    cluster.awaitReady();
   }
 
   @Test

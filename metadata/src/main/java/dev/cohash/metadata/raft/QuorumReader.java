@@ -8,6 +8,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CoordinatorSet;
 import dev.cohash.metadata.state.LogHistory;
+import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.metadata.state.StateFingerprint;
 import dev.cohash.rpc.Address;
@@ -61,6 +62,12 @@ final class QuorumReader {
     /** If false, the sender's {@link RecoveryGuard} has not asked that coordinator's group. */
     boolean listsCoordinator(int coordinatorIndex) {
       return coordinatorIndex < listedCount;
+    }
+
+    /** Returns whether the log has a command of the same cluster that {@code state} lacks. */
+    boolean isLaterThan(MetadataState state) {
+      return HistoryGuard.isSameCluster(state.getClusterId(), clusterId)
+          && !state.history().log().includesCommand(lastCommand);
     }
   }
 

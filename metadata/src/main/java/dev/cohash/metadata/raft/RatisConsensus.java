@@ -1,12 +1,14 @@
 package dev.cohash.metadata.raft;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.CoordinatorSet;
+import dev.cohash.metadata.state.LogComparison;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
 import dev.cohash.rpc.Acknowledgement;
@@ -140,6 +142,23 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public CompletableFuture<MetadataState> readVerifiedState(Duration timeout) {
     return readState(timeout, true);
+  }
+
+  @Override
+  public CompletableFuture<LogComparison> compareLogs(Duration timeout) {
+    return readPositions(timeout)
+        .thenApply(
+            positions -> {
+              MetadataState state = store.getState();
+              Set<Integer> memberIds = Set.copyOf(getMembers().listAllIds());
+              Set<Integer> respondingIds = Sets.intersection(memberIds, positions.keySet());
+              Set<Integer> laterIds =
+                  Maps.filterValues(positions, position -> position.isLaterThan(state)).keySet();
+              return new LogComparison(
+                  memberIds,
+                  Sets.difference(respondingIds, laterIds).immutableCopy(),
+                  Sets.intersection(respondingIds, laterIds).immutableCopy());
+            });
   }
 
   /** Fails with 55000 if the last reply of another coordinator said that it has lost metadata. */

@@ -8,6 +8,7 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.LogComparison;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.Futures;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -40,19 +42,30 @@ public record MembershipCommands(
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(2);
+
   /** Long enough for an election, and for running nodes to confirm a restarted coordinator. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Decommissions a node. An unconfirmed log also stops waiting for that node's disk. */
+  /**
+   * Decommissions a node. An unconfirmed log also stops waiting for that node's disk. One with a
+   * rollback still needs {@link #acceptMetadata}, which replaces the witnesses.
+   */
   public List<String> decommissionNode(int nodeId) {
     submitCommand(new Command.RecordWitnesses());
     MetadataState state = submitCommand(new Command.DecommissionNode(nodeId));
+    if (state.rollback() != null) {
+      return logNotice(
+          "the metadata ends at load version %d, and nodes %s have reported a version that it lacks; unless you restore a newer coordinator disk, stop node %d and run ACCEPT METADATA, which gives up what only that node knows"
+              .formatted(state.getLoadVersion(), state.rollback().listNodeIds(), nodeId));
+    }
     if (!state.resolveWitnesses().listAllNodeIds().contains(nodeId)
         || confirmation.test(CONFIRMATION_TIMEOUT)
         || (awaitAbsentMajority() && confirmation.test(CONFIRMATION_TIMEOUT))) {
       return List.of();
     }
     state = submitCommand(new Command.DropWitness(nodeId));
+    state.checkNoRollback();
     return logNotice(
         state.resolveWitnesses().listAllNodeIds().contains(nodeId)
             ? "no node but node %d can confirm the metadata; to continue without it, run ACCEPT METADATA"
@@ -63,8 +76,8 @@ public record MembershipCommands(
 
   /**
    * Declares that the log is current, and makes the running nodes its witnesses. Has no effect if
-   * batches can be acknowledged without that. Fails with 55000 if a node is known to have a version
-   * that the log lacks, or if none runs.
+   * batches can be acknowledged without that. Fails with 55000 if a node or a coordinator is known
+   * to have a version that the log lacks, or if none runs.
    */
   public List<String> acceptMetadata() {
     var _ = awaitAbsentMajority();
@@ -82,6 +95,7 @@ public record MembershipCommands(
           "no running node can store the accepted metadata version",
           "Start the nodes, those whose disks are lost with empty directories.");
     }
+    Set<Integer> absentCoordinatorIds = isConfirmed ? Set.of() : checkNoLaterLog();
     Collection<NodeReport> reports = inventory.reports().values();
     MetadataState state =
         submitCommand(
@@ -90,6 +104,7 @@ public record MembershipCommands(
                 inventory.state().rollback(),
                 List.copyOf(nodeIds),
                 reports.stream().map(NodeReport::processId).toList()));
+    state.checkNoRollback();
     if (!state.resolveWitnesses().nodeIds().equals(nodeIds)
         || !confirmation.test(CONSENSUS_TIMEOUT)
         || !awaitStoredVersion(nodeIds, state.getVersion())) {
@@ -111,6 +126,11 @@ public record MembershipCommands(
       notices.add(
           "nodes %s have not stored this, and could confirm an earlier copy of a coordinator's directory, which would give exact answers without the later changes; start them or erase their disks before any coordinator starts from such a copy"
               .formatted(absentIds));
+    }
+    if (!absentCoordinatorIds.isEmpty()) {
+      notices.add(
+          "coordinators %s are down; a later change that only they have is lost"
+              .formatted(absentCoordinatorIds));
     }
     notices.forEach(MembershipCommands::logNotice);
     return List.copyOf(notices);
@@ -177,6 +197,28 @@ public record MembershipCommands(
     }
   }
 
+  /**
+   * Fails with 55000 if a coordinator keeps commands that the local state lacks. The leader soon
+   * replicates or truncates them, unless the logs have diverged. Returns the absent coordinators.
+   */
+  private Set<Integer> checkNoLaterLog() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      LogComparison comparison = Futures.awaitResult(consensus.compareLogs(COMPARISON_TIMEOUT));
+      if (comparison.laterIds().isEmpty()) {
+        return new TreeSet<>(Sets.difference(comparison.memberIds(), comparison.includedIds()));
+      }
+      if (stopwatch.elapsed().compareTo(CONSENSUS_TIMEOUT) > 0) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the metadata ends at load version %d, and coordinators %s have log entries that it lacks"
+                .formatted(consensus.getLocalState().getLoadVersion(), comparison.laterIds()),
+            "Restore the newest coordinator disk, or empty their directories to give up those entries; see docs/operations.md.");
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+  }
+
   private void checkNoLaterVersion(ReplicaInventory inventory) {
     MetadataState state = consensus.getLocalState();
     Set<Integer> nodeIds =
@@ -211,13 +253,10 @@ public record MembershipCommands(
 
   /** Returns a state that includes {@code command}. */
   private MetadataState submitCommand(Command command) {
-    MetadataState state =
-        Futures.awaitResult(
-            consensus
-                .submitCommand(command, CONSENSUS_TIMEOUT)
-                .thenCompose(_ -> consensus.readLatestState(CONSENSUS_TIMEOUT)));
-    state.checkNoRollback();
-    return state;
+    return Futures.awaitResult(
+        consensus
+            .submitCommand(command, CONSENSUS_TIMEOUT)
+            .thenCompose(_ -> consensus.readLatestState(CONSENSUS_TIMEOUT)));
   }
 
   private static List<String> logNotice(String notice) {

@@ -22,6 +22,7 @@ import dev.cohash.rpc.replication.MetadataVersion;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.SyncRequest;
+import dev.cohash.rpc.replication.VerificationStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's side of the node protocol: it registers nodes, serves their assignments and polls
  * their reports. Confined to the event loop, except {@link #isLogTrusted}, {@link #confirmLog},
- * {@link #getAbsentWitnessIds}, {@link #getUnconfirmedTime} and {@link #resolveNodes}.
+ * {@link #getAbsentWitnessIds}, {@link #getAwaitedCoordinatorIds}, {@link #getUnconfirmedTime} and
+ * {@link #resolveNodes}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks complete the futures that callers hold.
 public final class NodeSynchronizer {
@@ -87,6 +89,7 @@ public final class NodeSynchronizer {
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
     transport.registerRequestHandler(ListCoordinators.class, _ -> listCoordinators());
     transport.getEventLoop().execute(this::pollUntilTrusted);
+    transport.getEventLoop().execute(this::compareLogsUntilConfirmed);
     transport
         .getEventLoop()
         .scheduleRepeatedly(WARNING_INTERVAL, rollbackDetector::logMissingWitnesses);
@@ -107,6 +110,11 @@ public final class NodeSynchronizer {
   /** Returns the witnesses that have not reported to this process, while the log is unconfirmed. */
   public Set<Integer> getAbsentWitnessIds() {
     return rollbackDetector.getAbsentWitnessIds();
+  }
+
+  /** Returns the coordinators whose logs the confirmation awaits, since they may be later. */
+  public Set<Integer> getAwaitedCoordinatorIds() {
+    return rollbackDetector.getAwaitedCoordinatorIds();
   }
 
   /** Records that the local state includes the logs of a majority of verified coordinators. */
@@ -245,12 +253,12 @@ public final class NodeSynchronizer {
             timeout.toMillis() * 3 / 4,
             state.getClusterId(),
             List.copyOf(consensus.getAddresses()),
- consensus.getPreviousAddresses());
+            consensus.getPreviousAddresses());
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(
             report ->
-                checkVersion(node, report.processId(), report.version(), report.isVerified())
+                checkVersion(node, report.processId(), report.version(), report.verification())
                     .thenApply(
                         latest -> {
                           if (latest.includesVersion(report.storedVersion())) {
@@ -266,13 +274,14 @@ public final class NodeSynchronizer {
 
   /** Compares a node's version with the log, and verifies its process if the log is trusted. */
   private CompletableFuture<MetadataState> checkVersion(
-      NodeInfo node, long processId, MetadataVersion version, boolean isVerified) {
+      NodeInfo node, long processId, MetadataVersion version, VerificationStatus verification) {
     return rollbackDetector
-        .checkVersion(node.id(), processId, version, isVerified)
+        .checkVersion(node.id(), processId, version, verification)
         .thenApply(
             state -> {
               if (isLogTrusted()) {
-                processVerifier.verifyProcess(node, processId, isVerified);
+                processVerifier.verifyProcess(
+                    node, processId, verification == VerificationStatus.VERIFIED);
               }
               return state;
             });
@@ -326,6 +335,20 @@ public final class NodeSynchronizer {
             });
   }
 
+  /** Is separate from the polls of the nodes, which a silent coordinator must not delay. */
+  private void compareLogsUntilConfirmed() {
+    if (!rollbackDetector.wasLogConfirmed()) {
+      consensus
+          .compareLogs(CONSENSUS_TIMEOUT)
+          .thenAccept(rollbackDetector::recordComparison)
+          .whenComplete(
+              (_, _) ->
+                  transport
+                      .getEventLoop()
+                      .scheduleTask(STARTUP_POLL_INTERVAL, this::compareLogsUntilConfirmed));
+    }
+  }
+
   /** Returns the pause between background polls that limits them to 1,000 requests a second. */
   static Duration computeMinPollInterval(int nodeCount) {
     return Duration.ofMillis(nodeCount);
@@ -339,7 +362,7 @@ public final class NodeSynchronizer {
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {
     return checkVersion(
-            request.node(), request.processId(), request.version(), request.isVerified())
+            request.node(), request.processId(), request.version(), request.verification())
         .thenCompose(state -> updateState(request, state))
         .thenCompose(state -> rollbackDetector.verifyAssignedState(request.version(), state))
         .thenApply(state -> createAssignment(request, state));

@@ -6,11 +6,13 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.LogComparison;
 import dev.cohash.metadata.state.Membership.Incarnation;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.Witnesses;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.VerificationStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -25,8 +28,9 @@ import org.slf4j.LoggerFactory;
  * has then acted on a version that the log lacks. A coordinator trusts its log only after comparing
  * it with a read quorum of its {@link Witnesses}. A node that has restarted may have been restored
  * too, so unless verified processes form that quorum, every node must report, and no witness may be
- * empty. Confined to the event loop, except {@link #isLogTrusted}, {@link #wasLogConfirmed}, {@link
- * #confirmLog} and {@link #getAbsentWitnessIds}.
+ * empty. Unless a read quorum can rule out a restore, every coordinator must report too. Confined
+ * to the event loop, except {@link #isLogTrusted}, {@link #wasLogConfirmed}, {@link #confirmLog},
+ * {@link #getAbsentWitnessIds} and {@link #getAwaitedCoordinatorIds}.
  */
 final class RollbackDetector {
   private static final Duration CONSENSUS_TIMEOUT = Duration.ofSeconds(2);
@@ -38,6 +42,15 @@ final class RollbackDetector {
 
   /** The nodes that have confirmed the log from a verified process. */
   private final Set<Integer> verifiedNodeIds = new HashSet<>();
+
+  /** The nodes that have confirmed the log with a version that no restore has affected. */
+  private final Set<Integer> unrestoredNodeIds = new HashSet<>();
+
+  /** The coordinators that have reported a log which the local state includes. */
+  private final Set<Integer> includedCoordinatorIds = new HashSet<>();
+
+  /** The members of the Raft group, or null before the first comparison of their logs. */
+  private @Nullable Set<Integer> coordinatorIds;
 
   /** By node id, the last process that has reported a version which the log includes. */
   private final Map<Integer, Long> processIds = new HashMap<>();
@@ -56,6 +69,7 @@ final class RollbackDetector {
 
   private volatile boolean isConfirmed;
   private volatile Set<Integer> absentWitnessIds = Set.of();
+  private volatile Set<Integer> awaitedCoordinatorIds = Set.of();
   private volatile MetadataVersion contradictingVersion = MetadataVersion.NONE;
 
   RollbackDetector(Consensus consensus, CoalescedTask<MetadataState> latestState) {
@@ -74,6 +88,15 @@ final class RollbackDetector {
 
   Set<Integer> getAbsentWitnessIds() {
     return isConfirmed ? Set.of() : absentWitnessIds;
+  }
+
+  Set<Integer> getAwaitedCoordinatorIds() {
+    return isConfirmed ? Set.of() : awaitedCoordinatorIds;
+  }
+
+  void recordComparison(LogComparison comparison) {
+    coordinatorIds = comparison.memberIds();
+    includedCoordinatorIds.addAll(comparison.includedIds());
   }
 
   /** Records that the local state includes the logs of a majority of verified coordinators. */
@@ -116,7 +139,7 @@ final class RollbackDetector {
 
   /** Returns a state that includes a node's version, or fails with 55000 if none exists. */
   CompletableFuture<MetadataState> checkVersion(
-      int nodeId, long processId, MetadataVersion version, boolean isVerified) {
+      int nodeId, long processId, MetadataVersion version, VerificationStatus verification) {
     MetadataState localState = consensus.getLocalState();
     uncomparedNodeIds.add(nodeId);
     CompletableFuture<MetadataState> state =
@@ -124,14 +147,14 @@ final class RollbackDetector {
             ? CompletableFuture.completedFuture(localState)
             : latestState.requestRun();
     return state.thenCompose(
-        latest -> compareVersion(nodeId, processId, version, isVerified, latest));
+        latest -> compareVersion(nodeId, processId, version, verification, latest));
   }
 
   private CompletableFuture<MetadataState> compareVersion(
       int nodeId,
       long processId,
       MetadataVersion version,
-      boolean isVerified,
+      VerificationStatus verification,
       MetadataState state) {
     uncomparedNodeIds.remove(nodeId);
     if (state.getClusterId() == 0) {
@@ -161,8 +184,11 @@ final class RollbackDetector {
       } else {
         emptyProcessIds.put(nodeId, processId);
       }
-      if (isVerified) {
+      if (verification == VerificationStatus.VERIFIED) {
         verifiedNodeIds.add(nodeId);
+      }
+      if (verification != VerificationStatus.UNVERIFIED) {
+        unrestoredNodeIds.add(nodeId);
       }
       if (isFirstStart) {
         countConfirmations(false);
@@ -172,6 +198,7 @@ final class RollbackDetector {
     contradictingVersion = version;
     confirmingNodeIds.remove(nodeId);
     verifiedNodeIds.remove(nodeId);
+    unrestoredNodeIds.remove(nodeId);
     emptyProcessIds.remove(nodeId);
     processIds.remove(nodeId);
     LoggerFactory.getLogger(RollbackDetector.class)
@@ -194,6 +221,7 @@ final class RollbackDetector {
     }
     confirmingNodeIds.removeAll(uncomparedNodeIds);
     verifiedNodeIds.removeAll(uncomparedNodeIds);
+    unrestoredNodeIds.removeAll(uncomparedNodeIds);
     processIds.keySet().removeAll(uncomparedNodeIds);
     uncomparedNodeIds.clear();
   }
@@ -206,9 +234,18 @@ final class RollbackDetector {
     }
     Witnesses witnesses = state.resolveWitnesses();
     absentWitnessIds = findAbsentWitnesses(state);
+    boolean needsCoordinators =
+        !witnesses.hasReadQuorum(unrestoredNodeIds::contains) && !isAccepted(witnesses);
+    awaitedCoordinatorIds =
+        needsCoordinators && coordinatorIds != null && !isFirstStart
+            ? ImmutableSortedSet.copyOf(Sets.difference(coordinatorIds, includedCoordinatorIds))
+            : Set.of();
+    boolean hasAllReports =
+        absentWitnessIds.isEmpty()
+            && (!needsCoordinators || (coordinatorIds != null && awaitedCoordinatorIds.isEmpty()));
     if (witnesses.hasReadQuorum(verifiedNodeIds::contains)
         || (witnesses.hasReadQuorum(nodeId -> countsAsWitness(nodeId, witnesses))
-            && (isFirstStart || (hasWaited && absentWitnessIds.isEmpty())))) {
+            && (isFirstStart || (hasWaited && hasAllReports)))) {
       // The nodes do not store that a version is visible, so a withheld one may be acknowledged.
       witnessedLoadVersion = Math.min(witnessedLoadVersion, state.getLoadVersion());
       if (state.getVisibleVersion() >= witnessedLoadVersion) {
@@ -227,11 +264,7 @@ final class RollbackDetector {
     Set<Integer> absentIds =
         new TreeSet<>(
             Sets.filter(witnesses.listAllNodeIds(), nodeId -> !countsAsWitness(nodeId, witnesses)));
-    if (!witnesses.hasReadQuorum(
-        nodeId ->
-            witnesses
-                .acceptedProcessIds()
-                .contains(processIds.getOrDefault(nodeId, Incarnation.NO_PROCESS)))) {
+    if (!isAccepted(witnesses)) {
       Set<Integer> replicaNodeIds = new HashSet<>();
       state
           .placement()
@@ -249,8 +282,23 @@ final class RollbackDetector {
     return ImmutableSortedSet.copyOf(absentIds);
   }
 
-  /** Logs the witnesses for which the confirmation is waiting. */
+  /** Returns whether a read quorum has reported from the processes that an operator accepted. */
+  private boolean isAccepted(Witnesses witnesses) {
+    return witnesses.hasReadQuorum(
+        nodeId ->
+            witnesses
+                .acceptedProcessIds()
+                .contains(processIds.getOrDefault(nodeId, Incarnation.NO_PROCESS)));
+  }
+
+  /** Logs the witnesses and the coordinators for which the confirmation is waiting. */
   void logMissingWitnesses() {
+    if (!getAwaitedCoordinatorIds().isEmpty()) {
+      LoggerFactory.getLogger(RollbackDetector.class)
+          .warn(
+              "No answer is exact, because half of the nodes have restarted, and coordinators {} are down or have log entries that this one lacks. To continue without those that are down, run ACCEPT METADATA; see docs/operations.md",
+              awaitedCoordinatorIds);
+    }
     Witnesses witnesses = consensus.getLocalState().resolveWitnesses();
     Set<Integer> missingIds =
         Sets.union(

@@ -25,6 +25,9 @@ public interface Consensus {
    */
   CompletableFuture<MetadataState> readVerifiedState(Duration timeout);
 
+  /** Asks every member once for the end of its log. Needs no quorum, and does not fail. */
+  CompletableFuture<LogComparison> compareLogs(Duration timeout);
+
   /** Returns the state that this coordinator has applied. */
   MetadataState getLocalState();
 

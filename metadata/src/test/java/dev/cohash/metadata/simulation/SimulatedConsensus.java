@@ -7,6 +7,7 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.CommandResult;
 import dev.cohash.metadata.state.Consensus;
+import dev.cohash.metadata.state.LogComparison;
 import dev.cohash.metadata.state.LogHistory;
 import dev.cohash.metadata.state.MetadataState;
 import dev.cohash.metadata.state.MetadataStore;
@@ -17,6 +18,7 @@ import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +48,9 @@ final class SimulatedConsensus implements Consensus {
     private final List<Entry> entries = new ArrayList<>();
     private long epochId = 1;
     boolean hasVerifiedMajority = true;
+
+    /** What the Raft group's members report of their logs. */
+    LogComparison comparison = new LogComparison(Set.of(0), Set.of(0), Set.of());
 
     Log(SimulatedTransport transport, Consumer<MetadataState> stateListener) {
       this.stateListener = stateListener;
@@ -124,6 +129,11 @@ final class SimulatedConsensus implements Consensus {
         ? readLatestState(timeout)
         : CompletableFuture.failedFuture(
             new SqlException(SqlState.CANNOT_CONNECT_NOW, "no verified majority"));
+  }
+
+  @Override
+  public CompletableFuture<LogComparison> compareLogs(Duration timeout) {
+    return CompletableFuture.completedFuture(log.comparison);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.metadata.repair.NodeSynchronizer;
 import dev.cohash.metadata.state.Command;
+import dev.cohash.metadata.state.LogComparison;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
@@ -77,6 +78,39 @@ class WitnessTest {
     assertLogTrusted(false);
 
     cluster.acceptLog(List.of(0, 1));
+    assertLogTrusted(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, false", "4, false"})
+  void absentCoordinatorIsAwaitedUnlessMostNodesKeptRunning(int restartedCount, boolean expected) {
+    startCluster(4);
+    restartAllProcesses();
+    assertLogTrusted(true);
+    stopCoordinators();
+    cluster.simulation.runFor(VerifyProcess.VALIDITY.multipliedBy(2));
+    IntStream.range(0, restartedCount).forEach(cluster::startNode);
+    cluster.log.comparison = new LogComparison(Set.of(0, 1, 2), Set.of(0, 1), Set.of());
+    restartCoordinators();
+    assertLogTrusted(expected);
+    assertThat(getSynchronizer().getAwaitedCoordinatorIds())
+        .isEqualTo(expected ? Set.of() : Set.of(2));
+
+    cluster.log.comparison = new LogComparison(Set.of(0, 1, 2), Set.of(0, 1), Set.of(2));
+    assertLogTrusted(expected);
+
+    cluster.log.comparison = new LogComparison(Set.of(0, 1, 2), Set.of(0, 1, 2), Set.of());
+    assertLogTrusted(true);
+  }
+
+  @Test
+  void acceptanceEndsTheWaitForAnAbsentCoordinator() {
+    startCluster(3);
+    cluster.log.comparison = new LogComparison(Set.of(0, 1, 2), Set.of(0, 1), Set.of());
+    restartAllProcesses();
+    assertLogTrusted(false);
+
+    cluster.acceptLog(List.of(0, 1, 2));
     assertLogTrusted(true);
   }
 

@@ -2,6 +2,7 @@ package dev.cohash.node.replication;
 
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.replication.MetadataVersion;
+import dev.cohash.rpc.replication.VerificationStatus;
 import dev.cohash.rpc.replication.VerifyProcess;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -21,31 +22,41 @@ final class ProcessVerification {
   private final EventLoop eventLoop;
   private @Nullable Verification pendingVerification;
   private @Nullable Verification verification;
+  private boolean isRestoreExcluded;
   private long lastReportNanos;
   private long lastTickNanos;
 
-  ProcessVerification(EventLoop eventLoop) {
+  ProcessVerification(EventLoop eventLoop, MetadataVersion storedVersion) {
+    // An empty node gets its first version from a majority of verified coordinators.
+    isRestoreExcluded = !storedVersion.hasPlacement();
     this.eventLoop = eventLoop;
     lastTickNanos = eventLoop.getTimeNanos();
     lastReportNanos = lastTickNanos;
     eventLoop.scheduleRepeatedly(TICK_INTERVAL, this::detectPause);
   }
 
-  void recordVersion(MetadataVersion version) {
+  void recordVersion(MetadataVersion version, MetadataVersion currentVersion) {
     detectPause();
+    isRestoreExcluded |= currentVersion.includesVersion(version);
     pendingVerification = new Verification(version, lastReportNanos);
   }
 
   /** Call it for each report. {@code version} is the newest on which the node has acted. */
-  boolean isVerified(MetadataVersion version) {
+  VerificationStatus updateStatus(MetadataVersion version) {
     detectPause();
     lastReportNanos = eventLoop.getTimeNanos();
     if (pendingVerification != null && version.includesVersion(pendingVerification.version())) {
       verification = pendingVerification;
       pendingVerification = null;
+      isRestoreExcluded = true;
     }
-    return verification != null
-        && lastReportNanos - verification.startNanos() < VerifyProcess.VALIDITY.toNanos();
+    if (verification != null
+        && lastReportNanos - verification.startNanos() < VerifyProcess.VALIDITY.toNanos()) {
+      return VerificationStatus.VERIFIED;
+    }
+    return isRestoreExcluded && version.hasPlacement()
+        ? VerificationStatus.EXPIRED
+        : VerificationStatus.UNVERIFIED;
   }
 
   private void detectPause() {

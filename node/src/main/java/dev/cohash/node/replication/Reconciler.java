@@ -14,6 +14,7 @@ import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
 import dev.cohash.rpc.replication.PendingDelta;
 import dev.cohash.rpc.replication.ReplicaAssignment;
+import dev.cohash.rpc.replication.VerificationStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -138,11 +139,11 @@ final class Reconciler {
         : fetch.thenCompose(_ -> pass.requestRun());
   }
 
-  NodeReport createReport(boolean isVerified) {
-    return createReport(getHeldVersion(), isVerified);
+  NodeReport createReport(VerificationStatus verification) {
+    return createReport(getHeldVersion(), verification);
   }
 
-  private NodeReport createReport(long heldVersion, boolean isVerified) {
+  private NodeReport createReport(long heldVersion, VerificationStatus verification) {
     List<ReplicaProgress> replicas = compareReplicas();
     return new NodeReport(
         processId,
@@ -158,7 +159,7 @@ final class Reconciler {
         context.disk().hasRecentWriteFailure(),
         copier.getCopyVersions(),
         heldVersion,
-        isVerified);
+        verification);
   }
 
   /** Returns content ids behind which no failed sync can take the stored replicas. */
@@ -190,7 +191,7 @@ final class Reconciler {
   }
 
   FindDeltas.Found findDeltas(FindDeltas request) {
-    NodeReport report = createReport(0, false);
+    NodeReport report = createReport(0, VerificationStatus.UNVERIFIED);
     return new FindDeltas.Found(
         request.deltas().stream()
             .filter(
@@ -201,7 +202,7 @@ final class Reconciler {
   }
 
   private ListMultimap<Integer, PendingDelta> findMissingHeldDeltas(NodeAssignment heldAssignment) {
-    NodeReport report = createReport(0, false);
+    NodeReport report = createReport(0, VerificationStatus.UNVERIFIED);
     ListMultimap<Integer, PendingDelta> missing =
         MultimapBuilder.treeKeys().arrayListValues().build();
     heldAssignment

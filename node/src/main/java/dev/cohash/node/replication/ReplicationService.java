@@ -25,6 +25,7 @@ import dev.cohash.rpc.replication.ReadBacklog;
 import dev.cohash.rpc.replication.ReadDeltas;
 import dev.cohash.rpc.replication.ReadPartition;
 import dev.cohash.rpc.replication.SyncRequest;
+import dev.cohash.rpc.replication.VerificationStatus;
 import dev.cohash.rpc.replication.VerifyProcess;
 import dev.cohash.storage.ReplicaStore;
 import java.nio.file.Path;
@@ -105,7 +106,6 @@ public final class ReplicationService implements AutoCloseable {
     this.diskCloser = diskCloser;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
-    verification = new ProcessVerification(context.getEventLoop());
     BackupSource backupSource = new BackupSource();
     BacklogIndex backlogIndex = new BacklogIndex(context.storage());
     reconciler =
@@ -116,6 +116,8 @@ public final class ReplicationService implements AutoCloseable {
             backlogIndex,
             this::refreshAndApply,
             this::recordServableVersion);
+    verification =
+        new ProcessVerification(context.getEventLoop(), reconciler.getAssignment().version());
     source = new ReplicaSource(context.storage());
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
@@ -270,13 +272,13 @@ public final class ReplicationService implements AutoCloseable {
 
   private CompletableFuture<Acknowledgement> handleVerifyProcess(VerifyProcess request) {
     if (request.processId() == processId) {
-      verification.recordVersion(request.version());
+      verification.recordVersion(request.version(), reconciler.getAssignment().version());
     }
     return CompletableFuture.completedFuture(new Acknowledgement());
   }
 
-  private boolean isVerified() {
-    return verification.isVerified(reconciler.getAssignment().version());
+  private VerificationStatus getVerificationStatus() {
+    return verification.updateStatus(reconciler.getAssignment().version());
   }
 
   private CompletableFuture<FindDeltas.Found> handleFindDeltas(FindDeltas request) {
@@ -327,7 +329,7 @@ public final class ReplicationService implements AutoCloseable {
       synced = refreshAndApply();
     }
     return limitWait(synced, Duration.ofMillis(request.maxWaitMillis()))
-        .thenApply(_ -> reconciler.createReport(isVerified()));
+        .thenApply(_ -> reconciler.createReport(getVerificationStatus()));
   }
 
   /** Only a stored coordinator names members. The next poll repeats a failed write. */
@@ -372,7 +374,7 @@ public final class ReplicationService implements AutoCloseable {
             minLoadVersion,
             reconciler.getDurableContentIds(),
             reconciler.getHeldVersion(),
-            isVerified());
+            getVerificationStatus());
     int askedIndex = coordinatorIndex;
     // A registration is a log entry, which is slow while many nodes start.
     int hedgeCount = isRegistered ? coordinatorAddresses.size() - 1 : 0;

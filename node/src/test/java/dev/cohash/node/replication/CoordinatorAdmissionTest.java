@@ -62,7 +62,9 @@ class CoordinatorAdmissionTest {
     listed.registerBlockingHandler(AssignmentRequest.class, _ -> ASSIGNMENT);
     listed.registerBlockingHandler(
         ListCoordinators.class,
-        _ -> new ListCoordinators.Members(CLUSTER_ID, List.of(createAddress(requireNonNull(ownHost)))));
+        _ ->
+            new ListCoordinators.Members(
+                CLUSTER_ID, List.of(createAddress(requireNonNull(ownHost)))));
     Transport sender = simulation.startProcess(SENDER_ADDRESS);
     AtomicInteger senderRequestCount = new AtomicInteger();
     sender.registerBlockingHandler(
@@ -97,8 +99,7 @@ class CoordinatorAdmissionTest {
       simulation.runFor(OBSERVATION_DURATION);
 
       assertThat(senderRequestCount.get() > 0).as(description).isEqualTo(expected);
-      assertThat(report.state())
-          .isEqualTo(expected ? Future.State.SUCCESS : Future.State.FAILED);
+      assertThat(report.state()).isEqualTo(expected ? Future.State.SUCCESS : Future.State.FAILED);
     }
   }
 

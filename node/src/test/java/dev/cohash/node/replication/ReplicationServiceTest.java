@@ -287,7 +287,8 @@ class ReplicationServiceTest {
     simulation.runFor(Duration.ofMinutes(2));
     return fixture.sendRequest(
         transports[nodeId],
-        new SyncRequest(nodeId, getRevision(), coordinator.getLocalAddress(), 1_000, 1, List.of(), List.of()));
+        new SyncRequest(
+            nodeId, getRevision(), coordinator.getLocalAddress(), 1_000, 1, List.of(), List.of()));
   }
 
   private void assertReplicaVersion(int nodeId, long expected) {

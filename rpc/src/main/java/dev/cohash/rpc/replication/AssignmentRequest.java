@@ -17,8 +17,6 @@ import java.util.Map;
  *     that they include
  * @param heldVersion a load version up to which the node has each delta that names it as a holder,
  *     as of {@code version}
- * @param isVerified whether {@code version} includes that of an unexpired {@link VerifyProcess},
- *     and the process has not been paused since
  */
 public record AssignmentRequest(
     NodeInfo node,
@@ -28,7 +26,7 @@ public record AssignmentRequest(
     long minLoadVersion,
     Map<Integer, Long> contentIds,
     long heldVersion,
-    boolean isVerified)
+    VerificationStatus verification)
     implements Request<NodeAssignment> {
   /** A node that has lost its coordinator repeats this request at least this often. */
   public static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);

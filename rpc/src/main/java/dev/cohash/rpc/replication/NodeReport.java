@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param copyVersions by partition index, the load version of each copy that it is receiving or has
  *     yet to bring up to date; null if there is none
  * @param heldVersion as in {@link AssignmentRequest}
- * @param isVerified likewise
  */
 public record NodeReport(
     long processId,
@@ -36,7 +35,7 @@ public record NodeReport(
     boolean hasWriteFailure,
     @Nullable Map<Integer, Long> copyVersions,
     long heldVersion,
-    boolean isVerified) {
+    VerificationStatus verification) {
   public static final long UNKNOWN = -1;
 
   /** Returns the load version of a replica, or {@link #UNKNOWN}. */
