@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -112,6 +113,46 @@ class CoordinatorMembershipTest {
         assertThat(copy.readState(Duration.ofSeconds(4)).linearizable()).isFalse();
         assertThat(cluster.getCoordinator(1).listCoordinators()).isEqualTo(expectedAddresses);
       }
+    }
+  }
+
+  @Test
+  void interruptedDropOfTheLeaderCompletes() {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2, 4)) {
+      cluster.extendCoordinatorList(1);
+      cluster.getCoordinator(0).setCoordinatorMembership(1, true);
+      cluster.awaitReady();
+      cluster.awaitFullReplication(0);
+
+      cluster.blockLinks((from, _) -> from == 0);
+      CompletableFuture<Void> drop =
+          CompletableFuture.runAsync(
+              () -> cluster.getCoordinator(1).setCoordinatorMembership(0, false),
+              Thread::startVirtualThread);
+      // The leader steps down within this time. A slow machine can only hide a failure.
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
+      cluster.isolateCoordinators();
+
+      assertThat(drop).succeedsWithin(InProcessCluster.TIMEOUT);
+      cluster.stopCoordinator(0);
+      cluster.loadBatch(1, "first");
+    }
+  }
+
+  @Test
+  void droppedCoordinatorIsAddedAgainAfterARestartOnItsDirectory() {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 2, 2, 4)) {
+      cluster.getCoordinator(0).setCoordinatorMembership(1, false);
+      cluster.stopCoordinator(1);
+      cluster.loadBatch(0, "first");
+      cluster.startCoordinator(1);
+      InProcessCluster.waitUntil(
+          () -> cluster.getCoordinator(1).getLastKnownState().placement().isAssigned());
+
+      cluster.getCoordinator(0).setCoordinatorMembership(1, true);
+
+      cluster.awaitReady();
+      cluster.assertReplicas(1, "first");
     }
   }
 

@@ -1,11 +1,14 @@
 package dev.cohash.metadata.raft;
 
 import java.io.IOException;
+import java.lang.reflect.Method;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
@@ -20,11 +23,35 @@ final class CandidacyGuard {
   /** Runs the handler of a Raft message, which may start the election timer. */
   <T> T runCall(RaftServer server, boolean mayChangeMembers, CheckedSupplier<T, IOException> call)
       throws IOException {
+    startIfExcluded(server);
     setPaused(server, mayChangeMembers || !isMember(server));
     try {
       return call.get();
     } finally {
       setPaused(server, !isMember(server));
+    }
+  }
+
+  /**
+   * Ratis leaves a server in the state STARTING unless both the current and the previous members
+   * include it. It then refuses to pause, and also to vote, although an interrupted change of the
+   * members may need that vote. No public method ends this state without a leader.
+   */
+  private void startIfExcluded(RaftServer server) throws IOException {
+    RaftServer.Division division = server.getDivision(RatisLog.GROUP_ID);
+    if (division.getInfo().getLifeCycleState() != LifeCycle.State.STARTING) {
+      return;
+    }
+    // The election timer takes this lock, so it cannot expire before the pause.
+    synchronized (division) {
+      try {
+        Method start = division.getClass().getDeclaredMethod("startAsPeer", RaftPeerRole.class);
+        start.setAccessible(true);
+        start.invoke(division, RaftPeerRole.FOLLOWER);
+      } catch (ReflectiveOperationException exception) {
+        throw new IOException("cannot start the Raft server as a follower", exception);
+      }
+      setPaused(server, true);
     }
   }
 

@@ -41,7 +41,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private record AppendEntry(byte[] entry) implements Request<CommandResult> {}
 
-  private record ChangeMembers(List<Integer> expectedIds, List<Integer> nextIds)
+  private record ChangeMembers(List<Integer> expectedIds, List<Integer> nextIds, int senderId)
       implements Request<Acknowledgement> {}
 
   private final MetadataConfig config;
@@ -100,7 +100,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     transport.registerBlockingHandler(
         ChangeMembers.class,
         request -> {
-          log.changeMembers(request.expectedIds(), request.nextIds());
+          log.changeMembers(request.expectedIds(), request.nextIds(), request.senderId());
           return new Acknowledgement();
         });
     eventLoop.execute(() -> probeCoordinators(1));
@@ -216,13 +216,17 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return store.findCoordinators().orElseGet(log::getMembers);
   }
 
-  /** Asks the leader once to replace the members, provided that they are {@code expectedIds}. */
+  /**
+   * Asks the leader once to replace the members, provided that they are {@code expectedIds}. A
+   * leader that would be dropped hands over to this coordinator instead.
+   */
   CompletableFuture<Acknowledgement> requestMembers(
       Set<Integer> expectedIds, Set<Integer> nextIds) {
     int leaderIndex = log.findLeaderIndex().orElse(config.coordinatorIndex());
     return transport.sendRequest(
         getAddresses().get(leaderIndex),
-        new ChangeMembers(List.copyOf(expectedIds), List.copyOf(nextIds)),
+        new ChangeMembers(
+            List.copyOf(expectedIds), List.copyOf(nextIds), config.coordinatorIndex()),
         ATTEMPT_TIMEOUT);
   }
 

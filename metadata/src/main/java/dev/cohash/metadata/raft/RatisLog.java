@@ -36,6 +36,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -53,6 +54,7 @@ final class RatisLog implements AutoCloseable {
   static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.fromString("636f6861-7368-4d65-7461-646174610000"));
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 60_000;
+  private static final long TRANSFER_TIMEOUT_MILLIS = 3_000;
 
   private final ClientId clientId = HistoryGuard.createClientId();
   private final AtomicBoolean isTakingSnapshot = new AtomicBoolean();
@@ -144,8 +146,13 @@ final class RatisLog implements AutoCloseable {
         parseIds(configuration.getCurrentPeers()), parseIds(configuration.getPreviousPeers()));
   }
 
-  /** Fails with 57P03 unless this is the leader, and the members are {@code expectedIds}. */
-  void changeMembers(Collection<Integer> expectedIds, Collection<Integer> nextIds) {
+  /**
+   * Fails with 57P03 unless this is the leader, and the members are {@code expectedIds}. If {@code
+   * nextIds} lacks this coordinator, it only makes {@code successorId} the leader. Ratis would not
+   * let it be a candidate after an interruption, although its log may be the longest.
+   */
+  void changeMembers(
+      Collection<Integer> expectedIds, Collection<Integer> nextIds, int successorId) {
     SetConfigurationRequest.Arguments arguments =
         SetConfigurationRequest.Arguments.newBuilder()
             .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
@@ -154,9 +161,18 @@ final class RatisLog implements AutoCloseable {
             .build();
     try {
       RaftClientReply reply =
-          server.setConfiguration(
-              new SetConfigurationRequest(
-                  clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), arguments));
+          nextIds.contains(TransportRpc.getCoordinatorIndex(server.getId()))
+              ? server.setConfiguration(
+                  new SetConfigurationRequest(
+                      clientId, server.getId(), GROUP_ID, CallId.getAndIncrement(), arguments))
+              : server.transferLeadership(
+                  new TransferLeadershipRequest(
+                      clientId,
+                      server.getId(),
+                      GROUP_ID,
+                      CallId.getAndIncrement(),
+                      TransportRpc.getPeerId(successorId),
+                      TRANSFER_TIMEOUT_MILLIS));
       if (!reply.isSuccess()) {
         throw reply.getException();
       }

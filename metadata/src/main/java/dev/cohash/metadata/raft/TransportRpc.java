@@ -30,6 +30,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Carries Raft's messages over the cluster's transport, through the {@link RecoveryGuard} and the
@@ -56,6 +57,9 @@ record TransportRpc(
   record RaftCall(Op operation, byte[] protobuf, HistoryGuard.Sender sender)
       implements Request<RaftReply> {}
 
+  /** Asks a follower to take over the leadership. Ratis has no {@link Op} for it. */
+  record TransferCall(byte[] protobuf, HistoryGuard.Sender sender) implements Request<RaftReply> {}
+
   record RaftReply(byte[] protobuf) {}
 
   static RaftPeerId getPeerId(int coordinatorIndex) {
@@ -68,7 +72,11 @@ record TransportRpc(
 
   @Override
   public void start() {
-    transport.registerBlockingHandler(RaftCall.class, this::handleCall);
+    transport.registerBlockingHandler(
+        RaftCall.class, call -> handleCall(call.operation().name(), () -> executeCall(call)));
+    transport.registerBlockingHandler(
+        TransferCall.class,
+        call -> handleCall("a transfer of leadership", () -> executeTransfer(call)));
   }
 
   @Override
@@ -107,37 +115,45 @@ record TransportRpc(
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("leadership is never transferred, because peers have equal priority");
+    TransferCall call =
+        new TransferCall(request.toByteArray(), historyGuard.describeSender(getDivision()));
+    return StartLeaderElectionReplyProto.parseFrom(sendRequest(request.getServerRequest(), call));
   }
 
   private byte[] sendCall(Op operation, RaftRpcRequestProto header, MessageLite request)
+      throws IOException {
+    return sendRequest(
+        header,
+        new RaftCall(operation, request.toByteArray(), historyGuard.describeSender(getDivision())));
+  }
+
+  private byte[] sendRequest(RaftRpcRequestProto header, Request<RaftReply> call)
       throws IOException {
     int index = getCoordinatorIndex(RaftPeerId.valueOf(header.getReplyId()));
     if (index >= addresses.size()) {
       throw new CallFailedException("--coordinators has no address for coordinator " + index);
     }
     Address destination = addresses.get(index);
-    RaftCall call =
-        new RaftCall(operation, request.toByteArray(), historyGuard.describeSender(getDivision()));
     try {
       return transport.sendRequest(destination, call, CALL_TIMEOUT).get().protobuf();
     } catch (ExecutionException exception) {
       throw new CallFailedException(String.valueOf(exception.getMessage()));
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException(operation + " to " + destination + " was interrupted");
+      throw new InterruptedIOException("a Raft call to " + destination + " was interrupted");
     }
   }
 
-  private RaftReply handleCall(RaftCall call) {
+  private RaftReply handleCall(
+      String description, CheckedSupplier<MessageLite, IOException> handler) {
     // The timeout bounds the calls that queue behind a stalled sync.
     if (!Uninterruptibles.tryLockUninterruptibly(callLock, CALL_TIMEOUT)) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          "%s waited %d ms for earlier calls".formatted(call.operation(), CALL_TIMEOUT.toMillis()));
+          "%s waited %d ms for earlier calls".formatted(description, CALL_TIMEOUT.toMillis()));
     }
     try {
-      MessageLite reply = executeCall(call);
+      MessageLite reply = handler.get();
       // Any call may have changed the term or the vote.
       directory.syncLogDirectory();
       return new RaftReply(reply.toByteArray());
@@ -180,6 +196,16 @@ record TransportRpc(
         yield candidacyGuard.runCall(server, true, () -> server.installSnapshot(request));
       }
     };
+  }
+
+  private MessageLite executeTransfer(TransferCall call) throws IOException {
+    historyGuard.checkCluster(getDivision(), call.sender());
+    var request = StartLeaderElectionRequestProto.parseFrom(call.protobuf());
+    long leaderTerm = request.getLeaderLastEntry().getTerm();
+    checkSender(request.getServerRequest());
+    guard.checkLeader(leaderTerm);
+    historyGuard.checkLeader(getDivision(), leaderTerm, call.sender());
+    return candidacyGuard.runCall(server, false, () -> server.startLeaderElection(request));
   }
 
   private RaftServer.Division getDivision() throws IOException {
