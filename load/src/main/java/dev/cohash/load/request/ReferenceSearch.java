@@ -113,10 +113,11 @@ public record ReferenceSearch(
         continue;
       }
       if (keyIndexes.length == 1) {
+        // The role may be unable to read the key, if a deletion or a move has cascaded to it.
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "more than %d rows of table \"%s\" in one partition reference key %s, too many to move them or to check their foreign keys"
-                .formatted(KeySearch.MAX_MATCH_COUNT, table.name(), keys.getRow(keyIndexes[0])),
+            "more than %d rows of table \"%s\" in one partition reference one key, too many to move them or to check their foreign keys"
+                .formatted(KeySearch.MAX_MATCH_COUNT, table.name()),
             "Delete or change the rows of that table in an earlier transaction.");
       }
       int middle = keyIndexes.length / 2;
