@@ -9,4 +9,4 @@
 - **Cost.** `mod(x, 2)` in the select list no longer matches the key `x % 2`, as in PostgreSQL.
 - **Test.** `grouping_sets_match_lowered_expressions`.
 - **Two regressions** that another model found: tags separated spellings that PostgreSQL equates, such as `date(x)` and `x::date` (`grouping_sets_miss_equal_spellings`), and changed views of 0.4.0 (`upgrade_changes_view_with_grouping_sets`).
-  Casts, `AND`, `OR`, `NOT`, `LIKE` and `IN` now have no tag, and neither has anything in a view of an earlier format.
+  Nothing in a view of an earlier format has a tag. [Equal spellings share one](grouping-sets-match-implied-operations.md).

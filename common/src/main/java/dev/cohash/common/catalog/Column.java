@@ -13,8 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param defaultValue null if a row that omits the column has NULL in it
  */
 public record Column(String name, DataType type, boolean nullable, @Nullable Default defaultValue) {
-  /** An expression, bound again at each use with the settings of the session that defined it. */
-  public record Default(String expressionSql, String timeZoneId, DateOrder dateOrder) {
+  /**
+   * An expression, bound again at each use with the settings of the session that defined it.
+   *
+   * @param resolvesOverloads as in {@link View}
+   */
+  public record Default(
+      String expressionSql, String timeZoneId, DateOrder dateOrder, boolean resolvesOverloads) {
+    public Default(String expressionSql, InputSettings settings) {
+      this(expressionSql, settings.timeZone().getId(), settings.dateOrder(), true);
+    }
+
     public InputSettings getInputSettings() {
       return new InputSettings(ZoneId.of(timeZoneId), dateOrder);
     }

@@ -94,7 +94,12 @@ final class CallBinder {
     return inliner
         .selectFunction(call.name(), values)
         .map(function -> inliner.bindCall(function, values))
-        .orElseGet(() -> ScalarFunctions.createCall(name, values, context.getFunctionContext()));
+        .orElseGet(
+            () ->
+                ScalarFunctions.createCall(
+                    name,
+                    binder.tagFormattedValues(name, values),
+                    context.getFunctionContext(scope)));
   }
 
   /**
@@ -335,6 +340,7 @@ final class CallBinder {
               .convertValue(value, ((Call) condition).arguments().getFirst().type());
     }
     if (value.type().kind() == TypeKind.CHAR
+        && context.getFunctionContext(scope).resolvesOverloads()
         && ((Call) condition).arguments().getLast().type().kind() == TypeKind.TEXT) {
       value = context.getCoercer().convertValue(value, DataType.TEXT);
     }

@@ -70,9 +70,7 @@ record CheckBinder(StatementContext context, Table table) {
 
   private CheckConstraint defineCheck(Command.Check definition, Set<String> takenNames) {
     InputSettings settings = context.getFunctionContext().session().getInputSettings();
-    Column.Default condition =
-        new Column.Default(
-            definition.conditionSql(), settings.timeZone().getId(), settings.dateOrder());
+    Column.Default condition = new Column.Default(definition.conditionSql(), settings);
     Map<String, Integer> indexes = new TreeMap<>();
     table
         .listColumnIndexes()
@@ -117,10 +115,7 @@ record CheckBinder(StatementContext context, Table table) {
     ParsedExpression parsed =
         DefaultBinder.parseExpression(check.condition(), "a CHECK constraint");
     Expression condition =
-        context
-            .getCoercer()
-            .applyInputSettings(
-                check.condition().getInputSettings(), () -> binder.bindCondition(parsed, "CHECK"));
+        context.bindAsDefined(check.condition(), () -> binder.bindCondition(parsed, "CHECK"));
     if (Expressions.containsMatch(condition, Subquery.class::isInstance)) {
       throw createUnsupportedError("a subquery in a CHECK constraint", "Use a foreign key.");
     }

@@ -31,9 +31,7 @@ record DefaultBinder(StatementContext context) {
       return column.withDefault(null);
     }
     InputSettings settings = context.getFunctionContext().session().getInputSettings();
-    Column defined =
-        column.withDefault(
-            new Column.Default(expressionSql, settings.timeZone().getId(), settings.dateOrder()));
+    Column defined = column.withDefault(new Column.Default(expressionSql, settings));
     Expression _ = context.bindDefinition(() -> bindDefault(defined));
     return defined;
   }
@@ -50,9 +48,8 @@ record DefaultBinder(StatementContext context) {
             context, Scope.createRoot(null).enterQuery(Namespace.EMPTY, Clause.DEFAULT, null));
     Coercer coercer = context.getCoercer();
     Expression value =
-        coercer.applyInputSettings(
-            definition.getInputSettings(),
-            () -> coercer.assignValue(binder.bindExpression(parsed), column));
+        context.bindAsDefined(
+            definition, () -> coercer.assignValue(binder.bindExpression(parsed), column));
     if (Expressions.containsMatch(value, Subquery.class::isInstance)) {
       throw createUnsupportedError(
           "a subquery in a DEFAULT expression", "Give the value in INSERT.");
@@ -80,7 +77,8 @@ record DefaultBinder(StatementContext context) {
                 definition.expressionSql(),
                 Types.describeType(Types.removeModifiers(column.type()))),
         definition.timeZoneId(),
-        definition.dateOrder());
+        definition.dateOrder(),
+        definition.resolvesOverloads());
   }
 
   static ParsedExpression parseExpression(Column.Default definition, String construct) {

@@ -22,6 +22,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.function.ArrayFunctions;
+import dev.cohash.sql.function.Operators;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedExpression.ArrayComparison;
 import dev.cohash.sql.syntax.ParsedExpression.ArrayConstructor;
@@ -76,13 +77,30 @@ final class ExpressionBinder {
   /** Binds {@code expression}; a literal or parameter may be left with the unknown type. */
   Expression bindExpression(ParsedExpression expression) {
     context.countExpression();
-    Expression value = context.bindNested(() -> bindNode(expression));
+    GroupingKeyTags keyTags = findKeyTags();
+    ParsedExpression node =
+        keyTags == null ? expression : PredicateExpansion.expandPredicate(expression);
+    Expression value = context.bindNested(() -> bindNode(node));
+    return keyTags == null ? value : keyTags.tagPossibleKey(node, value);
+  }
+
+  /** Returns the {@code arguments} of the built-in function {@code name}, tagged if necessary. */
+  List<Expression> tagFormattedValues(String name, List<Expression> arguments) {
+    return findKeyTags() == null ? arguments : GroupingKeyTags.tagFormattedValues(name, arguments);
+  }
+
+  Operators getOperators() {
+    return new Operators(context.getFunctionContext(scope));
+  }
+
+  private @Nullable GroupingKeyTags findKeyTags() {
     SelectCalls calls = scope.calls();
     return calls == null
+            || !calls.hasGroupingSets()
             || scope.clause() == Clause.WHERE
             || (scope.view() != null && !scope.view().resolvesOverloads())
-        ? value
-        : calls.keyTags().tagPossibleKey(expression, value);
+        ? null
+        : calls.keyTags();
   }
 
   List<Expression> bindExpressions(List<ParsedExpression> expressions) {

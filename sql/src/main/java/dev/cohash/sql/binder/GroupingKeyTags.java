@@ -3,6 +3,9 @@ package dev.cohash.sql.binder;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.sql.syntax.ParsedExpression;
+import dev.cohash.sql.syntax.ParsedExpression.Operation;
+import dev.cohash.sql.syntax.ParsedExpression.Predicate;
+import dev.cohash.sql.syntax.ParsedExpression.PredicateKind;
 import dev.cohash.sql.syntax.ParsedQuery;
 import dev.cohash.sql.type.Types;
 import java.util.HashMap;
@@ -52,6 +55,15 @@ final class GroupingKeyTags {
         Expressions.createNull(value.type()));
   }
 
+  /** Keeps the conversion of an argument of any type to text from matching a cast that is a key. */
+  static List<Expression> tagFormattedValues(String functionName, List<Expression> arguments) {
+    return Set.of("concat", "concat_ws", "format").contains(functionName)
+        ? arguments.stream()
+            .map(value -> Expressions.getVariables(value).isEmpty() ? value : addTag(value, 0))
+            .toList()
+        : arguments;
+  }
+
   /** {@code value} is the result of binding {@code parsed}. */
   Expression tagPossibleKey(ParsedExpression parsed, Expression value) {
     Integer tag = tagsByOperator.isEmpty() ? null : tagsByOperator.get(getOperator(parsed));
@@ -63,26 +75,31 @@ final class GroupingKeyTags {
   }
 
   private void addPossibleKey(ParsedExpression key) {
-    Object operator = getOperator(key);
+    ParsedExpression expanded = PredicateExpansion.expandPredicate(key);
+    Object operator = getOperator(expanded);
     if (operator != null) {
-      possibleKeys.add(key);
+      possibleKeys.add(expanded);
       // Parameters have the positive tags.
       tagsByOperator.putIfAbsent(operator, -1 - tagsByOperator.size());
     }
   }
 
-  /**
-   * Null where PostgreSQL gives several spellings one form, as for casts, nested conjunctions, LIKE
-   * and IN.
-   */
+  /** Equal for the spellings that PostgreSQL gives one form. Null for casts and connectives. */
   private static @Nullable Object getOperator(ParsedExpression expression) {
     return switch (expression) {
-      case ParsedExpression.Operation operation ->
-          operation.symbol().contains("~~") ? null : operation.symbol();
-      case ParsedExpression.Predicate predicate ->
+      case Operation operation -> operation.symbol();
+      case ParsedExpression.ArrayComparison comparison ->
+          comparison.symbol() + (comparison.all() ? " all" : " any");
+      case Predicate predicate ->
           switch (predicate.kind()) {
-            case AND, OR, NOT -> null;
-            case IN -> predicate.operands().size() == 2 ? "=" : null;
+            case AND, OR -> null;
+            case NOT ->
+                switch (PredicateExpansion.findImpliedOperand(predicate)) {
+                  case Operation match -> "!" + match.symbol();
+                  case Predicate list when list.kind() == PredicateKind.IN -> "<> all";
+                  case null, default -> null;
+                };
+            case IN -> "= any";
             default -> predicate.kind();
           };
       case ParsedExpression.FunctionCall call ->

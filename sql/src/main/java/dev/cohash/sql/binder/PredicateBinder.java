@@ -47,7 +47,7 @@ final class PredicateBinder {
     this.context = context;
     this.binder = binder;
     this.coercer = context.getCoercer();
-    this.operators = context.getOperators();
+    this.operators = binder.getOperators();
   }
 
   Expression bindOperation(Operation operation) {

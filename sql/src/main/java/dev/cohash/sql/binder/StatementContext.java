@@ -81,6 +81,7 @@ final class StatementContext {
   private int seedRequestCount;
   private int randomCallCount;
   private boolean isDefiningExpression;
+  private boolean resolvesOverloads = true;
   private int evaluationCount;
   private boolean readsUserTable;
   private boolean readsTemporaryTable;
@@ -163,6 +164,26 @@ final class StatementContext {
     Expression result = binding.get();
     isDefiningExpression = false;
     return result;
+  }
+
+  /** Binds the DEFAULT or CHECK expression {@code definition} by the rules of its creation. */
+  Expression bindAsDefined(Column.Default definition, Supplier<Expression> binding) {
+    resolvesOverloads = definition.resolvesOverloads();
+    try {
+      return getCoercer().applyInputSettings(definition.getInputSettings(), binding);
+    } finally {
+      resolvesOverloads = true;
+    }
+  }
+
+  /** Returns the context for the functions and operators that are written in {@code scope}. */
+  FunctionContext getFunctionContext(Scope scope) {
+    SqlFunction caller = getInlinedFunctions().peek();
+    View view = scope.view();
+    return functionContext.withOverloadResolution(
+        caller != null
+            ? caller.resolvesOverloads()
+            : view != null ? view.resolvesOverloads() : resolvesOverloads);
   }
 
   boolean isDefiningExpression() {

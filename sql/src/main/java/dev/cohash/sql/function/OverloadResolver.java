@@ -63,6 +63,31 @@ public final class OverloadResolver {
     return candidates.stream().findFirst();
   }
 
+  /** Returns the {@code signatures} that a call can mean in a definition of formats 1 to 4. */
+  static List<List<DataType>> keepBestOfFormat4(
+      Collection<List<DataType>> signatures, List<Expression> arguments) {
+    List<DataType> types = arguments.stream().map(Expression::type).toList();
+    List<BiPredicate<DataType, DataType>> criteria =
+        List.of(
+            (argument, parameter) ->
+                !argument.equals(ANY)
+                    && (argument.kind() == parameter.kind()
+                        || (argument.kind().isString() && parameter.kind().isString())),
+            (argument, parameter) ->
+                !argument.equals(ANY)
+                    && Set.of(TypeKind.DOUBLE, TypeKind.TEXT, TypeKind.TIMESTAMPTZ)
+                        .contains(parameter.kind()),
+            (argument, parameter) -> argument.equals(ANY) && parameter.kind().isString(),
+            (argument, parameter) -> argument.equals(ANY) && parameter.kind() == TypeKind.DOUBLE);
+    List<List<DataType>> candidates = keepAccepting(signatures, types);
+    for (BiPredicate<DataType, DataType> criterion : criteria) {
+      if (candidates.size() > 1) {
+        candidates = keepBest(candidates, types, criterion);
+      }
+    }
+    return candidates;
+  }
+
   public static boolean hasAcceptingSignature(
       Collection<List<DataType>> signatures, List<Expression> arguments) {
     return !keepAccepting(signatures, arguments.stream().map(Expression::type).toList()).isEmpty();

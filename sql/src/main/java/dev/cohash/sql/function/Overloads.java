@@ -13,6 +13,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
 import dev.cohash.sql.type.Types;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,7 +60,11 @@ final class Overloads {
 
   /** Returns the call of the best overload of {@code name}, if any accepts {@code arguments}. */
   Optional<Expression> findCall(String name, List<Expression> arguments, FunctionContext context) {
-    return OverloadResolver.selectSignature(name, getSignatures(name), arguments)
+    Collection<List<DataType>> signatures =
+        context.resolvesOverloads()
+            ? getSignatures(name)
+            : OverloadResolver.keepBestOfFormat4(getSignatures(name), arguments);
+    return OverloadResolver.selectSignature(name, signatures, arguments)
         .map(
             types ->
                 Objects.requireNonNull(implementations.get(name, types))

@@ -49,7 +49,7 @@ final class PeriodOverlap {
   }
 
   /** {@code arguments} are two pairs of an endpoint and either an endpoint or an interval. */
-  private static Expression createCondition(List<Expression> arguments, FunctionContext context) {
+  static Expression createCondition(List<Expression> arguments, FunctionContext context) {
     List<Expression> endpoints = new ArrayList<>(arguments);
     for (int index = 1; index < endpoints.size(); index += 2) {
       if (endpoints.get(index).type().equals(DataType.INTERVAL)) {
@@ -57,6 +57,9 @@ final class PeriodOverlap {
             index,
             new Operators(context).applyOperator("+", arguments.subList(index - 1, index + 1)));
       }
+    }
+    if (!context.resolvesOverloads()) {
+      endpoints = context.coercer().unifyTypes("OVERLAPS", endpoints);
     }
     Endpoints left = Endpoints.fromValues(endpoints.get(0), endpoints.get(1));
     Endpoints right = Endpoints.fromValues(endpoints.get(2), endpoints.get(3));

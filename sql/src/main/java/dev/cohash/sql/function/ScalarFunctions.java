@@ -54,6 +54,9 @@ public final class ScalarFunctions {
     if (name.equals("to_char") && arguments.stream().anyMatch(TimeArithmetic::isTime)) {
       throw Errors.createUnsupportedError("to_char of a time", "Add it to a date first.");
     }
+    if (!context.resolvesOverloads() && name.equals("overlaps") && arguments.size() == 4) {
+      return PeriodOverlap.createCondition(arguments, context);
+    }
     return findCall(name, arguments, context)
         .orElseThrow(
             () ->

@@ -140,8 +140,8 @@ final class ExpressionBuilder {
         yield new Operation(symbol, buildExpressions(comparison.expression()));
       }
       case SqlGrammar.BetweenContext between ->
-          negateIf(between.NOT() != null, buildBetween(between));
-      case SqlGrammar.InContext in -> negateIf(in.NOT() != null, buildIn(in));
+          negateImplied(between.NOT() != null, buildBetween(between));
+      case SqlGrammar.InContext in -> negateImplied(in.NOT() != null, buildIn(in));
       case SqlGrammar.QuantifiedContext quantified -> buildQuantified(quantified);
       case SqlGrammar.OverlapsContext overlaps -> {
         if (!(buildExpression(overlaps.expression()) instanceof ParsedExpression.Row left
