@@ -6,4 +6,5 @@
 - **Fix.** A leader never appends its own removal. It transfers the leadership to the coordinator that runs the statement, which then repeats the request.
   A coordinator that restarts during a change [now also votes](restarted-new-coordinator-cannot-be-added.md).
 - **Tests.** `CoordinatorMembershipTest.interruptedDropOfTheLeaderCompletes`, `interrupted_leader_drop_loses_quorum.py`.
+  CI omits the script, whose 25 s include the start of a coordinator. On starved cores, that one had accepted no connection by then in one of three runs.
 - **Cost.** Writes wait during the transfer, for up to 3 s if it fails. A message of protocol 5.
