@@ -304,9 +304,9 @@ Models that made none of these changes read their diffs, except where the table 
 | `RestoredLogSimulationTest` | It draws one random number less, so its seeds give other histories. | As strict |
 | `BatchLoaderTest` | Its pattern allows the further hashes of a batch id. | As strict |
 | `UnreadResultTest`, `DivergedLogTest`, `WitnessTest`, `RaftDurabilityTest`, `RestoredFollowerTest` | They follow the new rules for revocation and witnesses, or ignore unrelated flight recorder events. | As strict or stricter |
-| `SampleKeyTest` | Six cases require an estimate within 10% instead of NULL; five moved to `BroadcastWeightTest`. | Not reviewed |
-| `ReplicationSimulationTest` | It accepts the log if only an erased witness is awaited. | **Looser** for recovery, by the new rule. Not reviewed. |
-| `DisagreeingCoordinatorTest` | Its setup waits until every log has the last entry. It had failed once under load, probably because the third coordinator lagged. | Not reviewed; no assertion changed |
+| `SampleKeyTest` | Six cases require an estimate within 10% instead of NULL; five moved to `BroadcastWeightTest`. | As strict, except that the moved ones limit the mean of six draws |
+| `ReplicationSimulationTest` | It accepts the log if only an erased witness is awaited. | **Looser** for recovery, by the new rule; as strict for safety. After the review, it also requires that most coordinators have restarted. |
+| `DisagreeingCoordinatorTest` | Its setup waits until every log has the last entry. It had failed once under load, probably because the third coordinator lagged. | As strict |
 
 ## The first wave of a query that cannot finish
 

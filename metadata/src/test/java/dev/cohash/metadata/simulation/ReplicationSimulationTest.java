@@ -7,6 +7,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.simulation.NetworkFaults;
 import dev.cohash.simulation.SimulatedTransport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,9 @@ class ReplicationSimulationTest {
 
   /** The node that no fault may restart, or -1. */
   private int downNodeId = -1;
+
+  /** Since the cluster was last healed. */
+  private final Set<Integer> restartedCoordinatorIndexes = new HashSet<>();
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
@@ -130,7 +134,10 @@ class ReplicationSimulationTest {
       case 2, 3, 4, 5, 6, 7 -> cluster.startNode(nodeId);
       case 8 -> pauseProcess(cluster.nodes.get(nodeId));
       case 9 -> pauseProcess(cluster.coordinators.get(coordinatorIndex).transport());
-      case 10 -> cluster.startCoordinator(coordinatorIndex);
+      case 10 -> {
+        restartedCoordinatorIndexes.add(coordinatorIndex);
+        cluster.startCoordinator(coordinatorIndex);
+      }
       case 11, 12 -> cluster.leaderMask = random.nextInt(8);
       case 13 -> partitionNetwork();
       case 14, 15, 16 -> cluster.simulation.setNetworkPartition((_, _) -> false);
@@ -205,12 +212,13 @@ class ReplicationSimulationTest {
   }
 
   /**
-   * If every coordinator and most nodes have restarted, an erased witness may have been the only
-   * one with a later version. No other state may need ACCEPT METADATA.
+   * If most coordinators have restarted, an erased witness may have been the only one with a later
+   * version. No other state may need ACCEPT METADATA.
    */
   private void acceptLogIfOnlyTheErasedWitnessIsAwaited() {
     boolean needsOperator =
         cluster.checker.isDiskLost()
+            && restartedCoordinatorIndexes.size() > SimulatedCluster.COORDINATOR_COUNT / 2
             && cluster.coordinators.values().stream()
                 .map(coordinator -> coordinator.submitter().publisher().getSynchronizer())
                 .map(synchronizer -> List.copyOf(synchronizer.getAbsentWitnessIds()))
@@ -237,6 +245,7 @@ class ReplicationSimulationTest {
     acceptLogIfOnlyTheErasedWitnessIsAwaited();
     cluster.runUntil(cluster::isConverged, Duration.ofMinutes(5));
     cluster.checker.recordRecovery();
+    restartedCoordinatorIndexes.clear();
 
     assertThat(cluster.getState().rollback()).isNull();
     assertThat(cluster.getState().placement().partitions())
