@@ -299,7 +299,9 @@ Models that made none of these changes read their diffs, except where the table 
 | Test | Change | Verdict |
 |---|---|---|
 | `FinalPlanDeadlineTest` | It also requires that the first wave requested 3 partitions, as its reviewer asked. | As strict as at first |
-| `CoverageSweepTest.estimatesRowsThatAreNoPlainSample` | One self-join runs at 30% instead of 10%, where its five pairs have only bounds. | **Looser** |
+| `CoverageSweepTest.estimatesRowsThatAreNoPlainSample` | One self-join runs at 30% instead of 10%, where its five pairs have only bounds. `estimatesPairsOfDifferentRowsFromATenth` now requires an estimate at 10%, with the same limits, from ten times the rows; `boundsFewPairsOfDifferentRows` judges coverage and bias of the original rows at 10%. | **Looser** only in that five seen pairs need no estimate, which [would be biased](bugs/lone-small-group-too-high.md). The two new tests are not reviewed. |
+| `ApproximateAnswerTest.seenGroupKeepsItsZero` | It required a `present` 0 for a true sum of 1, which is [the bug](bugs/sparse-column-shown-as-zero.md). That query must now be NULL in an `uncertain` row, with covering bounds, and a proven 0 must stay `present`. | As strict. Not reviewed. |
+| `PercentileCoverageTest.coversAPercentileWithinItsBin` | It compares with the true median instead of the lower end of its bin. | Stricter: it passed without its term. Not reviewed. |
 | `DispatchScenarioTest` | Two cases of the removed CPU threshold became one, which does not exclude further cut-off partitions. | **Looser**, slightly |
 | `RestoredLogSimulationTest` | It draws one random number less, so its seeds give other histories. | As strict |
 | `BatchLoaderTest` | Its pattern allows the further hashes of a batch id. | As strict |

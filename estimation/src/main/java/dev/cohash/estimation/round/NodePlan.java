@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import com.google.common.math.Stats;
 import com.google.common.primitives.Ints;
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Expression;
@@ -98,10 +100,14 @@ public record NodePlan(
     if (broadcastCounts.isEmpty()) {
       return UnsharedUnits.NONE;
     }
-    double ratio =
-        computeUnsharedRatio(
-            Ints.asList(result.getBucketCounts(broadcastCounts.getFirst().size())),
-            broadcastCounts);
+    List<Integer> roundCounts =
+        Ints.asList(result.getBucketCounts(broadcastCounts.getFirst().size()));
+    double ratio = computeUnsharedRatio(roundCounts, broadcastCounts);
+    Expression missingShare =
+        createDouble(
+            broadcastCounts.stream()
+                .mapToDouble(NodePlan::computeMissingShare)
+                .reduce(computeMissingShare(roundCounts), Math::max));
     double mutualRatio =
         broadcastCounts.stream()
             .mapToDouble(counts -> computeUnsharedRatio(counts, broadcastCounts))
@@ -114,8 +120,12 @@ public record NodePlan(
                     (join.type() == JoinType.LEFT || join.type() == JoinType.ANTI)
                         && !getBroadcast(join).result().hasWholeUnits());
     return hasAmbiguousRows || mutualRatio > SupportThresholds.MAX_RELATIVE_BIAS
-        ? new UnsharedUnits(ZERO, createDouble(Math.max(ratio, mutualRatio)))
-        : new UnsharedUnits(createDouble(ratio), ZERO);
+        ? new UnsharedUnits(ZERO, createDouble(Math.max(ratio, mutualRatio)), missingShare)
+        : new UnsharedUnits(createDouble(ratio), ZERO, missingShare);
+  }
+
+  private static double computeMissingShare(List<Integer> bucketCounts) {
+    return 1 - Stats.meanOf(bucketCounts) / Buckets.COUNT;
   }
 
   /**

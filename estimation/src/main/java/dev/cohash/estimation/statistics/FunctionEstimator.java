@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -232,6 +233,32 @@ final class FunctionEstimator {
       }
     }
     return support;
+  }
+
+  /**
+   * Returns the support that missing outliers leave each group. A lone one is not scaled, so it
+   * biases the group that has it by its contribution, and all others by its part of the covariate.
+   *
+   * @param groupCount the number of groups, of which as many may be biased as may be unseen
+   */
+  IntToDoubleFunction createOutlierSupports(int groupCount) {
+    if (sample.getMissingOutliers().isEmpty() || weights.sum() <= 0) {
+      return _ -> 1;
+    }
+    int toleratedCount = (int) (GroupSupportEstimator.MAX_UNSEEN_SHARE * groupCount);
+    Range[] amounts = new Range[coefficients.length];
+    for (int index = 0; index < point.length; index++) {
+      amounts[index] = totals.get(index).getBounds().findMissingOutlier(toleratedCount);
+    }
+    amounts[point.length] =
+        TotalBounds.getBounds(totals.getFirst().getCovariate(), sample).findMissingOutlier(0);
+    return group -> {
+      double maxBias =
+          SupportThresholds.MAX_SELECTION_BIAS * Math.abs(computeStratifiedEstimate(group));
+      linearizeStep(group, function.getResultStep());
+      double bias = combineRanges(amounts).getMagnitude();
+      return bias > maxBias ? maxBias / bias : 1;
+    };
   }
 
   /** {@code step} is the last linearized step. A variance is positive whatever its inputs. */

@@ -53,7 +53,11 @@ public final class GroupEstimator {
    * @param recordedRange its result according to the manifest, which is usually unbounded
    */
   private record Total(
-      Measure measure, SampledTotal sampled, Range recordedRange, IntFunction<Range> intervals) {}
+      Measure measure,
+      SampledTotal sampled,
+      FunctionEstimator estimator,
+      Range recordedRange,
+      IntFunction<Range> intervals) {}
 
   private final AggregateDecomposition decomposition;
   private final PartitionSample sample;
@@ -127,8 +131,25 @@ public final class GroupEstimator {
             .orElse(supports);
     double[] values =
         new ContributorCounts(sample).computeSupports(unitCounts, findProvenContributors(call));
+    Total total = totals.get(call.output());
+    if (total != null) {
+      IntToDoubleFunction outlierSupports =
+          total.estimator().createOutlierSupports(countSharingGroups());
+      Arrays.setAll(
+          values,
+          group ->
+              Math.min(
+                  total.sampled().isMostlyUnscaled(group) ? 1 : values[group],
+                  outlierSupports.applyAsDouble(group)));
+    }
     localGroups.stream().forEach(group -> values[group] = 1);
     return columns.addSupport(values);
+  }
+
+  private int countSharingGroups() {
+    return interval == null
+        ? groups.getGroupCount()
+        : interval.countSharingGroups(groups.getGroupCount());
   }
 
   /** The estimators of percentiles and of other distinct counts check their own row counts. */
@@ -225,11 +246,10 @@ public final class GroupEstimator {
               ? clampValue(estimate, hardRanges.apply(group))
               : total.getSeenTotal(group);
         };
-    IntFunction<Range> sampled =
-        createTotalIntervals(
-            origin,
-            new FunctionEstimator(
-                new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample));
+    FunctionEstimator estimator =
+        new FunctionEstimator(
+            new SmoothFunction(call.output()), List.of(total), new double[1][0][], sample);
+    IntFunction<Range> sampled = createTotalIntervals(origin, estimator);
     IntFunction<Range> intervals =
         group -> {
           if (findMidpoint(recorded).isPresent()) {
@@ -242,7 +262,7 @@ public final class GroupEstimator {
                   allowForRounding(
                       hardRanges.apply(group), call.output().type(), total.getSeenTotal(group)));
         };
-    totals.put(call.output(), new Total(measure, total, recorded, intervals));
+    totals.put(call.output(), new Total(measure, total, estimator, recorded, intervals));
     Vector seen = groups.getVector(call.output());
     boolean mayGainValue =
         origin.function() == AggregateFunction.COUNT || !getMissingRange(origin).isEmpty();
@@ -459,6 +479,7 @@ public final class GroupEstimator {
     double[] estimates = new double[groups.getGroupCount()];
     boolean[] areNull = new boolean[estimates.length];
     double[] operandSupports = new double[estimates.length];
+    IntToDoubleFunction outlierSupports = estimator.createOutlierSupports(countSharingGroups());
     for (int group = 0; group < estimates.length; group++) {
       double estimate =
           isRecorded
@@ -467,7 +488,10 @@ public final class GroupEstimator {
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
       operandSupports[group] =
-          areNull[group] || isRecorded ? 1 : estimator.computeOperandSupport(group);
+          areNull[group] || isRecorded
+              ? 1
+              : Math.min(
+                  estimator.computeOperandSupport(group), outlierSupports.applyAsDouble(group));
     }
     List<double[]> spreadRowCounts =
         formulas.findSquaredDeviations(expression).values().stream()
@@ -510,12 +534,22 @@ public final class GroupEstimator {
   }
 
   /**
-   * A mean of however few rows is unbiased; any other formula needs the support of all its totals.
+   * A mean of however few rows is unbiased, unless many are hidden because their sum is 0. Any
+   * other formula needs the support of all its totals.
    */
   private Expression findSupport(Expression formula) {
-    return formulas.findAveragedSum(formula) == null
+    AggregateCall sum = formulas.findAveragedSum(formula);
+    return sum == null || isOftenZero(sum)
         ? columns.findLeastSupport(Expressions.getVariables(formula))
         : ONE;
+  }
+
+  private boolean isOftenZero(AggregateCall sum) {
+    double[] seen = groups.readValues(sum.output());
+    return IntStream.range(0, seen.length)
+            .filter(group -> seen[group] == 0 && !localGroups.get(group))
+            .count()
+        > GroupSupportEstimator.MAX_UNSEEN_SHARE * seen.length;
   }
 
   private SampledTotal scaleByRowCount(Total total) {

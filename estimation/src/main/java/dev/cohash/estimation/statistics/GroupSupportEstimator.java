@@ -19,7 +19,7 @@ import java.util.Set;
  */
 public final class GroupSupportEstimator {
   /** With fewer units, the relative error of a group's total exceeds a third. */
-  private static final int MIN_DENSE_SUPPORT = 9;
+  static final int MIN_DENSE_SUPPORT = 9;
 
   /** The most unseen groups that are expected of {@link RowType#COMPLETE}. */
   private static final double MAX_NEGLIGIBLE_COUNT = 0.1;
@@ -75,6 +75,7 @@ public final class GroupSupportEstimator {
   public GroupSupport describeSupport(RowType rows) {
     Set<Variable> totals = new HashSet<>();
     Set<Variable> sparseTotals = new HashSet<>();
+    Set<Variable> zeroTotals = new HashSet<>();
     Set<Variable> roundedTotals = new HashSet<>();
     Set<Variable> distinctCounts = new HashSet<>();
     for (AggregateCall call : decomposition.getAggregate().calls()) {
@@ -85,13 +86,14 @@ public final class GroupSupportEstimator {
             .map(this::countContributors)
             .filter(this::isSparse)
             .ifPresent(_ -> sparseTotals.add(call.output()));
+        measure.filter(this::hasZeroTotal).ifPresent(_ -> zeroTotals.add(call.output()));
         measure.filter(this::hasRoundingBias).ifPresent(_ -> roundedTotals.add(call.output()));
       } else if (call.function() == AggregateFunction.COUNT) {
         distinctCounts.add(call.output());
       }
     }
     return new GroupSupport(
-        rows, isSparse(supports), totals, sparseTotals, roundedTotals, distinctCounts);
+        rows, isSparse(supports), totals, sparseTotals, zeroTotals, roundedTotals, distinctCounts);
   }
 
   /** If little is missing, even the estimates from one unit are mostly right. */
@@ -106,6 +108,12 @@ public final class GroupSupportEstimator {
     double[] squares = groups.readSums(decomposition.getPartial(measure.squares()));
     Arrays.setAll(counts, group -> counts[group] * counts[group] / squares[group]);
     return counts;
+  }
+
+  private boolean hasZeroTotal(Measure measure) {
+    return measure.contributingUnitCount() != null
+        && Arrays.stream(groups.readValues(decomposition.getPartial(measure.total())))
+            .anyMatch(total -> total == 0);
   }
 
   private int countGroups(int unitCount) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.cohash.common.analysis.Locality;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
+import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.PlanNode;
@@ -13,6 +14,7 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.bounds.relation.AggregateCopies;
 import dev.cohash.estimation.bounds.relation.ExtremeCalls;
 import dev.cohash.estimation.bounds.source.BlockDeletions;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.manifest.Covariate;
 import dev.cohash.estimation.manifest.GroupCountEstimator;
 import dev.cohash.estimation.manifest.RowSource;
@@ -23,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -59,7 +62,8 @@ public record MomentDesign(
    */
   public static MomentDesign designMoments(
       RowSource source, PlanNode.Aggregate aggregate, List<AggregateCall> totals, PlanNode query) {
-    Set<Expression> smoothExpressions = findSmoothExpressions(aggregate, totals, query);
+    Set<Expression> smoothExpressions =
+        findSmoothExpressions(aggregate, totals, query, SmoothFunction::combinesTotals);
     Map<Variable, Covariate> covariates = new HashMap<>();
     List<Expression> summands = new ArrayList<>();
     for (AggregateCall call : totals) {
@@ -127,7 +131,10 @@ public record MomentDesign(
   }
 
   static Set<Expression> findSmoothExpressions(
-      PlanNode.Aggregate aggregate, List<AggregateCall> totals, PlanNode query) {
+      PlanNode.Aggregate aggregate,
+      List<AggregateCall> totals,
+      PlanNode query,
+      Predicate<Call> isSelected) {
     AggregateCopies copies = new AggregateCopies(aggregate, query);
     Set<Expression> expressions = new LinkedHashSet<>();
     for (PlanNode.Aggregate copy : copies.listCopies()) {
@@ -141,7 +148,7 @@ public record MomentDesign(
                                   total.output().equals(aggregate.calls().get(index).output())))
               .mapToObj(index -> copy.calls().get(index).output())
               .collect(Collectors.toSet());
-      SmoothFunction.findSmoothExpressions(query, copiedTotals)
+      SmoothFunction.findSmoothExpressions(query, copiedTotals, isSelected)
           .forEach(expression -> expressions.add(copies.renameOutputs(expression, copy)));
     }
     return expressions;
@@ -149,6 +156,8 @@ public record MomentDesign(
 
   private static boolean isConditional(AggregateCall total, RowSource source) {
     return total.filter() != null
+        || (total.function() == AggregateFunction.SUM
+            && mayBeZero(total.arguments().getFirst(), source))
         || total.arguments().stream().anyMatch(source.getProperties()::isNullable)
         || total.arguments().stream()
             .map(source.getFacts()::inlineProjections)
@@ -156,6 +165,12 @@ public record MomentDesign(
                 argument ->
                     Expressions.containsMatch(
                         argument, operand -> operand.type().equals(DataType.BOOLEAN)));
+  }
+
+  /** A column that is 0 in most rows has as few contributors as one that is NULL there. */
+  private static boolean mayBeZero(Expression summand, RowSource source) {
+    Range range = source.getRange(summand, source.getProfile().getOverallSummary());
+    return range.low() <= 0 && range.high() >= 0 && range.getMagnitude() > 0;
   }
 
   /** Returns the number of units into which each of {@code partitionCount} should be divided. */

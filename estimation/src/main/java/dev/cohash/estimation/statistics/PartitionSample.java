@@ -1,5 +1,6 @@
 package dev.cohash.estimation.statistics;
 
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.plan.AggregateCall;
@@ -275,6 +276,37 @@ public final class PartitionSample {
       BiFunction<PartitionSummary, Extent, Range> rangeOfRows, Set<Covariate> sizes) {
     return listMissingFamilies(subtractSets(outliers, stratum), rangeOfRows, sizes).stream()
         .reduce(Range.ZERO, Range::addRange);
+  }
+
+  /**
+   * Returns a quantity in the largest family of each missing outlier of one of {@code sizes},
+   * unless so many outliers are about as large that the counted ones estimate it.
+   */
+  List<Range> listMissingLoneOutliers(
+      BiFunction<PartitionSummary, Extent, Range> rangeOfRows, Set<Covariate> sizes) {
+    ManifestProfile profile = source.getProfile();
+    Map<Integer, Range> amounts = new HashMap<>();
+    for (Covariate size : sizes) {
+      profile.getDistribution(size).outliers().stream()
+          .filter(outliers::get)
+          .forEach(
+              partition ->
+                  amounts.put(
+                      partition,
+                      rangeOfRows.apply(profile.getSummary(partition), Extent.ROOT_KEY)));
+    }
+    double[] magnitudes = amounts.values().stream().mapToDouble(Range::getMagnitude).toArray();
+    return Maps.filterKeys(amounts, missing::get).values().stream()
+        .filter(
+            amount ->
+                countPeers(amount.getMagnitude(), magnitudes)
+                    < GroupSupportEstimator.MIN_DENSE_SUPPORT)
+        .toList();
+  }
+
+  /** Each of {@code magnitudes} counts with its share of {@code magnitude}, and at most once. */
+  private static double countPeers(double magnitude, double[] magnitudes) {
+    return Arrays.stream(magnitudes).map(other -> other >= magnitude ? 1 : other / magnitude).sum();
   }
 
   /** Returns a quantity in the largest families of each missing partition of the stratum. */

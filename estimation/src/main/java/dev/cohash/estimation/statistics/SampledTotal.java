@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.math.Quantiles;
 import dev.cohash.estimation.bounds.relation.ScoreInterval;
 import dev.cohash.estimation.bounds.value.Range;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.manifest.Covariate;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -116,6 +117,16 @@ final class SampledTotal {
             : (1 - outlierSquares[group] / (total * total))
                 / (1 - 1.0 / outlierWeights.unitCount());
     return getEstimate(group) + (weight > 0 ? weight * scaleOutlierExcess(group) : 0);
+  }
+
+  /**
+   * Returns whether the total is so largely that of outlier partitions and the stratum that scaling
+   * its few contributors cannot bias it.
+   */
+  boolean isMostlyUnscaled(int group) {
+    return outlierTotals[group] != 0
+        && Math.abs(getStratifiedEstimate(group) - totals[group])
+            < SupportThresholds.MAX_RELATIVE_BIAS * Math.abs(outlierTotals[group]);
   }
 
   private double scaleOutlierExcess(int group) {

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A differentiable expression over several totals, such as an average or a variance. */
@@ -46,29 +47,41 @@ public final class SmoothFunction {
 
   /** Returns the largest smooth expressions of {@code plan} over two or more of {@code totals}. */
   public static Set<Expression> findSmoothExpressions(PlanNode plan, Set<Variable> totals) {
+    return findSmoothExpressions(plan, totals, SmoothFunction::combinesTotals);
+  }
+
+  /** Returns the largest smooth expressions over {@code totals} that {@code isSelected}. */
+  static Set<Expression> findSmoothExpressions(
+      PlanNode plan, Set<Variable> totals, Predicate<Call> isSelected) {
     Set<Expression> found = new LinkedHashSet<>();
-    Plans.getExpressions(plan).forEach(expression -> collectExpressions(expression, totals, found));
-    plan.getInputs().forEach(input -> found.addAll(findSmoothExpressions(input, totals)));
+    Plans.getExpressions(plan)
+        .forEach(expression -> collectExpressions(expression, totals, isSelected, found));
+    plan.getInputs()
+        .forEach(input -> found.addAll(findSmoothExpressions(input, totals, isSelected)));
     return found;
   }
 
+  static boolean combinesTotals(Call call) {
+    return switch (call.function()) {
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE -> Expressions.getVariables(call).size() > 1;
+      default -> false;
+    };
+  }
+
   private static void collectExpressions(
-      Expression expression, Set<Variable> totals, Set<Expression> found) {
-    boolean isArithmetic =
-        expression instanceof Call call
-            && switch (call.function()) {
-              case ADD, SUBTRACT, MULTIPLY, DIVIDE -> true;
-              default -> false;
-            };
-    if (isArithmetic
-        && Expressions.getVariables(expression).size() > 1
+      Expression expression,
+      Set<Variable> totals,
+      Predicate<Call> isSelected,
+      Set<Expression> found) {
+    if (expression instanceof Call call
+        && isSelected.test(call)
         && totals.containsAll(Expressions.getVariables(expression))
         && !hasGuardOutsideDivisor(expression)
         && isSmooth(expression, totals)) {
       found.add(expression);
     } else {
       Expressions.getOperands(expression)
-          .forEach(operand -> collectExpressions(operand, totals, found));
+          .forEach(operand -> collectExpressions(operand, totals, isSelected, found));
     }
   }
 

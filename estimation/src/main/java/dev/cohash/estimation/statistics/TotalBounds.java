@@ -36,6 +36,9 @@ final class TotalBounds {
   /** In descending order of magnitude. */
   private final List<Range> missingStratum;
 
+  /** In descending order of magnitude. */
+  private final Supplier<List<Range>> missingOutliers;
+
   private final Map<Integer, Range> contributionsByRank = new HashMap<>();
 
   /** {@code sizes} are the statistics that show how many outlying families a partition has. */
@@ -57,10 +60,15 @@ final class TotalBounds {
         sample.representsCutOffPartitions() ? sample.sumCutOffFamilies(rangeOfRows) : Range.ZERO;
     unrepresentedRange =
         sample.sumMissingOutliers(rangeOfRows, sizes).addRange(cutOffContributions);
-    missingStratum =
-        sample.listMissingStratum(rangeOfRows, sizes).stream()
-            .sorted(Comparator.comparingDouble(Range::getMagnitude).reversed())
-            .toList();
+    missingStratum = sortDescending(sample.listMissingStratum(rangeOfRows, sizes));
+    missingOutliers =
+        Suppliers.memoize(() -> sortDescending(sample.listMissingLoneOutliers(rangeOfRows, sizes)));
+  }
+
+  private static List<Range> sortDescending(List<Range> amounts) {
+    return amounts.stream()
+        .sorted(Comparator.comparingDouble(Range::getMagnitude).reversed())
+        .toList();
   }
 
   /** Returns the bounds of a SUM or COUNT over the plan of {@code sample}. */
@@ -116,6 +124,14 @@ final class TotalBounds {
     return missingStratum.stream()
         .limit(interval.countJointlyMissing(sample.getMissingStratumShare()))
         .reduce(unrepresentedRange, Range::addRange);
+  }
+
+  /**
+   * Returns the contribution of the missing lone outlier with {@code index} larger ones, or zero.
+   */
+  Range findMissingOutlier(int index) {
+    List<Range> amounts = missingOutliers.get();
+    return index < amounts.size() ? amounts.get(index) : Range.ZERO;
   }
 
   /** Returns the sum of the largest contributions of all missing partitions of the stratum. */

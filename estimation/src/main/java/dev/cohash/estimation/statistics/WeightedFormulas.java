@@ -2,6 +2,8 @@ package dev.cohash.estimation.statistics;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
 import dev.cohash.common.plan.Call;
@@ -9,12 +11,21 @@ import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
 import dev.cohash.common.plan.Literal;
 import dev.cohash.common.plan.PlanNode;
+import dev.cohash.common.plan.Plans;
+import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.aggregate.WeightedFormula;
+import dev.cohash.estimation.bounds.relation.ExpressionBounder;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the formulas that a query computes from the totals of an Aggregate over weighted rows. */
 public final class WeightedFormulas {
@@ -30,17 +41,111 @@ public final class WeightedFormulas {
                     call.function() == AggregateFunction.SUM
                         || call.function() == AggregateFunction.COUNT)
             .toList();
+    PartitionSummary summary = source.getProfile().getOverallSummary();
+    Set<Variable> signedTotals =
+        totals.stream()
+            .filter(call -> call.function() == AggregateFunction.SUM)
+            .filter(call -> source.getRange(call.arguments().getFirst(), summary).low() < 0)
+            .map(AggregateCall::output)
+            .collect(Collectors.toSet());
     KnownFormulas formulas = new KnownFormulas(aggregate, source);
-    return MomentDesign.findSmoothExpressions(aggregate, totals, query).stream()
+    Set<Expression> expressions =
+        MomentDesign.findSmoothExpressions(
+            aggregate, totals, query, WeightedFormulas::needsEstimate);
+    Set<Expression> reciprocals = new LinkedHashSet<>();
+    Traverser.forTree(PlanNode::getInputs)
+        .breadthFirst(query)
+        .forEach(
+            node ->
+                Plans.getExpressions(node)
+                    .forEach(
+                        expression ->
+                            collectReciprocals(
+                                expression, expressions, signedTotals, reciprocals)));
+    return Sets.union(expressions, reciprocals).stream()
         .filter(expression -> expression.type().kind().isNumber())
         .map(
-            expression ->
-                new WeightedFormula(
-                    expression,
-                    sums -> convertToDoubles(expression, sums),
-                    formulas.findRange(expression),
-                    !formulas.findSquaredDeviations(expression).isEmpty()))
+            expression -> {
+              List<Expression> operands = listSignedOperands(expression, signedTotals).toList();
+              return new WeightedFormula(
+                  expression,
+                  createDoubleFunction(expression),
+                  formulas.findRange(expression),
+                  !formulas.findSquaredDeviations(expression).isEmpty(),
+                  operands.stream().map(WeightedFormulas::createDoubleFunction).toList(),
+                  operands.stream()
+                      .flatMap(operand -> Expressions.getVariables(operand).stream())
+                      .collect(Collectors.toSet()));
+            })
         .toList();
+  }
+
+  /**
+   * Adds the reciprocal of each signed divisor whose quotient is none of {@code formulas}, such as
+   * that of an integer division.
+   */
+  private static void collectReciprocals(
+      Expression expression,
+      Set<Expression> formulas,
+      Set<Variable> signedTotals,
+      Set<Expression> reciprocals) {
+    if (formulas.contains(expression) || !(expression instanceof Call call)) {
+      return;
+    }
+    if (call.function() == ScalarFunction.DIVIDE) {
+      Expression divisor = call.arguments().getLast();
+      Expression core = SmoothFunction.stripWrappers(divisor);
+      if (divisor.type().kind().isNumber()
+          && (formulas.contains(core) || signedTotals.contains(core))
+          && mayHaveEitherSign(core, signedTotals)) {
+        reciprocals.add(ExpressionBounder.createPrecisionKey(divisor));
+      }
+    }
+    call.arguments()
+        .forEach(argument -> collectReciprocals(argument, formulas, signedTotals, reciprocals));
+  }
+
+  /** A power, or a quotient by one total, needs the error of its operand. */
+  private static boolean needsEstimate(Call call) {
+    return SmoothFunction.combinesTotals(call)
+        || (call.function() == ScalarFunction.POWER
+            && !Expressions.getVariables(call.arguments().getFirst()).isEmpty())
+        || (call.function() == ScalarFunction.DIVIDE
+            && !Expressions.getVariables(call.arguments().getLast()).isEmpty());
+  }
+
+  /**
+   * Returns the bases of the powers in {@code expression}, and the divisors that may have either
+   * sign. The divisor of a variance is positive whatever its totals.
+   */
+  private static Stream<Expression> listSignedOperands(
+      Expression expression, Set<Variable> signedTotals) {
+    if (!(SmoothFunction.stripWrappers(expression) instanceof Call call)) {
+      return Stream.empty();
+    }
+    Stream<Expression> operands =
+        switch (call.function()) {
+          case POWER -> Stream.of(call.arguments().getFirst());
+          case DIVIDE ->
+              Stream.of(call.arguments().getLast())
+                  .filter(divisor -> mayHaveEitherSign(divisor, signedTotals));
+          default -> Stream.empty();
+        };
+    return Stream.concat(
+        operands.filter(operand -> !Expressions.getVariables(operand).isEmpty()),
+        call.arguments().stream().flatMap(argument -> listSignedOperands(argument, signedTotals)));
+  }
+
+  private static boolean mayHaveEitherSign(Expression divisor, Set<Variable> signedTotals) {
+    SmoothFunction function = new SmoothFunction(divisor);
+    return function.isSigned(function.getResultStep())
+        || (!function.containsDifference(function.getResultStep())
+            && function.getInputs().stream().anyMatch(signedTotals::contains));
+  }
+
+  private static Function<Map<Variable, Expression>, Expression> createDoubleFunction(
+      Expression expression) {
+    return sums -> convertToDoubles(expression, sums);
   }
 
   private static Expression convertToDoubles(

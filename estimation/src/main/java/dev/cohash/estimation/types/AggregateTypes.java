@@ -106,11 +106,16 @@ public record AggregateTypes(
     boolean isPlainSample = input.rows() == RowType.SAMPLE && term.isExact();
     if (isPlainTotal(call) || (isPlainSample && support.totals().contains(call.output()))) {
       boolean isLinear = term.isExact() && !support.roundedTotals().contains(call.output());
+      boolean isMeasured = support.totals().contains(call.output());
+      // Terms that are 0 select the contributing rows as a condition does.
+      boolean isConditional =
+          term.hasTrait(Trait.CONDITIONAL)
+              || (call.function() == AggregateFunction.SUM
+                  && (!isMeasured || support.zeroTotals().contains(call.output())));
       return result
           .widenTo(isLinear ? Kind.TOTAL : Kind.SMOOTH)
-          .setTrait(
-              Trait.VALIDATED_BY_ROW,
-              term.hasTrait(Trait.CONDITIONAL) && support.totals().contains(call.output()));
+          .setTrait(Trait.CONDITIONAL, isConditional)
+          .setTrait(Trait.VALIDATED_BY_ROW, isConditional && isMeasured);
     }
     if (isPlainSample && support.distinctCounts().contains(call.output())) {
       return result.widenTo(Kind.FINAL).setTrait(Trait.VALIDATED_BY_ROW, true);

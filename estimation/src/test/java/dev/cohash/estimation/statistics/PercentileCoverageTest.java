@@ -6,6 +6,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.isEqual;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRICE;
 import static dev.cohash.estimation.statistics.SimulatedSales.PRODUCT;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -14,6 +15,7 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.common.type.DataType;
 import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,10 +23,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Percentiles of rows, on data that each need one term of the margin. */
 final class PercentileCoverageTest extends SecondLevelFixture {
+  /** The fixture runs no further round, so its own exact answer is only an end of the bin. */
   @Test
   void coversAPercentileWithinItsBin() {
     addPrices(2000, customer -> customer == 0 ? 0 : 1e6 + customer / 10.0);
-    assertCoversPercentile(0.5, 99);
+    Variable median = addCall(AggregateFunction.PERCENTILE_CONT, PRICE, createDouble(0.5));
+
+    assertThat(
+            drawSamples(
+                    new PlanNode.Gather(SimulatedSales.SCAN),
+                    median,
+                    99,
+                    OptionalDouble.of(1e6 + 99.95))
+                .getCoverage())
+        .isGreaterThanOrEqualTo(MIN_COVERAGE);
   }
 
   @Test

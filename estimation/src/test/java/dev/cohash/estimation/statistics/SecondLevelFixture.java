@@ -27,6 +27,7 @@ import dev.cohash.estimation.statistics.SimulatedSales.Sale;
 import dev.cohash.estimation.statistics.SimulatedSales.Unit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntUnaryOperator;
@@ -108,13 +109,20 @@ abstract class SecondLevelFixture {
   }
 
   Intervals drawSamples(PlanNode input, Expression result, double percent) {
+    return drawSamples(input, result, percent, OptionalDouble.empty());
+  }
+
+  /** Without {@code expected}, the true value is the answer from all partitions. */
+  Intervals drawSamples(
+      PlanNode input, Expression result, double percent, OptionalDouble expected) {
     SimulatedSales table = new SimulatedSales(PARTITION_COUNT, sales);
     PlanNode query =
         new PlanNode.Project(
             new PlanNode.Aggregate(input, List.of(), calls),
             List.of(new Assignment(variables.createVariable("result", result.type()), result)));
     SplittableRandom random = new SplittableRandom(1);
-    double truth = executeQuery(query, table, table.drawPartitions(100, random))[0];
+    double truth =
+        expected.orElse(executeQuery(query, table, table.drawPartitions(100, random))[0]);
     List<Interval> intervals = new ArrayList<>();
     for (int draw = 0; draw < DRAW_COUNT; draw++) {
       double[] values = executeQuery(query, table, table.drawPartitions(percent, random));

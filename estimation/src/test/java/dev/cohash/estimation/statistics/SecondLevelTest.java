@@ -160,6 +160,14 @@ final class SecondLevelTest extends SecondLevelFixture {
     assertCovers(addCall(AggregateFunction.SUM, applyFunction(ScalarFunction.ABS, deviation)), 98);
   }
 
+  /** The same counts. A linear contrast has no bias in a replicate, which would also cover that. */
+  @Test
+  void coversAContrastThatRoundingWidens() {
+    addProducts(200, product -> product < 100 ? 70 : 80);
+    Expression sign = selectCase(isLess(PRODUCT, createDouble(100)), ONE, createDouble(-1));
+    assertCovers(addCall(AggregateFunction.SUM, createProduct(getCountAsDouble(), sign)), 98);
+  }
+
   /** Each customer buys 15 products on one side, so a common shift cancels. */
   @Test
   void coversAContrastOfGroups() {

@@ -47,6 +47,19 @@ final class CoverageSweepTest {
     sweepScenario(Scenario.readAssumptionScript(name, SEED), 1000, List.of(5.0, 50.0, 99.5));
   }
 
+  /** The true divisor is about one margin from 0, so its bounds close only after a large error. */
+  @Test
+  void coversAQuotientWhoseBoundsBarelyClose() throws IOException {
+    long seed = 31;
+    Scenario scenario = Scenario.readAssumptionScript("biased_values", seed).selectQueries(".*/7");
+
+    List<Result> results =
+        new CoverageSweep(seed, 200, List.of(99.5), 1000, THREAD_COUNT)
+            .runScenario(scenario, directory);
+
+    assertThat(SweepCommand.describeFailures(results)).isEmpty();
+  }
+
   /** At these shares, one row or group rarely lacks anything, but one of many does. */
   @ParameterizedTest
   @CsvSource({
@@ -104,6 +117,35 @@ final class CoverageSweepTest {
         .allSatisfy(
             result ->
                 assertThat(result.meanEstimate()).as(result.queryName()).isBetween(0.75, 1.25));
+  }
+
+  /** The fourth query of self_joins on ten times its rows, so that 10% has about 50 pairs. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 8})
+  void estimatesPairsOfDifferentRowsFromATenth(int partitionCount) throws IOException {
+    String script =
+        """
+        SET judges_bias = 1;
+        CREATE TABLE sales (sale_id bigint PRIMARY KEY, receipt_id bigint) DISTRIBUTED BY (sale_id);
+        INSERT INTO sales SELECT i, i * 9 / 10 FROM draws WHERE i <= 50000;
+        SELECT count(*) AS pairs FROM sales a JOIN sales b ON a.receipt_id = b.receipt_id AND a.sale_id < b.sale_id;
+        """;
+
+    assertThat(
+            sweepScenario(
+                Scenario.parseScript("pairs", script, SEED), partitionCount, List.of(10.0)))
+        .singleElement()
+        .satisfies(result -> assertThat(result.meanEstimate()).isBetween(0.75, 1.25))
+        .satisfies(result -> assertThat(result.nullShare()).isLessThan(0.1));
+  }
+
+  /** About five of its pairs are seen, so the sweep requires valid bounds and no biased value. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 8})
+  void boundsFewPairsOfDifferentRows(int partitionCount) throws IOException {
+    Scenario scenario = Scenario.readScript("self_joins", SEED).selectQueries(".*/4");
+
+    assertThat(sweepScenario(scenario, partitionCount, List.of(10.0))).hasSize(1);
   }
 
   @Test

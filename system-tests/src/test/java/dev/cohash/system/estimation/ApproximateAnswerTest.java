@@ -206,10 +206,20 @@ final class ApproximateAnswerTest {
   }
 
   @Test
-  void seenGroupKeepsItsZero() {
-    ResultTable answer = runQuery("SELECT sum(product_id / 5) AS n FROM orders");
+  void seenGroupKeepsItsProvenZero() {
+    ResultTable answer = runQuery("SELECT sum(product_id / 7) AS n FROM orders");
     assertThat(answer.getValue(0, "n")).isEqualTo("0");
     assertThat(answer.getValue(0, "_status")).isEqualTo("present");
+  }
+
+  /** The true sum is 1. */
+  @Test
+  void seenGroupWithAnUnprovenZeroIsNotPossiblyMissing() {
+    ResultTable answer = runQuery("SELECT sum(product_id / 5) AS n FROM orders");
+    assertThat(answer.getValue(0, "n")).isNull();
+    assertThat(answer.getValue(0, "n_low")).isEqualTo("0");
+    assertThat(Long.parseLong(requireNonNull(answer.getValue(0, "n_high")))).isPositive();
+    assertThat(answer.getValue(0, "_status")).isEqualTo("uncertain");
   }
 
   @ParameterizedTest

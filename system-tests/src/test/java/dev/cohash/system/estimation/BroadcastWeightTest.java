@@ -176,6 +176,55 @@ final class BroadcastWeightTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(price)::float8 / (sum(price) - 3 * sum(quantity))",
+        "sum(price)::float8 / nullif(sum(price) - 3 * sum(quantity), 0)",
+        "100 * sum(price) / (sum(price) - 3 * sum(quantity))",
+        "100 * sum(price) / sum(price - 3 * quantity - 2)",
+        "sum(price)::float8 / sum(price - 3 * quantity - 2)",
+        "avg(price) / (avg(price) - 3 * avg(quantity))",
+        "1e6 / (sum(price) - 100000)",
+        "power(sum(price)::float8 / sum(quantity), 2)"
+      })
+  void estimatesFormulaWhoseOperandIsFarFromZero(String formula) {
+    checkMeanEstimate(
+        "SELECT %s AS total FROM sales JOIN products USING (product_id)".formatted(formula),
+        JoinRound.SAME_HALF);
+  }
+
+  /** The divisor's bounds exclude 0, but a second margin of their width would not. */
+  @Test
+  void closesTheBoundsOfAQuotientByAPreciseDifference() {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT avg(price) / (avg(price) - 2 * avg(quantity)) AS total FROM sales JOIN products USING (product_id)");
+    ResultTable answer = query.runSample(75, new SplittableRandom(1)).table();
+
+    assertThat(parseValue(query.computeTruth(), "total"))
+        .isBetween(parseValue(answer, "total_low"), parseValue(answer, "total_high"));
+    assertThat(parseValue(answer, "total_low")).isPositive();
+  }
+
+  /** The mean price is 13, so each divisor is mostly the error of the sampled products. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sum(price)::float8 / (sum(price) - 13 * count(*))",
+        "100 * sum(price) / (sum(price) - 13 * count(*))",
+        "sum(price)::float8 / sum(price - 13)"
+      })
+  void hidesQuotientByADifferenceNearZero(String formula) {
+    InProcessWarehouse.RepeatedQuery query =
+        warehouse.prepareQuery(
+            "SELECT %s AS total FROM sales JOIN products USING (product_id)".formatted(formula));
+    SplittableRandom random = new SplittableRandom(1);
+    for (int draw = 0; draw < DRAW_COUNT; draw++) {
+      assertThat(query.runSample(50, random).table().getValue(0, "total")).isNull();
+    }
+  }
+
   /** Most buckets have no supplier, and those that have one hold its unmatched sales too. */
   @Test
   void hidesUnmatchedRowsIfSeenBucketsAreNotRandom(@TempDir Path directory) {

@@ -89,6 +89,7 @@ public final class AggregateBounder {
   private final List<UnaryOperator<PlanNode>> inputWindows = new ArrayList<>();
   private final Map<WeightedFormula, Map<Variable, Expression>> sumsByFormula =
       new LinkedHashMap<>();
+  private final Map<WeightedFormula, SignSketch> sketchesByFormula = new HashMap<>();
   private final UnseenGroups unseenGroups;
   private final RowState rowState;
   private RowState groupState;
@@ -129,7 +130,8 @@ public final class AggregateBounder {
             ? UnsharedUnits.NONE
             : new UnsharedUnits(
                 context.createVariable("corrected_ratio", DataType.DOUBLE),
-                context.createVariable("uncorrected_ratio", DataType.DOUBLE));
+                context.createVariable("uncorrected_ratio", DataType.DOUBLE),
+                context.createVariable("missing_share", DataType.DOUBLE));
     Reduction reduction =
         new Reduction(
             this::reduceTerm,
@@ -279,6 +281,7 @@ public final class AggregateBounder {
                     Reduction.Side.ESTIMATE))
             : Literal.TRUE;
     Map<Variable, Expression> sums = new HashMap<>();
+    Map<Variable, List<Expression>> signedSums = new LinkedHashMap<>();
     operands.forEach(
         (call, value) -> {
           currentCall = call;
@@ -299,8 +302,19 @@ public final class AggregateBounder {
                       unsharedUnits),
                   reduceTerm(
                       AggregateFunction.SUM, term, DataType.DOUBLE, Reduction.Side.ESTIMATE)));
+          if (formula.operandTotals().contains(call.output())) {
+            signedSums.put(call.output(), sumSignedTerms(createProduct(term, rowState.weight())));
+          }
         });
     sumsByFormula.put(formula, sums);
+    sketchesByFormula.put(formula, new SignSketch(signedSums, unsharedUnits.missingShare()));
+  }
+
+  private List<Expression> sumSignedTerms(Expression weightedTerm) {
+    Expression term = inputColumns.bindExpression(weightedTerm);
+    return SignSketch.createSigns(rowState, inputColumns).stream()
+        .map(sign -> reduceSupport(AggregateFunction.SUM, createProduct(term, sign)))
+        .toList();
   }
 
   /** Returns the plain outputs for formulas and weights, which must all be scaled alike. */
@@ -332,7 +346,9 @@ public final class AggregateBounder {
   /** The same, given also the {@code measuredUnits} of the round that computed {@code plain}. */
   public BoundedPlan boundGroups(BoundedPlan plain, UnsharedUnits measuredUnits) {
     ProjectionBuilder sides = new ProjectionBuilder(context);
-    if (unsharedUnits instanceof UnsharedUnits(Variable corrected, Variable uncorrected)) {
+    if (unsharedUnits
+        instanceof UnsharedUnits(Variable corrected, Variable uncorrected, Variable missingShare)) {
+      sides.assignVariable(missingShare, measuredUnits.missingShare());
       sides.assignVariable(corrected, measuredUnits.correctedRatio());
       sides.assignVariable(uncorrected, measuredUnits.uncorrectedRatio());
     }
@@ -378,7 +394,12 @@ public final class AggregateBounder {
         (formula, sums) ->
             boundValues.put(
                 formula.expression(),
-                columns.bindValue(formula.boundFormula(totals, sums, columns))));
+                columns.bindValue(
+                    formula.boundFormula(
+                        totals,
+                        sums,
+                        Objects.requireNonNull(sketchesByFormula.get(formula)),
+                        columns))));
     RowState state = columns.bindState(groupState);
     List<UnseenRows> unseenRows = new ArrayList<>();
     if (!aggregate.keys().isEmpty()) {

@@ -4,6 +4,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.ZERO;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.keepWhere;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.selectCase;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -17,6 +18,7 @@ import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.Range;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -27,16 +29,24 @@ import java.util.function.Function;
  *     variables
  * @param range the values that {@code expression} can have
  * @param hasSpread whether it contains a variance, which is biased in a group of few rows
+ * @param signedOperands its divisors and bases that may be near 0, in the form of {@code
+ *     doubleExpression}
+ * @param operandTotals the totals that {@code signedOperands} read
  */
 public record WeightedFormula(
     Expression expression,
     Function<Map<Variable, Expression>, Expression> doubleExpression,
     Range range,
-    boolean hasSpread) {
+    boolean hasSpread,
+    List<Function<Map<Variable, Expression>, Expression>> signedOperands,
+    Set<Variable> operandTotals) {
 
   /** Returns the entry for {@link BoundedPlan#values}, given the bounds and sums of the totals. */
   BoundedValue boundFormula(
-      BoundedPlan groups, Map<Variable, Expression> sums, ProjectionBuilder columns) {
+      BoundedPlan groups,
+      Map<Variable, Expression> sums,
+      SignSketch sketch,
+      ProjectionBuilder columns) {
     // A guard around the formula may exclude the groups in which it fails.
     BoundedPlan guarded =
         new BoundedPlan(
@@ -45,8 +55,18 @@ public record WeightedFormula(
             new RowState(Literal.TRUE, Literal.FALSE, ZERO),
             List.of(),
             List.of());
+    // The bounds of the totals are worst cases, which do not tell the error of an operand.
+    Expression hasPreciseOperands =
+        signedOperands.isEmpty()
+            ? Literal.FALSE
+            : columns.bindExpression(
+                Expressions.createAnd(
+                    signedOperands.stream()
+                        .map(operand -> sketch.isPrecise(operand, sums, columns))
+                        .toList()));
     BoundedValue plain =
-        new ExpressionBounder(guarded, columns::bindExpression).boundExpression(expression);
+        new ExpressionBounder(guarded, columns::bindExpression)
+            .boundFormula(expression, hasPreciseOperands);
     Expression estimate =
         columns.bindExpression(
             ExpressionBounder.suppressErrors(doubleExpression.apply(sums), Literal.FALSE));
@@ -56,6 +76,9 @@ public record WeightedFormula(
             keepWhere(
                 Expressions.createIsNotNull(estimate),
                 createLeast(createGreatest(estimate, limits.low()), limits.high())))
+        .replaceBounds(
+            selectCase(hasPreciseOperands, createGreatest(plain.low(), limits.low()), limits.low()),
+            selectCase(hasPreciseOperands, createLeast(plain.high(), limits.high()), limits.high()))
         .replaceUnvalidated(hasSpread ? Literal.TRUE : plain.unvalidated())
         .replaceSupport(plain.support());
   }

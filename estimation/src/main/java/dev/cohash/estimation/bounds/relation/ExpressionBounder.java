@@ -16,6 +16,7 @@ import static dev.cohash.estimation.bounds.value.DoubleExpressions.createDiffere
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createGreatest;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createLeast;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createProduct;
+import static dev.cohash.estimation.bounds.value.DoubleExpressions.createQuotient;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.createSum;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAbsent;
 import static dev.cohash.estimation.bounds.value.DoubleExpressions.isAtMost;
@@ -67,6 +68,9 @@ public final class ExpressionBounder {
   /** Holds in the rows in which the exact query certainly evaluates the current CASE branch. */
   private Expression isEvaluated;
 
+  /** Holds in the rows in which every divisor and base is known to be far from 0 for its error. */
+  private Expression hasPreciseOperands = Literal.FALSE;
+
   /**
    * @param binder returns a variable or literal that equals its argument
    */
@@ -104,6 +108,14 @@ public final class ExpressionBounder {
     value = value.replaceUnvalidated(isUnvalidated(call)).replaceSupport(findSupport(call));
     return bindValue(
         MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value), Literal.TRUE) : value);
+  }
+
+  /** As {@link #boundExpression}, given the rows with {@link #hasPreciseOperands}. */
+  public BoundedValue boundFormula(Expression formula, Expression isPrecise) {
+    hasPreciseOperands = isPrecise;
+    BoundedValue value = boundExpression(formula);
+    hasPreciseOperands = Literal.FALSE;
+    return value;
   }
 
   /** Returns the least {@link BoundedValue#support} of the operands of {@code expression}. */
@@ -302,7 +314,11 @@ public final class ExpressionBounder {
       }
       case POWER -> {
         if (isUncertain(call.arguments().getFirst())) {
-          operandSupports.put(call, computePowerSupport(arguments.getFirst(), arguments.getLast()));
+          recordOperandSupport(
+              call,
+              createAnd(
+                  negatePredicate(hasPreciseOperands),
+                  isPowerBiased(arguments.getFirst(), arguments.getLast())));
         }
       }
       default -> {}
@@ -341,11 +357,12 @@ public final class ExpressionBounder {
    * error, so it may have either sign unless it exceeds a second margin.
    */
   private BoundedValue boundDivisor(Call quotient, BoundedValue divisor) {
+    Expression isImprecise = negatePredicate(isPreciseDivisor(quotient.arguments().getLast()));
     if (!Expressions.containsMatch(
         quotient.arguments().getLast(),
         operand -> SignChanges.mayChangeSign(operand) && isUncertain(operand))) {
       Expression mayBeZero = mayOverlap(List.of(divisor, BoundedValue.createCertain(ZERO)));
-      operandSupports.put(quotient, selectCase(mayBeZero, ZERO, ONE));
+      recordOperandSupport(quotient, createAnd(isImprecise, mayBeZero));
       return divisor;
     }
     Expression estimate = binder.apply(ValueEncoding.encodeExpression(divisor.estimate()));
@@ -354,29 +371,81 @@ public final class ExpressionBounder {
             createDouble(
                 2 * BoundingContext.NORMAL_QUANTILE * SupportThresholds.MAX_RELATIVE_ERROR),
             applyFunction(ScalarFunction.ABS, estimate));
-    operandSupports.put(
-        quotient,
-        selectCase(
-            isTrue(isLess(maxWidth, createDifference(divisor.high(), divisor.low()))), ZERO, ONE));
+    Expression isWide =
+        binder.apply(
+            createAnd(
+                isImprecise,
+                isTrue(isLess(maxWidth, createDifference(divisor.high(), divisor.low())))));
+    recordOperandSupport(quotient, isWide);
     Expression low =
         binder.apply(createDifference(createSum(divisor.low(), divisor.low()), estimate));
     Expression high =
         binder.apply(createDifference(createSum(divisor.high(), divisor.high()), estimate));
-    Expression mayBeZero = binder.apply(isTrue(createAnd(isLess(low, ZERO), isLess(ZERO, high))));
+    Expression mayBeZero =
+        binder.apply(
+            createAnd(isImprecise, isTrue(createAnd(isLess(low, ZERO), isLess(ZERO, high)))));
     return bindValue(
         divisor.replaceBounds(
-            selectCase(mayBeZero, createLeast(low, divisor.low()), divisor.low()),
-            selectCase(mayBeZero, createGreatest(high, divisor.high()), divisor.high())));
+            createLeast(
+                divisor.low(),
+                selectCase(
+                    mayBeZero,
+                    low,
+                    extendTowardZero(
+                        estimate, divisor.low(), createAnd(isWide, isAtMost(ZERO, low))))),
+            createGreatest(
+                divisor.high(),
+                selectCase(
+                    mayBeZero,
+                    high,
+                    extendTowardZero(
+                        estimate, divisor.high(), createAnd(isWide, isAtMost(high, ZERO)))))));
+  }
+
+  /**
+   * A divisor that barely exceeds two margins owes that to an error of about both. Its relative
+   * margin m therefore becomes m / (1 − m) where {@code isExtended}; the result is NULL elsewhere.
+   */
+  private static Expression extendTowardZero(
+      Expression estimate, Expression end, Expression isExtended) {
+    Expression factor = createQuotient(estimate, keepWhere(isExtended, end));
+    return suppressErrors(
+        createDifference(estimate, createProduct(createDifference(estimate, end), factor)),
+        Literal.FALSE);
+  }
+
+  /**
+   * Returns -(1 / divisor), whose entry in {@link BoundedPlan#values} has full support only where
+   * {@code divisor} is far from 0 for its error. No formula of a query has an entry of this form.
+   */
+  public static Expression createPrecisionKey(Expression divisor) {
+    return applyFunction(
+        ScalarFunction.NEGATE, createQuotient(ONE, createCast(divisor, DataType.DOUBLE)));
+  }
+
+  private Expression isPreciseDivisor(Expression divisor) {
+    BoundedValue reciprocal =
+        divisor.type().kind().isNumber() ? values.get(createPrecisionKey(divisor)) : null;
+    return reciprocal == null
+        ? hasPreciseOperands
+        : isTrue(
+            createAnd(
+                negatePredicate(isAbsent(reciprocal.estimate())),
+                isAtMost(ONE, reciprocal.support())));
+  }
+
+  private void recordOperandSupport(Call call, Expression mayBeNearZero) {
+    operandSupports.put(call, selectCase(mayBeNearZero, ZERO, ONE));
   }
 
   /** The square of a base that is within two margins of 0 may be mostly that of its error. */
-  private static Expression computePowerSupport(BoundedValue base, BoundedValue exponent) {
+  private static Expression isPowerBiased(BoundedValue base, BoundedValue exponent) {
     Expression half =
         createProduct(ValueEncoding.encodeExpression(base.estimate()), createDouble(0.5));
     Expression isBiased =
         createAnd(
             isLess(ONE, exponent.high()), isLess(base.low(), half), isLess(half, base.high()));
-    return selectCase(isTrue(isBiased), ZERO, ONE);
+    return isTrue(isBiased);
   }
 
   /** The estimate of a row count is scaled, so only its lower bound can show a second row. */

@@ -13,9 +13,11 @@ import dev.cohash.estimation.bounds.value.SupportThresholds;
  * @param correctedRatio the ratio, if it holds for every row with {@link RowState#isSameFamily}
  * @param uncorrectedRatio otherwise the largest relative error of the weight of a row with {@link
  *     RowState#hasEqualSampleKeys}
+ * @param missingShare the largest share of the buckets that the round or a broadcast lacks
  */
-public record UnsharedUnits(Expression correctedRatio, Expression uncorrectedRatio) {
-  public static final UnsharedUnits NONE = new UnsharedUnits(ZERO, ZERO);
+public record UnsharedUnits(
+    Expression correctedRatio, Expression uncorrectedRatio, Expression missingShare) {
+  public static final UnsharedUnits NONE = new UnsharedUnits(ZERO, ZERO, ZERO);
 
   /** Returns whether the measured {@link #uncorrectedRatio} is more than an estimate may have. */
   public boolean hasUncorrectedBias() {

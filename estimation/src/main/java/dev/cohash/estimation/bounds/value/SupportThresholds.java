@@ -10,7 +10,7 @@ public record SupportThresholds(double missingShare) {
   public static final double MAX_RELATIVE_BIAS = 0.05;
 
   /** The same for one that is so near its threshold that only half of the samples show it. */
-  private static final double MAX_SELECTION_BIAS = 2 * MAX_RELATIVE_BIAS;
+  public static final double MAX_SELECTION_BIAS = 2 * MAX_RELATIVE_BIAS;
 
   /**
    * The largest relative standard error of such an estimate. One that only the upper half of its
