@@ -115,6 +115,9 @@ public final class LocalCluster {
       cluster.stopProcesses(startedIds);
       throw e;
     }
+    if (startedIds.containsAll(cluster.getProcessIds(Role.NODE))) {
+      ClusterWarmUp.runQueries(cluster.getSqlUrls());
+    }
     return cluster;
   }
 
