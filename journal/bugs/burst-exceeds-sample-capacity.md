@@ -8,3 +8,4 @@
 - **What could still shrink.** A partition under 2^20 rows has no buckets, so it is read whole. Reading a part of it would move the limit, but not remove it: P3 requires an answer for any number of queries, and each has a fixed cost.
 - **Measured for the script.** Its 6 cores have 3 core seconds before the deadline. Sent one at a time to a new cluster, its 400 queries took 6.5 core seconds as `EXPLAIN` alone, and 33 at a sample of 1%, the compilers included.
   No order of the queue can answer them all. All 400 were refused, so a better order could still answer some.
+- **Why no fix exists for any burst.** A query must at least be parsed and bound, even for a row of bounds. For any cores and any deadline, a burst of enough distinct statements exceeds that time. This does not show that 400 such queries could never be planned in 3 core seconds; that would need less than half of today's cost for planning alone.

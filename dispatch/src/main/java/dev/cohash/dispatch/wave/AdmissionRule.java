@@ -2,6 +2,7 @@ package dev.cohash.dispatch.wave;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -13,6 +14,9 @@ import java.util.Deque;
 final class AdmissionRule {
   static final int GUARANTEED_BURST_COUNT = 1_200;
   static final int GUARANTEED_RATE_PER_CORE = 10;
+
+  /** The burst and the rate grow in proportion to a longer timeout than this. */
+  private static final long BASE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Admits a role with few queries, even if the backlog of another gets no answers. */
   private static final int MIN_WAITING_LIMIT = 12;
@@ -53,7 +57,8 @@ final class AdmissionRule {
 
   /** If the query is admitted, {@link #finishPlanning} must follow. */
   synchronized boolean tryAdmitQuery(String user, long timeoutNanos, long nowNanos) {
-    double netTokenCount = (nowNanos - refillNanos) * tokensPerNano - 1;
+    double requiredCount = (double) BASE_TIMEOUT_NANOS / Math.max(BASE_TIMEOUT_NANOS, timeoutNanos);
+    double netTokenCount = (nowNanos - refillNanos) * tokensPerNano - requiredCount;
     refillNanos = nowNanos;
     boolean fitsBacklog =
         waiting.hasCapacity(user, 1, MIN_WAITING_LIMIT)

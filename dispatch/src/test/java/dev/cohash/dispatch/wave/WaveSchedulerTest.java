@@ -300,6 +300,15 @@ class WaveSchedulerTest {
   }
 
   @Test
+  void admitsALargerBurstWithALongerTimeout() {
+    timeout = ofSeconds(6);
+    assertThat(submitQueries("analyst", 2 * AdmissionRule.GUARANTEED_BURST_COUNT))
+        .noneMatch(query -> query.result.isDone());
+    assertThat(submitQueries("analyst", 40).getLast().result.exceptionNow())
+        .hasMessageContaining("over 80 queries a second");
+  }
+
+  @Test
   void answeredSurgeLeavesTheWholeBurst() {
     for (int step = 0; step < 300; step++) {
       submitQueries("analyst", 10).forEach(query -> query.finishLastWave(1));
