@@ -7,4 +7,4 @@
 - **Steps that never start** are missing at random, since their order is random and the scheduler reads only the costs of other steps. [An allowance](costly-partitions-never-started.md) already covers the costly ones among them.
 - **Tests.** `CoreSchedulerTest.reportsAStepAsOverrunningFromItsStart` and `DispatchScenarioTest.reportsAFinishedPartitionWhoseResultDoesNotArriveAsCutOff`. They replace two tests of the threshold, one of which required the bug.
 - **Cost.** On saturated hosts more partitions are `late while running`. Above 2% of the counted units they get hard bounds, which [an earlier measurement](../narrower-allowances.md#partitions-that-were-late-while-running) puts at ±79% instead of ±0.3% with 9% cut off. A surge was not measured again.
-- **Limit.** The coordinator does not learn of a step that starts after a node's last report. That is 5 ms at the deadline, and up to 100 ms in a round that ends early.
+- **Later fix.** [A step that starts after its node's last report](step-after-last-report-counts-as-random.md).

@@ -55,6 +55,11 @@ public record QueryBudget(long startNanos, long deadlineNanos) {
     return endNanos + Math.clamp(getExtendedEndNanos() - endNanos, 0, getScaledNanos() / 16);
   }
 
+  /** Returns for how long an ending round waits to learn which missing partitions have started. */
+  public long getFinalReportTimeoutNanos() {
+    return getScaledNanos() / 32;
+  }
+
   /**
    * Returns when a query without an answer needs its first wave. That has a fixed cost, so it is
    * due earlier in a short timeout.

@@ -31,6 +31,7 @@ public final class Attempt {
   private PartitionSet partitions;
   private Progress progress;
   private boolean isKnownToPeer;
+  private boolean awaitsFinalReport;
   private int sequenceNumber;
   private long dueNanos;
   private long retransmitDelayNanos;
@@ -77,12 +78,22 @@ public final class Attempt {
     return progress;
   }
 
+  /** Returns the partitions that may have started, although no result of them has arrived. */
+  PartitionSet getOverrunning() {
+    return awaitsFinalReport ? partitions : progress.overrunning().plus(progress.finished());
+  }
+
+  boolean awaitsFinalReport() {
+    return awaitsFinalReport;
+  }
+
   /** Records {@code report}; returns false if it does not answer the outstanding poll. */
   boolean recordReport(Report report) {
     if (report.sequenceNumber() != sequenceNumber) {
       return false;
     }
     isKnownToPeer = report.progress() != null;
+    awaitsFinalReport = false;
     if (report.progress() != null) {
       progress = report.progress();
       partitions = partitions.minus(progress.unavailable());
@@ -97,7 +108,16 @@ public final class Attempt {
   void sendNextPoll(long nowNanos) {
     // Shorter polls near the deadline bring the last finished partitions in time.
     long remainingMillis = Duration.ofNanos(remainingNanos.getAsLong()).toMillis();
-    long waitMillis = Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS);
+    replacePoll(
+        nowNanos, Math.clamp(Math.abs(remainingMillis) / 4, MIN_WAIT_MILLIS, MAX_WAIT_MILLIS));
+  }
+
+  void sendFinalPoll(long nowNanos, Duration maxWait) {
+    awaitsFinalReport = true;
+    replacePoll(nowNanos, maxWait.toMillis());
+  }
+
+  private void replacePoll(long nowNanos, long waitMillis) {
     sequenceNumber++;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
     retransmitDelayNanos =
@@ -120,15 +140,22 @@ public final class Attempt {
   }
 
   void sendCancellation() {
-    Poll poll = new Poll(id, sequenceNumber + 1, 0, 0, PartitionSet.EMPTY, null);
+    Poll poll = new Poll(id, sequenceNumber + 1, 0, 0, PartitionSet.EMPTY, null, false);
     requester.getTransport().sendMessage(peer, poll);
   }
 
   private void sendPoll(int waitMillis, boolean hasAssignment) {
-    Assignment assignment = hasAssignment ? assignmentFactory.apply(partitions) : null;
+    Assignment assignment =
+        hasAssignment && !awaitsFinalReport ? assignmentFactory.apply(partitions) : null;
     Poll poll =
         new Poll(
-            id, sequenceNumber, waitMillis, remainingNanos.getAsLong(), partitions, assignment);
+            id,
+            sequenceNumber,
+            waitMillis,
+            remainingNanos.getAsLong(),
+            partitions,
+            assignment,
+            awaitsFinalReport);
     requester.getTransport().sendMessage(peer, poll);
   }
 }

@@ -47,6 +47,7 @@ public final class AttemptGroup {
   private final List<Attempt> activeAttempts = new ArrayList<>();
   private final List<Attempt> allAttempts = new ArrayList<>();
   private PartitionSet required = PartitionSet.EMPTY;
+  private boolean isEnding;
   private @Nullable RemoteError error;
   private EventLoop.Timer tickTimer = () -> {};
 
@@ -151,12 +152,51 @@ public final class AttemptGroup {
 
   /**
    * Returns the pending partitions whose absence may depend on their rows: those that an attempt
-   * last reported as overrunning, or as finished although their results have not arrived.
+   * last reported as overrunning or as finished, or whose final report has not arrived.
    */
   public PartitionSet getOverrunning() {
-    return PartitionSet.collectUnion(activeAttempts, attempt -> attempt.getProgress().overrunning())
-        .plus(getFinished())
+    return PartitionSet.collectUnion(activeAttempts, Attempt::getOverrunning)
         .intersectWith(getPending());
+  }
+
+  /** Returns whether {@link #requestFinalReports} would poll a peer. */
+  public boolean needsFinalReports() {
+    return activeAttempts.stream().anyMatch(this::needsFinalReport);
+  }
+
+  /**
+   * A report is sent early if all steps are short, so a step that has started since the last one
+   * may be missing because of its cost. The result of a silent peer is missing at any cost.
+   */
+  private boolean needsFinalReport(Attempt attempt) {
+    return !attempt.getOverrunning().containsAll(attempt.getPartitions())
+        && getPeerStatus(attempt.getPeer()) == PeerStatus.RESPONSIVE;
+  }
+
+  /**
+   * Sends the last polls of this group, whose owner must start no further attempt. Later calls have
+   * no effect.
+   *
+   * @param timeout the time for which the owner waits for the reports
+   */
+  public void requestFinalReports(Duration timeout) {
+    if (!isEnding) {
+      isEnding = true;
+      for (Attempt attempt : activeAttempts) {
+        if (needsFinalReport(attempt)) {
+          attempt.sendFinalPoll(eventLoop.getTimeNanos(), timeout.dividedBy(2));
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@link #requestFinalReports} has been called. */
+  public boolean isEnding() {
+    return isEnding;
+  }
+
+  public boolean awaitsFinalReports() {
+    return activeAttempts.stream().anyMatch(Attempt::awaitsFinalReport);
   }
 
   /**
@@ -236,7 +276,7 @@ public final class AttemptGroup {
       if (attempt.getPartitions().isEmpty()) {
         // The peer has usually finished too, and then needs no cancellation.
         removeAttempt(attempt, result == null);
-      } else if (error == null) {
+      } else if (error == null && !isEnding) {
         attempt.sendNextPoll(eventLoop.getTimeNanos());
       }
     }
@@ -287,7 +327,9 @@ public final class AttemptGroup {
               requester.getDetector().recordLocalDelay(dueNanos);
               scheduleTick();
               long nowNanos = eventLoop.getTimeNanos();
-              activeAttempts.forEach(attempt -> attempt.checkTimeout(nowNanos));
+              activeAttempts.stream()
+                  .filter(attempt -> !isEnding || attempt.awaitsFinalReport())
+                  .forEach(attempt -> attempt.checkTimeout(nowNanos));
               listener.handleChange();
             });
   }

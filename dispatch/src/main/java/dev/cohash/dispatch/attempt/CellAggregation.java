@@ -120,6 +120,16 @@ public final class CellAggregation implements ResultSource {
     return isFinished();
   }
 
+  @Override
+  public void requestFinalReports(Duration timeout) {
+    group.requestFinalReports(timeout);
+  }
+
+  @Override
+  public boolean awaitsFinalReports() {
+    return group.awaitsFinalReports();
+  }
+
   /** Returns whether every required partition has a result or is unavailable. */
   public boolean isFinished() {
     return unavailable.getPartitions().containsAll(group.getPending());
@@ -172,6 +182,9 @@ public final class CellAggregation implements ResultSource {
   }
 
   private void startAttempts() {
+    if (group.isEnding()) {
+      return;
+    }
     withdrawBlockedPartitions();
     PartitionSet pending = group.getPending().minus(unavailable.getPartitions());
     List<Attempt> liveAttempts = new ArrayList<>();

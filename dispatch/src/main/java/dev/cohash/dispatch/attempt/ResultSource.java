@@ -4,6 +4,7 @@ import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Progress;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.PartitionSet;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,14 @@ public interface ResultSource {
 
   /** Returns whether waiting longer would add nothing to the next report. */
   boolean isReportDue();
+
+  /** Updates the progress for the last report, which is due after {@code timeout}. */
+  default void requestFinalReports(Duration timeout) {}
+
+  /** Returns whether the progress is still being updated after {@link #requestFinalReports}. */
+  default boolean awaitsFinalReports() {
+    return false;
+  }
 
   Progress getProgress();
 

@@ -84,6 +84,10 @@ final class BackupSample {
     }
   }
 
+  AttemptGroup getGroup() {
+    return group;
+  }
+
   List<PartialResult> getResults() {
     return group.getResults();
   }

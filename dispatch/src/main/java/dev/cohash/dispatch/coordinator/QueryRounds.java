@@ -188,6 +188,9 @@ final class QueryRounds {
     rounds.add(round);
     round.scheduleCheck(endNanos);
     round.startDispatch();
+    if (round.isExpired(eventLoop.getTimeNanos())) {
+      round.finishRound(); // No result can have arrived at any cost, so it needs no final reports.
+    }
     updateActivity();
   }
 
@@ -279,6 +282,7 @@ final class QueryRounds {
     private @Nullable Dispatch dispatch;
     private @Nullable Supplier<List<PartialResult>> leasedResults;
     private EventLoop.Timer timer = () -> {};
+    private boolean hasRequestedFinalReports;
 
     Round(
         TaskFactory taskFactory,
@@ -354,7 +358,7 @@ final class QueryRounds {
               Duration.ofNanos(timeNanos - eventLoop.getTimeNanos()),
               () -> {
                 checkRound();
-                if (!future.isDone()) {
+                if (!future.isDone() && !hasRequestedFinalReports) {
                   scheduleCheck(getCurrentEndNanos());
                 }
               });
@@ -362,12 +366,41 @@ final class QueryRounds {
 
     private void checkRound() {
       long nowNanos = eventLoop.getTimeNanos();
-      if ((dispatch != null && (dispatch.getError() != null || dispatch.isFinished()))
-          || (nowNanos - endNanos >= 0 && nowNanos - getCurrentEndNanos() >= 0)) {
+      boolean isDue =
+          (dispatch != null && (dispatch.getError() != null || dispatch.isFinished()))
+              || isExpired(nowNanos);
+      if (dispatch instanceof TreeDispatch tree && tree.getError() == null) {
+        if (hasRequestedFinalReports) {
+          isDue = !tree.awaitsFinalReports();
+        } else if ((isDue || getLatestEndNanos() - nowNanos <= getFinalReportTimeoutNanos() / 2)
+            && tree.needsFinalReports()) {
+          requestFinalReports(tree, nowNanos);
+          return;
+        }
+      }
+      if (isDue) {
         finishRound();
       } else {
         updateActivity();
       }
+    }
+
+    boolean isExpired(long nowNanos) {
+      return nowNanos - endNanos >= 0 && nowNanos - getCurrentEndNanos() >= 0;
+    }
+
+    private void requestFinalReports(TreeDispatch tree, long nowNanos) {
+      Duration timeout =
+          Duration.ofNanos(
+              Math.clamp(getLatestEndNanos() - nowNanos, 0, getFinalReportTimeoutNanos()));
+      hasRequestedFinalReports = true;
+      timer.cancelTimer();
+      timer = eventLoop.scheduleTask(timeout, this::finishRound);
+      tree.requestFinalReports(timeout);
+    }
+
+    private long getFinalReportTimeoutNanos() {
+      return demand.budget().getFinalReportTimeoutNanos();
     }
 
     /** Returns the round's end, or later while ending would fail the query or lose due results. */

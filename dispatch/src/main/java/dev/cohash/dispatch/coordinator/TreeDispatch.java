@@ -19,6 +19,7 @@ import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.cluster.PartitionSet;
 import dev.cohash.rpc.membership.FailureDetector;
 import dev.cohash.rpc.membership.FailureDetector.PeerStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -222,6 +223,31 @@ final class TreeDispatch implements Dispatch {
         pruning.getCountedPartitions(results));
   }
 
+  /**
+   * Returns whether an answer would follow, in which a partition that has started since its last
+   * report would count as missing at random.
+   */
+  boolean needsFinalReports() {
+    return !requiresExact
+        && !hasTooFewPartitions()
+        && !getAwaited().isEmpty()
+        && !pruning.isComplete(group.getResults())
+        && listGroups().stream().anyMatch(AttemptGroup::needsFinalReports);
+  }
+
+  /** See {@link AttemptGroup#requestFinalReports}. */
+  void requestFinalReports(Duration timeout) {
+    listGroups().forEach(ending -> ending.requestFinalReports(timeout));
+  }
+
+  boolean awaitsFinalReports() {
+    return listGroups().stream().anyMatch(AttemptGroup::awaitsFinalReports);
+  }
+
+  private List<AttemptGroup> listGroups() {
+    return backup == null ? List.of(group) : List.of(group, backup.getGroup());
+  }
+
   private int getIncludedCount() {
     return group.getIncluded().getCount();
   }
@@ -247,6 +273,9 @@ final class TreeDispatch implements Dispatch {
   }
 
   private void startAttempts() {
+    if (group.isEnding()) {
+      return;
+    }
     updateSample();
     List<Attempt> responsiveAttempts = new ArrayList<>(group.getActiveAttempts());
     responsiveAttempts.removeIf(

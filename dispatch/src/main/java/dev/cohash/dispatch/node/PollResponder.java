@@ -94,12 +94,23 @@ final class PollResponder {
       closeResponder();
       return;
     }
-    poll = new Poll(next.attemptId(), next.sequenceNumber(), next.waitMillis(), 0, required, null);
+    poll =
+        new Poll(
+            next.attemptId(),
+            next.sequenceNumber(),
+            next.waitMillis(),
+            0,
+            required,
+            null,
+            next.isFinal());
     isAnswered = false;
     if (merged != null && !required.containsAll(merged.partitions())) {
       merged = null;
     }
     source.limitDeadline(transport.getEventLoop().getTimeNanos() + next.timeoutNanos());
+    if (next.isFinal()) {
+      source.requestFinalReports(Duration.ofMillis(next.waitMillis()));
+    }
     source.setRequired(required);
     reportIfReady();
     if (!isAnswered) {
@@ -122,11 +133,15 @@ final class PollResponder {
     if (mergeError != null || source.getError() != null) {
       sendReport(null);
     } else if (!isMerging) {
-      PartialResult result = prepareResult(merged != null || source.isReportDue());
-      if (result != null || (!isMerging && source.isReportDue())) {
+      PartialResult result = prepareResult(merged != null || isReportDue());
+      if (result != null || (!isMerging && isReportDue())) {
         sendReport(result);
       }
     }
+  }
+
+  private boolean isReportDue() {
+    return poll.isFinal() ? !source.awaitsFinalReports() : source.isReportDue();
   }
 
   private void handleTimeout() {
@@ -165,7 +180,7 @@ final class PollResponder {
     if (!isFull && (!isRequested || (byteCount >= LARGE_RESULT_BYTES && awaitsResults(results)))) {
       return null;
     }
-    if (inputs.size() < 2 || (merged != null && isPastHoldDeadline() && !source.isReportDue())) {
+    if (inputs.size() < 2 || (merged != null && isPastHoldDeadline() && !isReportDue())) {
       return inputs.isEmpty() ? null : inputs.getFirst();
     }
     startMerge(inputs);
@@ -174,7 +189,7 @@ final class PollResponder {
 
   /** Returns whether a partition that is not among {@code results} is expected soon. */
   private boolean awaitsResults(List<PartialResult> results) {
-    if (source.isReportDue() || isPastHoldDeadline()) {
+    if (isReportDue() || isPastHoldDeadline()) {
       return false;
     }
     Progress progress = source.getProgress();

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequenceNumber increases with each poll of the attempt, except a retransmission
  * @param timeoutNanos the time until the deadline, which corrects a delayed {@link Assignment}
  * @param partitions a subset of the partitions of the preceding poll
+ * @param isFinal whether the round is ending, so that the report is due as soon as its progress is
+ *     current
  */
 public record Poll(
     long attemptId,
@@ -19,5 +21,6 @@ public record Poll(
     int waitMillis,
     long timeoutNanos,
     PartitionSet partitions,
-    @Nullable Assignment assignment)
+    @Nullable Assignment assignment,
+    boolean isFinal)
     implements Message {}

@@ -353,7 +353,8 @@ public final class Job {
     if (!mayAddWorker()) {
       return null;
     }
-    boolean mayStartQueue = !hasClosed || nowNanos - budget.endNanos() > 0;
+    // A round that is still open after its final reports were due lacks partitions for an answer.
+    boolean mayStartQueue = !hasClosed || nowNanos - budget.endNanos() > budget.getOverrunNanos();
     StepQueue best = null;
     long bestNanos = MIN_WORKER_NANOS + getWorkerBytes() * WORKER_NANOS_PER_BYTE;
     for (StepQueue queue : queues) {
