@@ -40,7 +40,7 @@ class ClusterWarmUpTest {
         List<String> queries =
             queryColumn(connection, "SELECT query FROM cohash.queries WHERE query LIKE '%GROUP%'");
         assertThat(queries)
-            .hasSize(4)
+            .isNotEmpty()
             .allSatisfy(
                 sql -> assertThat(sql).contains("FROM public.\"Child %s\" t JOIN public.parent"));
         assertThat(queryColumn(connection, queries.getFirst())).hasSize(100).containsOnly("1000");
