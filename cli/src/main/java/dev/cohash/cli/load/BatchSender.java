@@ -142,11 +142,11 @@ final class BatchSender {
     }
   }
 
-  boolean hasRows(BatchFiles.TableFile file) {
+  List<String> hashLeadingRows(BatchFiles.TableFile file) {
     try {
-      return openFile(file, _ -> {}, rows -> rows.readRows((_, _) -> {}, _ -> {})) > 0;
+      return openFile(file, _ -> {}, FileRows::hashLeadingRows);
     } catch (SQLException e) {
-      throw new AssertionError("counting rows uses no connection", e);
+      throw new AssertionError("hashing rows uses no connection", e);
     }
   }
 

@@ -1,11 +1,11 @@
 package dev.cohash.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -19,11 +19,13 @@ import java.util.regex.Pattern;
 
 /**
  * The batch id of a directory, {@code
- * NAME[@FILEHASH/...]@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records enough to
- * resume a load without state on the client.
+ * NAME[@HINT/...]@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records enough to resume a
+ * load without state on the client.
  *
- * @param fileHashes as {@code anchor}, for the next largest files. The text has those that fit
- *     after the name, and none before release 0.5.0.
+ * @param hints identify a directory that has changed: {@code s} and the hash of its partition
+ *     values as the path spells them; {@code r} and the hashes of a {@link RowSample}; and as
+ *     {@code anchor}, a hash of each next largest file. The text has those that fit after the name,
+ *     and none before release 0.5.0.
  * @param anchor a hash of the bytes of the largest file, which a directory retains when it is moved
  *     or gains files; empty in an id of release 0.3.0
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
@@ -34,7 +36,7 @@ import java.util.regex.Pattern;
  *     are too long, an underscore and their hash
  */
 record DirectoryBatchId(
-    List<String> fileHashes,
+    List<String> hints,
     String anchor,
     String fingerprint,
     String oidFingerprint,
@@ -43,13 +45,14 @@ record DirectoryBatchId(
   static final int FINGERPRINT_CHARS = 24;
   static final int ANCHOR_CHARS = 8;
 
-  private static final int MAX_FILE_HASHES = 4;
+  private static final String SPELLING_TAG = "s";
+  private static final String ROWS_TAG = "r";
   private static final int HASH_CHARS = 12;
   private static final int MAX_ID_CHARS = 256;
   private static final int MAX_TABLES_CHARS = 171;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?:@((?:\\p{XDigit}{%d}/)+))?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+          "(?:@((?:[rs]?\\p{XDigit}{%d,}/)+))?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
               .formatted(
                   ANCHOR_CHARS, ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
@@ -70,7 +73,7 @@ record DirectoryBatchId(
     }
     String tables = differences.toString();
     return new DirectoryBatchId(
-        anchors.stream().distinct().skip(1).limit(MAX_FILE_HASHES).toList(),
+        anchors.stream().distinct().skip(1).limit(MAX_ID_CHARS / ANCHOR_CHARS).toList(),
         anchors.getFirst(),
         fingerprint,
         oidFingerprint,
@@ -95,8 +98,43 @@ record DirectoryBatchId(
   }
 
   DirectoryBatchId withLocation(String otherLocation) {
-    return new DirectoryBatchId(
-        fileHashes, anchor, fingerprint, oidFingerprint, otherLocation, tables);
+    return new DirectoryBatchId(hints, anchor, fingerprint, oidFingerprint, otherLocation, tables);
+  }
+
+  /** Either argument may be empty. */
+  DirectoryBatchId addHints(String spellingHash, List<String> rowHashes) {
+    List<String> allHints = new ArrayList<>();
+    if (!spellingHash.isEmpty()) {
+      allHints.add(SPELLING_TAG + spellingHash);
+    }
+    if (!rowHashes.isEmpty()) {
+      allHints.add(ROWS_TAG + String.join("", rowHashes));
+    }
+    allHints.addAll(hints);
+    return new DirectoryBatchId(allHints, anchor, fingerprint, oidFingerprint, location, tables);
+  }
+
+  List<String> listFileHashes() {
+    return hints.stream()
+        .filter(hint -> !hint.startsWith(SPELLING_TAG) && !hint.startsWith(ROWS_TAG))
+        .toList();
+  }
+
+  List<String> listRowHashes() {
+    return findHint(ROWS_TAG)
+        .map(Splitter.fixedLength(RowSample.HASH_CHARS)::splitToList)
+        .orElse(List.of());
+  }
+
+  Optional<String> findSpellingHash() {
+    return findHint(SPELLING_TAG);
+  }
+
+  private Optional<String> findHint(String tag) {
+    return hints.stream()
+        .filter(hint -> hint.startsWith(tag))
+        .map(hint -> hint.substring(tag.length()))
+        .findFirst();
   }
 
   /** {@code name} is only for people, and is shortened to fit. */
@@ -106,11 +144,12 @@ record DirectoryBatchId(
             + (anchor.isEmpty() ? "" : anchor + "-")
             + String.join("_", fingerprint, oidFingerprint, location, tables);
     int freeChars = MAX_ID_CHARS - suffix.length();
-    String hashes =
-        fileHashes.stream()
-            .limit(Math.max(0, freeChars - name.length() - 1) / (ANCHOR_CHARS + 1))
-            .map(hash -> hash + "/")
-            .collect(joining());
+    StringBuilder hashes = new StringBuilder();
+    for (String hint : hints) {
+      if ((name + "@" + hashes + hint + "/").length() <= freeChars) {
+        hashes.append(hint).append('/');
+      }
+    }
     return Ascii.truncate(name, freeChars, "") + (hashes.isEmpty() ? "" : "@" + hashes) + suffix;
   }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -46,7 +47,7 @@ final class FileRows {
   private final FileOptions options;
 
   /** The columns that the file lacks and its path has. They follow the file's columns. */
-  private final Map<Column, @Nullable String> pathValues = new LinkedHashMap<>();
+  private final Map<Column, PathColumns.Value> pathValues = new LinkedHashMap<>();
 
   private boolean isFirstRecord = true;
   private long rowCount;
@@ -102,12 +103,17 @@ final class FileRows {
   PathValues listPathValues() {
     List<Column> columns = table.columns().stream().filter(pathValues::containsKey).toList();
     return new PathValues(
-        columns.stream().<@Nullable String>map(pathValues::get).toList(),
+        columns.stream().<@Nullable String>map(column -> getPathValue(column).rawText()).toList(),
+        columns.stream().<@Nullable String>map(column -> getPathValue(column).text()).toList(),
         columns.stream().<@Nullable String>map(this::formatCanonicalValue).toList());
   }
 
+  private PathColumns.Value getPathValue(Column column) {
+    return Objects.requireNonNull(pathValues.get(column));
+  }
+
   private @Nullable String formatCanonicalValue(Column column) {
-    String text = pathValues.get(column);
+    String text = getPathValue(column).text();
     if (text == null) {
       return null;
     }
@@ -136,13 +142,41 @@ final class FileRows {
     return table.columns().stream().filter(column -> !loadedColumns.contains(column)).toList();
   }
 
+  /** Returns the {@link RowSample#hashRow} of each leading record, unchecked, that has a value. */
+  List<String> hashLeadingRows() throws IOException {
+    List<String> hashes = new ArrayList<>();
+    String emptyRowHash = RowSample.hashRow(table.id(), List.of());
+    try {
+      source.readRows(
+          layout,
+          (_, fields) -> {
+            String hash =
+                RowSample.hashRow(
+                    table.id(),
+                    loadedFieldIndexes.stream()
+                        .<@Nullable String>map(index -> fields[index])
+                        .toList());
+            if (!hash.equals(emptyRowHash)) {
+              hashes.add(hash);
+            }
+            if (hashes.size() == RowSample.LEADING_ROW_COUNT) {
+              throw new CancellationException();
+            }
+          },
+          _ -> {});
+    } catch (CancellationException _) {
+      // The listener has ended the read.
+    }
+    return hashes;
+  }
+
   /** Passes on each record as a row or as errors, and returns the number of rows. */
   long readRows(RowSource.RowListener listener, Consumer<SqlException> errorListener)
       throws IOException {
     @Nullable String[] values = new String[loadedFieldIndexes.size() + pathValues.size()];
     int valueIndex = loadedFieldIndexes.size();
-    for (String value : pathValues.values()) {
-      values[valueIndex++] = value;
+    for (PathColumns.Value value : pathValues.values()) {
+      values[valueIndex++] = value.text();
     }
     boolean isCsv = source.getNumberStyle() != RowSource.NumberStyle.TYPED;
     TotalRowDetector totals = new TotalRowDetector(listFileColumns());

@@ -131,7 +131,7 @@ public final class LoadCommand implements Callable<Integer> {
                     duplicateAction,
                     upsert,
                     sender::readPathValues,
-                    sender::hasRows);
+                    sender::hashLeadingRows);
             return new LoadScheduler(coordinators, planner, sender, upsert, progress)
                 .loadStages(stages, jobCount);
           };

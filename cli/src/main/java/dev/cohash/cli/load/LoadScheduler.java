@@ -111,6 +111,13 @@ final class LoadScheduler {
         TargetCatalog catalog = coordinators.runWithRetries("catalog", TargetCatalog::readCatalog);
         batchPlanner = batchPlanner.withCommittedVersions(catalog.committedVersions());
         planner = batchPlanner;
+        if (batchPlanner.mayHaveUnlistedLoad(batch)) {
+          throw new SqlException(
+              SqlState.UNIQUE_VIOLATION,
+              "%s or a copy of it was loaded in a batch that is too old to be compared with its files"
+                  .formatted(batch.directory()),
+              "Move it out of the command's paths, or pass --duplicates load if it is further data.");
+        }
       }
     }
   }

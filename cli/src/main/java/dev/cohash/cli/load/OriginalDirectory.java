@@ -10,6 +10,10 @@ import java.util.stream.Stream;
 
 /** Distinguishes a renamed directory from a sibling that has equal files, as another day may. */
 final class OriginalDirectory {
+  private interface FileMatcher {
+    boolean matchesFile(Path path) throws IOException;
+  }
+
   private OriginalDirectory() {}
 
   /**
@@ -17,6 +21,26 @@ final class OriginalDirectory {
    * directory}, and has a file with the bytes of {@code file}.
    */
   static boolean isSibling(Path directory, String name, DirectoryBatchId id, TableFile file) {
+    return hasSiblingFile(
+        directory,
+        name,
+        id,
+        path -> Files.size(path) == file.byteCount() && Files.mismatch(path, file.path()) < 0);
+  }
+
+  /** Likewise, for the largest file that it was loaded with. */
+  static boolean isSibling(Path directory, String name, DirectoryBatchId id) {
+    return hasSiblingFile(
+        directory,
+        name,
+        id,
+        path ->
+            ResumePlanner.hashFile(new TableFile("", path, Files.size(path)))
+                .startsWith(id.anchor()));
+  }
+
+  private static boolean hasSiblingFile(
+      Path directory, String name, DirectoryBatchId id, FileMatcher matcher) {
     try {
       Path sibling = directory.resolveSibling(name.substring(name.lastIndexOf('/') + 1));
       if (!DirectoryBatchId.hashText(sibling.toUri().getRawPath()).equals(id.location())) {
@@ -27,7 +51,7 @@ final class OriginalDirectory {
         paths = listing.filter(Files::isRegularFile).toList();
       }
       for (Path path : paths) {
-        if (Files.size(path) == file.byteCount() && Files.mismatch(path, file.path()) < 0) {
+        if (matcher.matchesFile(path)) {
           return true;
         }
       }

@@ -23,15 +23,18 @@ final class PathColumns {
   private static final Pattern ESCAPED_BYTES = Pattern.compile("(%\\p{XDigit}{2})++");
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
+  /** {@code rawText} is in the path, and {@code text} is valid for the type of the column. */
+  record Value(@Nullable String rawText, @Nullable String text) {}
+
   private PathColumns() {}
 
   /**
    * Returns the checked value of each of {@code columns} that a directory of {@code path} names.
    */
-  static Map<Column, @Nullable String> readValues(
-      Path path, List<Column> columns, FileOptions options) throws IOException {
+  static Map<Column, Value> readValues(Path path, List<Column> columns, FileOptions options)
+      throws IOException {
     ValueReader reader = new ValueReader(options, RowSource.NumberStyle.PATH);
-    Map<Column, @Nullable String> values = new LinkedHashMap<>();
+    Map<Column, Value> values = new LinkedHashMap<>();
     // A symbolic link may lead to a partition, or be one. Unlike a path's string, its URI does not
     // depend on the locale.
     Path parent = path.toAbsolutePath().resolveSibling("");
@@ -45,11 +48,12 @@ final class PathColumns {
         continue;
       }
       try {
-        String value = reader.readValue(column, decodeValue(directory.group(2), options));
-        if (values.containsKey(column) && !Objects.equals(values.get(column), value)) {
+        String rawText = decodeValue(directory.group(2), options);
+        Value value = new Value(rawText, reader.readValue(column, rawText));
+        Value outerValue = values.put(column, value);
+        if (outerValue != null && !Objects.equals(outerValue.text(), value.text())) {
           throw BadRows.createFormatError("a directory above it has another value", null);
         }
-        values.put(column, value);
       } catch (SqlException e) {
         throw new SqlException(
             e.getSqlState(),

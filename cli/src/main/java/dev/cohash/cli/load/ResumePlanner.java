@@ -70,15 +70,24 @@ final class ResumePlanner {
       Supplier<DirectoryBatchId> id,
       Supplier<String> partitionPrefix,
       Supplier<String> spelledPrefix,
+      Supplier<String> rawPrefix,
       Supplier<List<String>> respelledPrefixes) {
-    boolean hasPrefix(String prefix) {
-      return prefix.equals(partitionPrefix.get()) || prefix.equals(spelledPrefix.get());
+    boolean hasValuesOf(CommittedId committed) {
+      return Stream.concat(
+              Stream.of(committed.getPartitionPrefix()),
+              committed.id().findSpellingHash().map(hash -> hash + "#").stream())
+          .anyMatch(List.of(partitionPrefix.get(), spelledPrefix.get(), rawPrefix.get())::contains);
     }
 
     boolean mayHaveValuesOf(CommittedId committed) {
       return committed.mayHavePartitionValues(partitionPrefix.get())
-          || hasPrefix(committed.getPartitionPrefix())
+          || hasValuesOf(committed)
           || respelledPrefixes.get().contains(committed.getPartitionPrefix());
+    }
+
+    /** Is empty if the path spells its values canonically. */
+    String getSpellingHash() {
+      return rawPrefix.get().equals(partitionPrefix.get()) ? "" : rawPrefix.get().replace("#", "");
     }
 
     String formatName() {
@@ -86,13 +95,19 @@ final class ResumePlanner {
     }
   }
 
+  /**
+   * @param sampleHashes those of a directory's {@link RowSample}
+   * @param loadedHashes those of its leading rows that committed ids have
+   */
+  private record LeadingRows(List<String> sampleHashes, Set<String> loadedHashes) {}
+
   private final TargetCatalog catalog;
   private final long lastKnownVersion;
   private final List<BatchFiles> batches;
   private final @Nullable DuplicateAction duplicateAction;
   private final boolean upsert;
   private final Function<BatchFiles.TableFile, PathValues> pathValueReader;
-  private final Predicate<BatchFiles.TableFile> rowDetector;
+  private final Function<BatchFiles.TableFile, List<String>> rowHasher;
   private final Map<Directory, List<CommittedId>> relevantIdsByDirectory =
       new ConcurrentHashMap<>();
   private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
@@ -102,6 +117,8 @@ final class ResumePlanner {
   private final SetMultimap<String, CommittedId> idsByAnchor = LinkedHashMultimap.create();
 
   private final SetMultimap<String, CommittedId> idsByFileHash = LinkedHashMultimap.create();
+
+  private final SetMultimap<String, CommittedId> idsByRowHash = LinkedHashMultimap.create();
 
   private final SetMultimap<String, Directory> directoriesByLocation = LinkedHashMultimap.create();
 
@@ -122,7 +139,7 @@ final class ResumePlanner {
 
   /**
    * @param pathValueReader returns the column values that the path of a file supplies
-   * @param rowDetector returns whether a file has a row
+   * @param rowHasher returns the hashes of the leading rows of a file
    */
   ResumePlanner(
       TargetCatalog catalog,
@@ -130,14 +147,14 @@ final class ResumePlanner {
       @Nullable DuplicateAction duplicateAction,
       boolean upsert,
       Function<BatchFiles.TableFile, PathValues> pathValueReader,
-      Predicate<BatchFiles.TableFile> rowDetector) {
+      Function<BatchFiles.TableFile, List<String>> rowHasher) {
     this.catalog = catalog;
     lastKnownVersion = catalog.committedVersions().values().stream().reduce(0L, Math::max);
     this.batches = batches;
     this.duplicateAction = duplicateAction;
     this.upsert = upsert;
     this.pathValueReader = pathValueReader;
-    this.rowDetector = rowDetector;
+    this.rowHasher = rowHasher;
     catalog.committedVersions().entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
@@ -193,10 +210,15 @@ final class ResumePlanner {
         location = foreignLocations.get(index);
       }
     }
+    Supplier<LeadingRows> rows = Suppliers.memoize(() -> readLeadingRows(batch));
+    Supplier<DirectoryBatchId> newId =
+        () -> id.addHints(directory.getSpellingHash(), rows.get().sampleHashes());
     Plan plan =
         upsert && location.equals(id.location()) && isReverted(batch, id, relevantIds)
-            ? new Plan(id.formatId(lastKnownVersion + VERSION_MARK + directory.formatName()), batch)
-            : planTables(directory, id.withLocation(location), relevantIds);
+            ? new Plan(
+                newId.get().formatId(lastKnownVersion + VERSION_MARK + directory.formatName()),
+                batch)
+            : planTables(directory, location, newId, relevantIds);
     if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
       return plan;
     }
@@ -221,6 +243,7 @@ final class ResumePlanner {
     }
     if (!upsert && !isUnchanged && loadedFiles.isEmpty()) {
       checkSharedFiles(directory);
+      checkSharedRows(directory, rows.get().loadedHashes());
     }
     if (checksOrder && loadedFiles.isEmpty()) {
       checkUpsertOrder(directory);
@@ -228,8 +251,22 @@ final class ResumePlanner {
     return new Plan(
         plan.batchId(),
         plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
-        id.formatExclusion(lastKnownVersion, listDuplicateLocations(directory, _ -> true))
+        id.formatExclusion(
+                mayHaveUnlistedLoad(batch) ? 0 : lastKnownVersion,
+                listDuplicateLocations(directory, _ -> true))
             + formatLocationExclusion(directory));
+  }
+
+  /**
+   * Returns whether only the server can tell if the directory was loaded. Its id need not be equal
+   * then, since the hints depend on the release and on the options.
+   */
+  boolean mayHaveUnlistedLoad(BatchFiles batch) {
+    Directory directory = directories.get(batch);
+    return directory != null
+        && catalog.committedVersions().size() >= TargetCatalog.MAX_LISTED_ID_COUNT
+        && !idsByLocation.containsKey(directory.id().get().location())
+        && !idsByFingerprint.containsKey(directory.id().get().oidFingerprint());
   }
 
   /**
@@ -256,7 +293,7 @@ final class ResumePlanner {
         duplicateAction,
         upsert,
         pathValueReader,
-        rowDetector);
+        rowHasher);
   }
 
   long getCommittedVersion(String batchId) {
@@ -270,8 +307,7 @@ final class ResumePlanner {
   private static boolean hasOtherPartitionValues(Directory directory, List<CommittedId> ids) {
     return !ids.isEmpty()
         && ids.stream()
-            .map(CommittedId::getPartitionPrefix)
-            .noneMatch(prefix -> prefix.isEmpty() || directory.hasPrefix(prefix));
+            .noneMatch(id -> id.getPartitionPrefix().isEmpty() || directory.hasValuesOf(id));
   }
 
   private List<CommittedId> getRelevantIds(Directory directory) {
@@ -287,7 +323,7 @@ final class ResumePlanner {
     List<CommittedId> matchingIds = listMatchingIds(id);
     return Stream.<Predicate<CommittedId>>of(
             committed -> committed.id().location().equals(id.location()),
-            committed -> directory.hasPrefix(committed.getPartitionPrefix()),
+            directory::hasValuesOf,
             committed -> directory.mayHaveValuesOf(committed))
         .map(filter -> matchingIds.stream().filter(filter).toList())
         .filter(ids -> !ids.isEmpty())
@@ -453,28 +489,78 @@ final class ResumePlanner {
    */
   private void checkSharedFiles(Directory directory) {
     BatchFiles batch = directory.batch();
-    DirectoryBatchId id = directory.id().get();
     for (BatchFiles.TableFile file : batch.files()) {
       String hash = getAnchor(file);
-      List<CommittedId> loads =
-          Sets.union(idsByAnchor.get(hash), idsByFileHash.get(hash)).stream()
-              .filter(committed -> sharesTable(committed.id(), id))
-              .toList();
-      if (loads.stream().map(committed -> committed.id().location()).distinct().count() != 1) {
-        continue;
-      }
-      CommittedId load = loads.getLast();
-      if (!isAtOriginalPath(load.id())
-          && !renamedLocations.containsKey(load.text())
-          && !getRelevantIds(directory).contains(load)
-          && getBatchIdPrefix(load.getName()).equals(getBatchIdPrefix(batch.name()))
-          && directory.mayHaveValuesOf(load)
+      CommittedId load =
+          findMovedLoad(directory, Sets.union(idsByAnchor.get(hash), idsByFileHash.get(hash)))
+              .orElse(null);
+      if (load != null
           && !OriginalDirectory.isSibling(
               requireNonNull(batch.directory()), load.getName(), load.id(), file)
-          && rowDetector.test(file)) {
+          && !rowHasher.apply(file).isEmpty()) {
         throw createSharedFileError(batch, "the file " + file.path().getFileName(), load.text());
       }
     }
+  }
+
+  /** As {@link #checkSharedFiles}, for the majority of the sampled rows of a load. */
+  private void checkSharedRows(Directory directory, Set<String> rowHashes) {
+    BatchFiles batch = directory.batch();
+    List<CommittedId> loads =
+        rowHashes.stream()
+            .flatMap(hash -> idsByRowHash.get(hash).stream())
+            .distinct()
+            .filter(
+                load -> {
+                  List<String> sample = load.id().listRowHashes();
+                  return directory.mayHaveValuesOf(load)
+                      && 2 * sample.stream().filter(rowHashes::contains).count() > sample.size();
+                })
+            .sorted(Comparator.comparingLong(load -> getCommittedVersion(load.text())))
+            .toList();
+    CommittedId load = findMovedLoad(directory, loads).orElse(null);
+    if (load != null
+        && !OriginalDirectory.isSibling(
+            requireNonNull(batch.directory()), load.getName(), load.id())) {
+      throw new SqlException(
+          SqlState.UNIQUE_VIOLATION,
+          "%s has rows that were loaded in batch %s, and it is unknown which of its rows are new"
+              .formatted(batch.directory(), load.text()),
+          "Move the new rows to another directory, or pass --duplicates load to load all.");
+    }
+  }
+
+  /** Returns the last of {@code candidates}, if all had one path that may have become this one. */
+  private Optional<CommittedId> findMovedLoad(
+      Directory directory, Collection<CommittedId> candidates) {
+    List<CommittedId> loads =
+        candidates.stream().filter(load -> sharesTable(load.id(), directory.id().get())).toList();
+    if (loads.stream().map(load -> load.id().location()).distinct().count() != 1) {
+      return Optional.empty();
+    }
+    return Optional.of(loads.getLast())
+        .filter(
+            load ->
+                !isAtOriginalPath(load.id())
+                    && !renamedLocations.containsKey(load.text())
+                    && !getRelevantIds(directory).contains(load)
+                    && getBatchIdPrefix(load.getName())
+                        .equals(getBatchIdPrefix(directory.batch().name()))
+                    && directory.mayHaveValuesOf(load));
+  }
+
+  private LeadingRows readLeadingRows(BatchFiles batch) {
+    RowSample sample = new RowSample();
+    Set<String> loadedHashes = new HashSet<>();
+    for (BatchFiles.TableFile file : batch.files()) {
+      for (String hash : rowHasher.apply(file)) {
+        sample.addHash(hash);
+        if (idsByRowHash.containsKey(hash)) {
+          loadedHashes.add(hash);
+        }
+      }
+    }
+    return new LeadingRows(sample.listHashes(), loadedHashes);
   }
 
   /** Returns whether no other directory has been recognized as the load {@code batchId}. */
@@ -624,15 +710,20 @@ final class ResumePlanner {
 
   /** Keeps the files whose tables were created after the directory was loaded. */
   private Plan planTables(
-      Directory directory, DirectoryBatchId id, List<CommittedId> committedIds) {
+      Directory directory,
+      String location,
+      Supplier<DirectoryBatchId> newId,
+      List<CommittedId> committedIds) {
     BatchFiles batch = directory.batch();
+    DirectoryBatchId id = directory.id().get().withLocation(location);
     for (CommittedId committed : committedIds) {
       if (committed.id().location().equals(id.location())
           && committed.id().tables().equals(id.tables())) {
         return new Plan(committed.text(), batch.selectFiles(_ -> false));
       }
     }
-    Plan plan = new Plan(id.formatId(directory.formatName()), batch);
+    Plan plan =
+        new Plan(newId.get().withLocation(location).formatId(directory.formatName()), batch);
     for (CommittedId committed : committedIds) {
       if (committed.id().location().equals(id.location())) {
         Set<Integer> loadedOids =
@@ -678,7 +769,10 @@ final class ResumePlanner {
     if (id.isPresent()) {
       idsByAnchor.put(id.get().anchor(), new CommittedId(text, id.get()));
       id.get()
-          .fileHashes()
+          .listRowHashes()
+          .forEach(hash -> idsByRowHash.put(hash, new CommittedId(text, id.get())));
+      id.get()
+          .listFileHashes()
           .forEach(hash -> idsByFileHash.put(hash, new CommittedId(text, id.get())));
       idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
@@ -703,6 +797,10 @@ final class ResumePlanner {
                 () ->
                     computePartitionPrefix(
                         listPathValues(batch, PathValues::texts), value -> value)),
+            Suppliers.memoize(
+                () ->
+                    computePartitionPrefix(
+                        listPathValues(batch, PathValues::rawTexts), value -> value)),
             Suppliers.memoize(
                 () -> computeRespelledPrefixes(listPathValues(batch, PathValues::texts))));
     directories.put(batch, directory);

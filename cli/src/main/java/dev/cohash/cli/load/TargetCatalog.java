@@ -33,6 +33,9 @@ record TargetCatalog(Map<String, Table> tables, Map<String, Long> committedVersi
   /** Behind a pooler, a session's setting would also apply to other clients. */
   private static final String BEGIN_WITH_DEADLINE = "BEGIN; SET LOCAL cohash.deadline = '1min'";
 
+  /** {@code cohash.batches} omits older ids of directories once it lists this many. */
+  static final int MAX_LISTED_ID_COUNT = 200_000;
+
   private static final String COLUMNS_QUERY =
       """
       SELECT c.oid, relname, attname, atttypid, atttypmod, attnotnull AND NOT atthasdef,

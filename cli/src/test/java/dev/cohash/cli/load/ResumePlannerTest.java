@@ -12,6 +12,7 @@ import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.RelationName;
 import dev.cohash.common.type.DataType;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -49,6 +50,20 @@ class ResumePlannerTest {
   }
 
   @Test
+  void excludesTheIdsThatAFullListOmits() throws IOException {
+    BatchFiles batch = writeBatch("first");
+    for (long version = 1; version <= TargetCatalog.MAX_LISTED_ID_COUNT; version++) {
+      versionsByBatchId.put("other-" + version, version);
+    }
+    ResumePlanner planner = createPlanner(batch).withCommittedVersions(versionsByBatchId);
+
+    assertThat(planner.planBatch(batch).exclusion()).startsWith("0 ");
+    versionsByBatchId.remove("other-1");
+    assertThat(planner.withCommittedVersions(versionsByBatchId).planBatch(batch).exclusion())
+        .startsWith(TargetCatalog.MAX_LISTED_ID_COUNT + " ");
+  }
+
+  @Test
   void loadsDirectoriesInTheOrderOfTheirNumbers() throws IOException {
     List<String> names = List.of("batch-0", "batch-001", "batch-2", "batch-03", "batch-10");
     for (String name : names) {
@@ -80,8 +95,8 @@ class ResumePlannerTest {
               List.of(batch),
               null,
               true,
-              _ -> new PathValues(List.of(), List.of()),
-              ResumePlannerTest::hasRows);
+              _ -> new PathValues(List.of(), List.of(), List.of()),
+              ResumePlannerTest::hashRows);
       ResumePlanner.Plan plan = planner.planBatch(batch);
       assertThat(plan.remainingFiles()).isEqualTo(batch);
       assertThat(committedVersions.put(plan.batchId(), committedVersions.size() + 1L)).isNull();
@@ -217,6 +232,54 @@ class ResumePlannerTest {
     assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"first/renamed, 1", "second/day, 1", "first/renamed, 40"})
+  void stopsAtAnotherPathWhoseFilesWereAllExtended(String path, int fileCount) throws IOException {
+    selectDirectory("first");
+    writeFiles(0, fileCount);
+    commitDirectory(null);
+    Files.createDirectories(rootDirectory.resolve("second"));
+    directory = Files.move(directory, rootDirectory.resolve(path));
+    for (int index = 0; index < fileCount; index++) {
+      Files.writeString(directory.resolve(index + ".csv"), "note\n%d\nadded".formatted(index));
+    }
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("has rows that");
+    assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+        .hasMessageContaining("has rows that");
+    assertThat(commitDirectory(DuplicateAction.LOAD)).hasSize(fileCount);
+  }
+
+  @Test
+  void stopsAtAnotherPathThatRetainsOnlyItsEighthLargestFile() throws IOException {
+    selectDirectory("first");
+    writeFiles(9, 17);
+    commitDirectory(null);
+    moveDirectory("second");
+    for (int index = 10; index < 17; index++) {
+      Files.writeString(directory.resolve(index + ".csv"), "note\nreplaced" + index);
+    }
+
+    assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("the file 9.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "first/next, a;b;c, a;b;c;d",
+    "second/day, a;b;c;d, a;b;x;y",
+    "second/day, a;a;b;b, a;b"
+  })
+  void loadsADirectoryThatSharesNoIdentifyingRows(String path, String loadedRows, String newRows)
+      throws IOException {
+    selectDirectory("first");
+    writeNote("first/day/0.csv", loadedRows.replace(';', '\n'));
+    commitDirectory(null);
+    writeNote(path + "/0.csv", newRows.replace(';', '\n'));
+    directory = rootDirectory.resolve(path);
+
+    assertThat(commitDirectory(null)).hasSize(1);
+  }
+
   @Test
   void ignoresASharedFileWithoutRows() throws IOException {
     for (int index = 0; index < 2; index++) {
@@ -317,8 +380,8 @@ class ResumePlannerTest {
             batches,
             null,
             true,
-            _ -> new PathValues(List.of(), List.of()),
-            ResumePlannerTest::hasRows);
+            _ -> new PathValues(List.of(), List.of(), List.of()),
+            ResumePlannerTest::hashRows);
     int fileCount = 0;
     for (BatchFiles batch : batches) {
       ResumePlanner.Plan plan = planner.planBatch(batch);
@@ -477,8 +540,8 @@ class ResumePlannerTest {
             batches,
             DuplicateAction.SKIP,
             false,
-            _ -> new PathValues(List.of(), List.of()),
-            ResumePlannerTest::hasRows);
+            _ -> new PathValues(List.of(), List.of(), List.of()),
+            ResumePlannerTest::hashRows);
 
     assertThatThrownBy(() -> planner.planBatch(batches.getLast()))
         .hasMessageContaining("has changed");
@@ -511,8 +574,8 @@ class ResumePlannerTest {
             batches,
             null,
             false,
-            _ -> new PathValues(List.of(), List.of()),
-            ResumePlannerTest::hasRows)
+            _ -> new PathValues(List.of(), List.of(), List.of()),
+            ResumePlannerTest::hashRows)
         .planBatch(batches.getFirst());
   }
 
@@ -537,8 +600,8 @@ class ResumePlannerTest {
                 batches,
                 action,
                 false,
-                _ -> new PathValues(List.of(pathValues), List.of(pathValues)),
-                ResumePlannerTest::hasRows)
+                _ -> new PathValues(List.of(pathValues), List.of(pathValues), List.of(pathValues)),
+                ResumePlannerTest::hashRows)
             .planBatch(batches.getFirst());
     versionsByBatchId.putIfAbsent(plan.batchId(), versionsByBatchId.size() + 1L);
     return plan.remainingFiles().files().stream()
@@ -546,8 +609,15 @@ class ResumePlannerTest {
         .toList();
   }
 
-  private static boolean hasRows(BatchFiles.TableFile file) {
-    return file.byteCount() > "note\n".length();
+  private static List<String> hashRows(BatchFiles.TableFile file) {
+    try {
+      return Files.readAllLines(file.path()).stream()
+          .skip(1)
+          .map(line -> RowSample.hashRow(1, List.of(line)))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private BatchFiles writeBatch(String parentName) throws IOException {
@@ -562,8 +632,8 @@ class ResumePlannerTest {
         List.of(batch),
         null,
         false,
-        _ -> new PathValues(List.of(), List.of()),
-        ResumePlannerTest::hasRows);
+        _ -> new PathValues(List.of(), List.of(), List.of()),
+        ResumePlannerTest::hashRows);
   }
 
   private static TargetCatalog createCatalog(Map<String, Long> committedVersions) {
