@@ -6,4 +6,6 @@
 - **Fix.** It revokes and grants the difference, with column grants. It fails with a message if `cohash_view_matches_session` is false. Models that replace views take turns.
 - **Tests.** `dbt_recreated_view_regains_public_grant`, `dbt_recreated_view_model_changes_time_zone`, `dbt_threads_conflict_on_shared_view`.
 - **A retest** by another model found that a grant on a dropped column failed the run (`dbt_column_grant_blocks_column_removal`), which is fixed. Revoking on a model's first run took default privileges from readers (`dbt_grants_revoke_default_privileges`), and was undone.
-- **Open.** A grant that another role made with its grant option is lost (`dbt_recreated_view_loses_delegated_grant`). The builder cannot make it in that role's name.
+- **A grant that another role made** with its grant option was lost. The adapter now keeps such a view: it replaces the query by one that reads nothing, and restores it after the change.
+  If the view's own columns change, the model fails and names the grantors. Tests: `dbt_recreated_view_loses_delegated_grant`, `dbt_changed_view_loses_delegated_grant`.
+  Granting as the owner was rejected, since the grant would then outlast a `REVOKE ... CASCADE` of its grantor. The builder cannot grant in that role's name.

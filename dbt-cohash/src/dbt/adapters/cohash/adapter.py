@@ -11,7 +11,7 @@ from dbt.adapters.base.meta import available
 from dbt.adapters.base.relation import BaseRelation
 from dbt.adapters.cohash.column import CohashColumn
 from dbt.adapters.cohash.connections import CohashConnectionManager
-from dbt.adapters.cohash.grants import Grant, list_grants, restore_grants
+from dbt.adapters.cohash.grants import Grant, list_grants, list_other_grantors, restore_grants
 from dbt.adapters.cohash.seeds import convert_rows
 from dbt.adapters.contracts.relation import RelationConfig, RelationType
 from dbt.adapters.sql.impl import SQLAdapter
@@ -129,6 +129,12 @@ class CohashAdapter(SQLAdapter):
     def list_grants(self, view: BaseRelation) -> set[Grant]:
         with self.connections.exception_handler(f"the grants on {view}"):
             return list_grants(self.connections.get_thread_connection().handle, str(view.schema), str(view.identifier))
+
+    @available
+    def list_other_grantors(self, view: BaseRelation) -> list[str]:
+        session = self.connections.get_thread_connection().handle
+        with self.connections.exception_handler(f"the grants on {view}"):
+            return list_other_grantors(session, str(view.schema), str(view.identifier))
 
     @available
     def restore_grants(self, view: BaseRelation, grants: set[Grant]) -> None:

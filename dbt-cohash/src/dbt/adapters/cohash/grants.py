@@ -1,5 +1,6 @@
 """The privileges on a view that dbt drops and creates again."""
 
+import re
 from typing import NamedTuple
 
 import psycopg
@@ -9,6 +10,12 @@ GRANTS_QUERY = """
     SELECT grantee, privilege_type, {column}, is_grantable = 'YES' FROM information_schema.{view}
     WHERE table_schema = %s AND table_name = %s AND grantee <> grantor"""
 COLUMNS_QUERY = "SELECT column_name FROM information_schema.columns WHERE table_schema = %s AND table_name = %s"
+# Unlike information_schema, these lists have the grants between other roles.
+ACL_QUERY = """
+    SELECT pg_get_userbyid(relowner), relacl, attacl FROM pg_class c
+      JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid
+    WHERE nspname = %s AND relname = %s"""
+ACL_ITEM = re.compile(r'(?:"[^"]*"|[^"=])*=[^/]*/"?(?P<grantor>.*?)"?', re.DOTALL)
 
 
 class Grant(NamedTuple):
@@ -31,6 +38,18 @@ def list_grants(session: psycopg.Connection, schema: str, name: str) -> set[Gran
         for grant in read_grants("column_privileges", "column_name")
         if grant._replace(column_name=None) not in relation_grants
     }
+
+
+def list_other_grantors(session: psycopg.Connection, schema: str, name: str) -> list[str]:
+    """Returns the roles besides the owner that have granted a privilege on the relation or on a column."""
+    return sorted(
+        {
+            grantor
+            for owner, relation_acl, column_acl in session.execute(ACL_QUERY, (schema, name))
+            for item in (relation_acl or []) + (column_acl or [])
+            if (match := ACL_ITEM.fullmatch(item)) and (grantor := match["grantor"].replace('""', '"')) != owner
+        }
+    )
 
 
 def restore_grants(session: psycopg.Connection, schema: str, name: str, expected: set[Grant]) -> None:

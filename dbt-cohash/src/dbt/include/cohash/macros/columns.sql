@@ -23,17 +23,27 @@
   {% set views = adapter.list_dependent_views(relation) %}
   {% set scripts = [] %}
   {% set grants = [] %}
+  {% set grantors = [] %}
   {% for view in views %}
     {% do check_view_model(view, relation) %}
     {% do scripts.append(get_restore_view_sql(view)) %}
     {% do grants.append(adapter.list_grants(view)) %}
+    {% do grantors.append(adapter.list_other_grantors(view)) %}
   {% endfor %}
   {% for view in views | reverse %}
-    {% do run_query('drop view ' ~ view) %}
+    {#- The builder cannot repeat a grant in another role's name, so such a view must not be dropped. #}
+    {% do run_query(get_detach_view_sql(view) if grantors[loop.revindex0] else 'drop view ' ~ view) %}
   {% endfor %}
   {% do caller() %}
   {% for view in views %}
     {% set error = adapter.try_statement(scripts[loop.index0]) %}
+    {% if error and grantors[loop.index0] %}
+      {% do run_query('drop view ' ~ view) %}
+      {% if not adapter.try_statement(scripts[loop.index0]) %}
+        {{ exceptions.raise_compiler_error('The change of columns in ' ~ relation ~ ' changes those of the view ' ~ view
+          ~ ', which would lose the grants made by ' ~ grantors[loop.index0] | join(', ') ~ '. Revoke them, and make them again after the run.') }}
+      {% endif %}
+    {% endif %}
     {% if error %}
       {% do adapter.cache_dropped(view) %}
       {% do exceptions.warn('The view ' ~ view ~ ' was dropped, because it does not fit the new columns of ' ~ relation ~ ': ' ~ error) %}
@@ -55,9 +65,18 @@
   {% endif %}
 {% endmacro %}
 
+{# Replaces the view's query by one that has the same columns and reads no relation. #}
+{% macro get_detach_view_sql(view) %}
+  create or replace view {{ view }} as select
+  {% for name, type in run_query('select attname, format_type(atttypid, atttypmod) from pg_attribute where attnum > 0 and attrelid = '
+      ~ quote_text(view.include(database=false) | string) ~ '::regclass order by attnum') %}
+    cast(null as {{ type }}) as {{ adapter.quote(name) }}{{ ',' if not loop.last }}
+  {% endfor %}
+{% endmacro %}
+
 {% macro get_restore_view_sql(view) %}
   {% set oid = quote_text(view.include(database=false) | string) ~ '::regclass' %}
-  create view {{ view }} as {{ run_query('select pg_get_viewdef(' ~ oid ~ ')')[0][0] }}
+  create or replace view {{ view }} as {{ run_query('select pg_get_viewdef(' ~ oid ~ ')')[0][0] }}
   ;
   {% for column_name, comment in run_query('select attname, description from pg_description'
       ~ ' left join pg_attribute on attrelid = objoid and attnum = objsubid where objoid = ' ~ oid) %}
