@@ -31,6 +31,9 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +43,9 @@ import org.jspecify.annotations.Nullable;
  * journal/bugs/failed-commit-deletes-rows.md.
  */
 final class SchemaChanges {
-  private final MetadataService metadata;
+  private final IntSupplier tableIdReserver;
+  private final Consumer<List<Integer>> tableIdReleaser;
+  private final IntToLongFunction truncationVersionReader;
   private final List<Integer> reservedTableIds = new ArrayList<>();
   private CatalogOverlay overlay = CatalogOverlay.EMPTY;
 
@@ -68,7 +73,16 @@ final class SchemaChanges {
   private @Nullable Catalog checkedCatalog;
 
   SchemaChanges(MetadataService metadata) {
-    this.metadata = metadata;
+    this(metadata::reserveTableId, metadata::releaseTableIds, metadata::getLastTruncationVersion);
+  }
+
+  SchemaChanges(
+      IntSupplier tableIdReserver,
+      Consumer<List<Integer>> tableIdReleaser,
+      IntToLongFunction truncationVersionReader) {
+    this.tableIdReserver = tableIdReserver;
+    this.tableIdReleaser = tableIdReleaser;
+    this.truncationVersionReader = truncationVersionReader;
   }
 
   CatalogOverlay getOverlay() {
@@ -124,7 +138,7 @@ final class SchemaChanges {
     if (change instanceof CatalogChange.DropTables drop) {
       drop.names().forEach(name -> readTables.checkNotDropped(name, before));
     }
-    if (preview.catalog().equals(before) && !(change instanceof CatalogChange.CheckOwners)) {
+    if (!SchemaChecks.isUnconditional(change) && preview.catalog().equals(before)) {
       return preview;
     }
     findAlteredTableId(change).ifPresent(id -> checkTarget(before.getTable(id)));
@@ -181,7 +195,7 @@ final class SchemaChanges {
    */
   void checkNotReloaded(Table table) {
     checkTarget(table);
-    readTables.checkNotTruncated(table, metadata.getLastTruncationVersion(table.id()));
+    readTables.checkNotTruncated(table, truncationVersionReader.applyAsLong(table.id()));
   }
 
   /** See {@link ReadTables#checkTarget}. */
@@ -315,7 +329,7 @@ final class SchemaChanges {
     readTableIds.clear();
     readTables = ReadTables.EMPTY;
     if (!reservedTableIds.isEmpty()) {
-      metadata.releaseTableIds(List.copyOf(reservedTableIds));
+      tableIdReleaser.accept(List.copyOf(reservedTableIds));
       reservedTableIds.clear();
     }
   }
@@ -376,7 +390,7 @@ final class SchemaChanges {
   private List<CatalogChange> resolveChange(CatalogChange change, Catalog catalog) {
     return switch (change) {
       case CatalogChange.CreateTable(Table table, boolean ifNotExists, var creator) -> {
-        reservedTableIds.add(metadata.reserveTableId());
+        reservedTableIds.add(tableIdReserver.getAsInt());
         yield List.of(
             new CatalogChange.CreateReservedTable(
                 table.withId(reservedTableIds.getLast()), ifNotExists, creator));

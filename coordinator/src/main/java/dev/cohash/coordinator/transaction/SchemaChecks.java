@@ -1,9 +1,12 @@
 package dev.cohash.coordinator.transaction;
 
+import com.google.common.graph.SuccessorsFunction;
+import com.google.common.graph.Traverser;
 import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
+import dev.cohash.common.catalog.RoleChange;
 import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.catalog.SqlFunction;
 import java.util.ArrayList;
@@ -30,7 +33,40 @@ final class SchemaChecks {
     if (change instanceof CatalogChange.DropFunction(RelationName name)) {
       catalog.findFunction(name).map(CatalogChange.CheckFunction::new).ifPresent(checks::add);
     }
+    if (change instanceof CatalogChange.CreateFunction(SqlFunction function, boolean orReplace)
+        && orReplace) {
+      // A concurrent replacement of a callee could close a cycle of calls.
+      SuccessorsFunction<SqlFunction> callees =
+          caller ->
+              caller.functions().stream()
+                  .flatMap(callee -> catalog.findFunction(callee.name()).stream())
+                  .toList();
+      Traverser.forGraph(callees)
+          .breadthFirst(callees.successors(function))
+          .forEach(callee -> checks.add(new CatalogChange.CheckFunction(callee)));
+    }
     return checks;
+  }
+
+  /**
+   * Returns whether the commit needs {@code change} even if it has no effect yet, since a
+   * concurrent transaction may change its target first. The others have no effect only under IF
+   * [NOT] EXISTS.
+   */
+  static boolean isUnconditional(CatalogChange change) {
+    return switch (change) {
+      case CatalogChange.AddColumn _,
+          CatalogChange.CreateSchema _,
+          CatalogChange.CreateTable _,
+          CatalogChange.DropSchema _,
+          CatalogChange.DropTables _,
+          CatalogChange.DropViews _ ->
+          false;
+      case CatalogChange.ChangeRoles(RoleChange.DropRoles drop) -> !drop.roleIds().isEmpty();
+      case CatalogChange.Sequence sequence ->
+          sequence.changes().stream().anyMatch(SchemaChecks::isUnconditional);
+      default -> true;
+    };
   }
 
   /** The changes apply at once. IF NOT EXISTS accepts the schema of a concurrent transaction. */

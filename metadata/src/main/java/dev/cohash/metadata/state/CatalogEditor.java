@@ -85,6 +85,10 @@ public final class CatalogEditor {
     switch (change) {
       case CatalogChange.ChangeRoles(RoleChange roleChange) -> {
         if (roleChange instanceof RoleChange.DropRoles drop) {
+          checkUnchanged(
+              "a role in DROP ROLE",
+              formatVersion < 5
+                  || roles.stream().map(Role::id).toList().containsAll(drop.roleIds()));
           drop.roleIds().forEach(acls::checkRoleUnused);
           savedQueries = SavedQueryEditor.dropOwners(savedQueries, drop.roleIds());
         }
