@@ -61,7 +61,9 @@ record BatchApplier(
     Map<Integer, ApplyOutcome> outcomes = new TreeMap<>();
     List<Share> shares = new ArrayList<>();
     try {
-      for (int threadCount = chooseThreadCount(contentIds.size()); shares.size() < threadCount; ) {
+      int threadCount =
+          Math.clamp(contentIds.size(), 1, chooseThreadCount(stagingArea.getByteCount(stagingId)));
+      while (shares.size() < threadCount) {
         shares.add(new Share(replicas.createFile(), new HashMap<>(), new LinkedHashMap<>()));
       }
       writeShares(shares, new ConcurrentLinkedQueue<>(new TreeMap<>(contentIds).entrySet()));
@@ -72,17 +74,11 @@ record BatchApplier(
     return outcomes;
   }
 
-  private int chooseThreadCount(int partitionCount) {
+  static int chooseThreadCount(long deltaByteCount) {
     Runtime runtime = Runtime.getRuntime();
     long maxThreadCount =
-        Math.min(
-            Math.min(partitionCount, runtime.availableProcessors()),
-            runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
-    return (int)
-        Math.max(
-            1,
-            Math.min(
-                maxThreadCount, stagingArea.getByteCount(stagingId) / MIN_DELTA_BYTES_PER_THREAD));
+        Math.min(runtime.availableProcessors(), runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+    return (int) Math.max(1, Math.min(maxThreadCount, deltaByteCount / MIN_DELTA_BYTES_PER_THREAD));
   }
 
   private void writeShares(List<Share> shares, Queue<Map.Entry<Integer, Long>> contentIds) {

@@ -10,9 +10,11 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.storage.compaction.Compactor;
+import dev.cohash.storage.delta.ApplySpace;
 import dev.cohash.storage.delta.DeltaApplier;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.delta.RowRemoval;
+import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.DataFileWriter;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.Scratch;
@@ -27,6 +29,7 @@ import dev.cohash.storage.replica.ReplicaDigest;
 import dev.cohash.storage.replica.ReplicaSet;
 import dev.cohash.storage.replica.Scrubber;
 import dev.cohash.storage.segment.TableLayout;
+import dev.cohash.storage.staging.SpaceEstimator;
 import dev.cohash.storage.staging.StagingArea;
 import dev.cohash.storage.staging.StagingWriter;
 import dev.cohash.storage.statistics.ReplicaFamilies;
@@ -117,7 +120,20 @@ public final class ReplicaStore implements AutoCloseable {
    * further partitions, as a substitute or during catch-up.
    */
   public StagingWriter beginStaging(long stagingId) {
-    return stagingArea.beginStaging(stagingId);
+    return stagingArea.beginStaging(
+        stagingId,
+        new SpaceEstimator(this::estimateDisplacedRows, BatchApplier::chooseThreadCount));
+  }
+
+  private ApplySpace estimateDisplacedRows(int partitionIndex, DeltaSet step) {
+    try (Scratch scratch = scratchFactory.get()) {
+      return readSnapshots(
+          () ->
+              ApplySpace.estimateDisplacedRows(replicas.getCurrent(partitionIndex), step, scratch));
+    } catch (CorruptDataException _) {
+      // The replica is dropped, and its deltas still count as a copy.
+      return ApplySpace.NONE;
+    }
   }
 
   /**

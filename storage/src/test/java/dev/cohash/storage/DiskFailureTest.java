@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.manifest.PartitionEntry;
+import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.delta.Delta;
+import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.partition.ReplicaState;
 import dev.cohash.storage.staging.StagingWriter;
 import java.io.IOException;
@@ -16,6 +18,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,37 @@ class DiskFailureTest {
       store.dropStagedBatch(2);
       stager.accept(3);
       assertThat(store.listStagingIds()).containsExactly(1L, 3L);
+    }
+  }
+
+  @Test
+  void reservesTheSpaceOfTheRowsThatAnUpsertDisplaces() {
+    TestDisk disk = new TestDisk();
+    try (ReplicaStore store = new ReplicaStore(directory, disk)) {
+      List<Delta> deltas = model.insertRows(4000);
+      long byteCount = deltas.stream().mapToLong(delta -> delta.bytes().length).sum();
+      loader.loadBatch(store, Map.of(0, deltas));
+      List<List<Object>> customers = model.getRows(TestSchema.CUSTOMERS);
+      IntConsumer stager =
+          rowCount -> {
+            Batch rows =
+                Batch.fromRows(
+                    model.getCatalog().getTable(TestSchema.CUSTOMERS).getColumnTypes(),
+                    customers.subList(0, rowCount));
+            Delta upsert =
+                new DeltaEncoder(model.getCatalog(), Map.of())
+                    .encodeDelta(
+                        Map.of(TestSchema.CUSTOMERS, rows), Set.of(TestSchema.CUSTOMERS), Map.of());
+            try (StagingWriter writer = store.beginStaging(Long.MAX_VALUE)) {
+              writer.appendDelta(0, upsert.bytes());
+              writer.checkSpaceToApply();
+            }
+          };
+      disk.setReportedFreeByteCount(byteCount);
+
+      stager.accept(1);
+      assertThatThrownBy(() -> stager.accept(customers.size()))
+          .hasMessageContaining("applying the batch needs");
     }
   }
 

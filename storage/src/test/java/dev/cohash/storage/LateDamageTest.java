@@ -11,11 +11,13 @@ import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.delta.ApplySpace;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.replica.PartitionImport;
+import dev.cohash.storage.staging.SpaceEstimator;
 import dev.cohash.storage.staging.StagingArea;
 import dev.cohash.storage.staging.StagingScrubber;
 import dev.cohash.storage.staging.StagingWriter;
@@ -197,7 +199,9 @@ class LateDamageTest {
   void forgetsStagedDeltasThatAreDeletedOrDamaged() throws IOException {
     StagingArea stagingArea = new StagingArea(disk, directory);
     for (long stagingId = 1; stagingId <= 3; stagingId++) {
-      try (StagingWriter writer = stagingArea.beginStaging(stagingId)) {
+      try (StagingWriter writer =
+          stagingArea.beginStaging(
+              stagingId, new SpaceEstimator((_, _) -> ApplySpace.NONE, _ -> 1))) {
         writer.appendDelta(0, model.insertRows(30).getFirst().bytes());
         writer.finishStaging();
       }

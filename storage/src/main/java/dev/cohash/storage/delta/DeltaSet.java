@@ -48,7 +48,7 @@ public final class DeltaSet {
   }
 
   /** Returns an upper bound of the key and join indexes that these rows get in a data file. */
-  public long estimateIndexBytes() {
+  long estimateIndexBytes() {
     long byteCount = 0;
     for (Segment segment : Iterables.concat(segmentsByTableId.values())) {
       TableLayout layout = segment.readLayout();
@@ -112,6 +112,42 @@ public final class DeltaSet {
   /** Returns whether the last delta was a {@link SegmentKind#STEP_BOUNDARY}. */
   public boolean hasBoundary() {
     return hasBoundary;
+  }
+
+  /** Returns whether the deltas replace rows or split keys, either of which may displace others. */
+  public boolean mayDisplaceRows() {
+    return rootKeys.keysByTableId().values().stream().anyMatch(key -> !key.splitHashes().isEmpty())
+        || getTableIds().stream().anyMatch(this::replacesRows);
+  }
+
+  /** Returns whether the deltas may replace rows in the parent table of one of {@code layouts}. */
+  public boolean replacesParentOf(List<TableLayout> layouts) {
+    return layouts.stream()
+        .anyMatch(layout -> layout.hasParent() && replacesRows(layout.parentTableId()));
+  }
+
+  /** Returns a layout for each table. */
+  public List<TableLayout> readLayouts() {
+    return segmentsByTableId.values().stream()
+        .map(segments -> segments.getFirst().readLayout())
+        .toList();
+  }
+
+  private boolean replacesRows(int tableId) {
+    return selectRows(tableId, SegmentKind.UPSERTED).getOrdinalCount() > 0;
+  }
+
+  /** Splits the deltas of one partition at their step boundaries. */
+  public static List<DeltaSet> readSteps(
+      List<MemorySegment> deltas, SharedDictionaries dictionaries) {
+    List<DeltaSet> steps = new ArrayList<>();
+    for (MemorySegment delta : deltas) {
+      if (steps.isEmpty() || steps.getLast().hasBoundary()) {
+        steps.add(new DeltaSet(dictionaries));
+      }
+      steps.getLast().addDelta(delta, "a staged delta");
+    }
+    return steps;
   }
 
   boolean removesRows() {

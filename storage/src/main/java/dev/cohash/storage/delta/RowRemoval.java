@@ -3,6 +3,7 @@ package dev.cohash.storage.delta;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.cohash.common.manifest.ColumnStatistics;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.manifest.TableStatistics;
@@ -143,6 +144,11 @@ public final class RowRemoval {
                     removal.replaced,
                     removal.displaced)));
     return deletedRows;
+  }
+
+  /** By table id. */
+  Map<Integer, Bitmap> getDisplacedRows() {
+    return Maps.transformValues(tables, TableRemoval::displaced);
   }
 
   boolean hasDisplacedRows() {

@@ -33,6 +33,11 @@ public final class Scratch implements AutoCloseable {
     return new Scratch(disk, directory);
   }
 
+  /** Returns the disk space that an allocation of {@code byteCount} bytes takes. */
+  public static long estimateFileBytes(long byteCount) {
+    return byteCount <= MAX_ANONYMOUS_SIZE ? 0 : byteCount;
+  }
+
   /** Returns zeroed memory. */
   @SuppressWarnings("restricted") // The result has the bounds and the arena of the mapping.
   public MemorySegment allocateBytes(long byteCount) {

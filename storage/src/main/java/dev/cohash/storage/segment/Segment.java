@@ -153,6 +153,15 @@ public final class Segment {
     return column;
   }
 
+  /** Returns the size of the streams, which include the indexes. */
+  public long getByteCount() {
+    long byteCount = 0;
+    for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
+      byteCount += getStream(streamIndex).byteSize();
+    }
+    return byteCount;
+  }
+
   int getStreamCount() {
     return streams.length;
   }

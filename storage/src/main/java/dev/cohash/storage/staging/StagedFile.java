@@ -7,6 +7,7 @@ import dev.cohash.storage.file.FrameKind;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,15 +25,22 @@ record StagedFile(long stagingId, Map<Integer, List<MemorySegment>> deltas) {
     MemorySegment memory = Disk.mapFile(path, arena);
     FileFormat.STAGED_DELTAS.checkHeader(memory, path);
     ByteBuffer index = Bytes.wrapMemory(Bytes.readLastFrame(FrameKind.DELTA_INDEX, memory, path));
-    StagedFile file = new StagedFile(index.getLong(), new HashMap<>());
+    return new StagedFile(index.getLong(), sliceDeltas(memory, index.asIntBuffer()));
+  }
+
+  /**
+   * {@code index} has the partition index and the length of each delta in the file {@code memory}.
+   */
+  static Map<Integer, List<MemorySegment>> sliceDeltas(MemorySegment memory, IntBuffer index) {
+    Map<Integer, List<MemorySegment>> deltasByPartition = new HashMap<>();
     long offset = FileFormat.HEADER_SIZE;
     while (index.hasRemaining()) {
       List<MemorySegment> deltas =
-          file.deltas.computeIfAbsent(index.getInt(), _ -> new ArrayList<>());
-      deltas.add(memory.asSlice(offset, index.getInt()));
+          deltasByPartition.computeIfAbsent(index.get(), _ -> new ArrayList<>());
+      deltas.add(memory.asSlice(offset, index.get()));
       offset += deltas.getLast().byteSize();
     }
-    return file;
+    return deltasByPartition;
   }
 
   List<MemorySegment> getDeltas(int partitionIndex) {

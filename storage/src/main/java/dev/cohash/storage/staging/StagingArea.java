@@ -2,6 +2,7 @@ package dev.cohash.storage.staging;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.storage.delta.DeltaSet;
@@ -10,6 +11,7 @@ import dev.cohash.storage.file.CorruptDataException;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.partition.SnapshotContext;
 import dev.cohash.storage.segment.SharedDictionaries;
+import dev.cohash.storage.staging.SpaceEstimator.Estimate;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -53,7 +55,7 @@ public final class StagingArea {
   /** By staging id; guarded by this. */
   private final SetMultimap<Long, StagingWriter> openWriters = HashMultimap.create();
 
-  private final Map<Long, Long> indexBytesByStagingId = new HashMap<>();
+  private final Map<Long, Estimate> estimatesByStagingId = new HashMap<>();
 
   /** The batches that may yet need space to be applied here; guarded by this. */
   private final Set<Long> reservedIds = new HashSet<>();
@@ -78,7 +80,7 @@ public final class StagingArea {
     }
   }
 
-  public StagingWriter beginStaging(long stagingId) {
+  public StagingWriter beginStaging(long stagingId, SpaceEstimator estimator) {
     String name = "%016x".formatted(lastFileId.incrementAndGet());
     Path temporaryPath = directory.resolve(name + ".tmp");
     Path path = directory.resolve(name + SUFFIX);
@@ -88,6 +90,7 @@ public final class StagingArea {
             temporaryPath,
             stagingId,
             this,
+            estimator,
             () -> {
               disk.publishFile(temporaryPath, path);
               registerFile(path);
@@ -107,12 +110,9 @@ public final class StagingArea {
 
   /** Fails with 53100 unless {@code freeByteCount} suffices for this and all reserved batches. */
   synchronized void reserveSpace(long stagingId, long freeByteCount) {
-    long neededByteCount = estimateAppliedBytes(stagingId);
-    long reservedByteCount =
-        reservedIds.stream()
-            .filter(id -> id != stagingId)
-            .mapToLong(this::estimateAppliedBytes)
-            .sum();
+    long reservedByteCount = estimateAppliedBytes(Sets.difference(reservedIds, Set.of(stagingId)));
+    long neededByteCount =
+        estimateAppliedBytes(Sets.union(reservedIds, Set.of(stagingId))) - reservedByteCount;
     if (freeByteCount - reservedByteCount < neededByteCount) {
       throw new SqlException(
           SqlState.DISK_FULL,
@@ -126,16 +126,24 @@ public final class StagingArea {
     reservedIds.removeIf(stagingIdFilter::test);
   }
 
-  /** Includes the unfinished files of the batch. */
-  synchronized long estimateAppliedBytes(long stagingId) {
-    return getByteCount(stagingId)
-        + indexBytesByStagingId.getOrDefault(stagingId, 0L)
-        + openWriters.get(stagingId).stream().mapToLong(StagingWriter::estimateAppliedBytes).sum();
+  /** Includes the unfinished files of the batches. */
+  private long estimateAppliedBytes(Set<Long> stagingIds) {
+    long byteCount = 0;
+    Estimate total = Estimate.NONE;
+    for (long stagingId : stagingIds) {
+      byteCount += getByteCount(stagingId);
+      total = total.mergeEstimate(estimatesByStagingId.getOrDefault(stagingId, Estimate.NONE));
+      for (StagingWriter writer : openWriters.get(stagingId)) {
+        byteCount += writer.getByteCount();
+        total = total.mergeEstimate(writer.getEstimate());
+      }
+    }
+    return byteCount + total.retainedBytes() + total.scratchBytes();
   }
 
-  synchronized void addIndexBytes(long stagingId, long byteCount) {
+  synchronized void addEstimate(long stagingId, Estimate estimate) {
     if (entries.containsKey(stagingId)) {
-      indexBytesByStagingId.merge(stagingId, byteCount, Long::sum);
+      estimatesByStagingId.merge(stagingId, estimate, Estimate::mergeEstimate);
     }
   }
 
@@ -158,7 +166,7 @@ public final class StagingArea {
     synchronized (this) {
       files = entries.remove(stagingId);
       reservedIds.remove(stagingId);
-      indexBytesByStagingId.remove(stagingId);
+      estimatesByStagingId.remove(stagingId);
     }
     if (files != null) {
       files.forEach(file -> disk.deleteGarbage(file.path));
@@ -249,19 +257,12 @@ public final class StagingArea {
           deltas.size() > MAX_DICTIONARY_DELTA_COUNT
               ? new SharedDictionaries(0)
               : context.dictionaries();
-      List<DeltaSet> steps = new ArrayList<>();
       try {
-        for (MemorySegment delta : deltas) {
-          if (steps.isEmpty() || steps.getLast().hasBoundary()) {
-            steps.add(new DeltaSet(dictionaries));
-          }
-          steps.getLast().addDelta(delta, "a staged delta");
-        }
+        return DeltaSet.readSteps(deltas, dictionaries);
       } catch (CorruptDataException exception) {
         discardDeltas(partitionIndex, exception);
-        steps.clear();
+        return List.of();
       }
-      return steps;
     }
 
     /** Returns a verified copy of one delta, unless it is absent or corrupt. */

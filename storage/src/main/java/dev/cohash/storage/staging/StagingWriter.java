@@ -1,16 +1,24 @@
 package dev.cohash.storage.staging;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.ImmutableIntArray;
 import dev.cohash.storage.delta.DeltaSet;
 import dev.cohash.storage.file.ByteOutput;
 import dev.cohash.storage.file.Disk;
 import dev.cohash.storage.file.FileFormat;
 import dev.cohash.storage.file.FrameKind;
+import dev.cohash.storage.segment.SharedDictionaries;
+import dev.cohash.storage.staging.SpaceEstimator.Estimate;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.IntBuffer;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Writes deltas of one batch to one file. Not thread-safe.
@@ -25,6 +33,7 @@ public final class StagingWriter implements AutoCloseable {
   private final Path temporaryPath;
   private final long stagingId;
   private final StagingArea area;
+  private final SpaceEstimator estimator;
   private final Runnable publication;
   private final ByteOutput output;
   private final ImmutableIntArray.Builder index = ImmutableIntArray.builder();
@@ -33,11 +42,17 @@ public final class StagingWriter implements AutoCloseable {
   private boolean isWritable = true;
 
   private volatile long byteCount;
-  private final AtomicLong indexByteCount = new AtomicLong();
+  private volatile Estimate estimate = Estimate.NONE;
 
   StagingWriter(
-      Disk disk, Path temporaryPath, long stagingId, StagingArea area, Runnable publication) {
+      Disk disk,
+      Path temporaryPath,
+      long stagingId,
+      StagingArea area,
+      SpaceEstimator estimator,
+      Runnable publication) {
     this.area = area;
+    this.estimator = estimator;
     this.disk = disk;
     this.temporaryPath = temporaryPath;
     this.stagingId = stagingId;
@@ -49,12 +64,11 @@ public final class StagingWriter implements AutoCloseable {
   /** Verifies and appends a delta. One writer must receive all deltas of a partition. */
   public void appendDelta(int partitionIndex, byte[] delta) {
     beginWrite();
-    long addedByteCount =
+    DeltaSet verified =
         DeltaSet.verifyDelta(
-                MemorySegment.ofArray(delta),
-                "a delta of batch %d for partition %d".formatted(stagingId, partitionIndex))
-            .estimateIndexBytes();
-    indexByteCount.addAndGet(addedByteCount);
+            MemorySegment.ofArray(delta),
+            "a delta of batch %d for partition %d".formatted(stagingId, partitionIndex));
+    estimator.addDelta(partitionIndex, verified, delta.length);
     output.writeBytes(delta, 0, delta.length);
     index.add(partitionIndex).add(delta.length);
     byteCount = output.getPosition();
@@ -63,16 +77,33 @@ public final class StagingWriter implements AutoCloseable {
 
   /**
    * Fails with 53100 unless the disk has room to apply all deltas of the batch, which writes their
-   * rows again, with indexes. A batch that commits without it makes its partitions unreadable.
-   * Later batches leave that room until {@link StagingArea#releaseReservations}.
+   * rows again, with indexes, displaced rows and temporary files. A batch that commits without it
+   * makes its partitions unreadable. Later batches leave that room until {@link
+   * StagingArea#releaseReservations}.
    */
   public void checkSpaceToApply() {
     output.flushBuffer();
+    try (Arena arena = Arena.ofConfined()) {
+      Supplier<Map<Integer, List<MemorySegment>>> deltas =
+          Suppliers.memoize(
+              () ->
+                  StagedFile.sliceDeltas(
+                      Disk.mapFile(temporaryPath, arena), IntBuffer.wrap(index.build().toArray())));
+      estimate =
+          estimator.computeEstimate(
+              partitionIndex ->
+                  DeltaSet.readSteps(
+                      requireNonNull(deltas.get().get(partitionIndex)), new SharedDictionaries(0)));
+    }
     area.reserveSpace(stagingId, disk.measureFreeBytes(temporaryPath));
   }
 
-  long estimateAppliedBytes() {
-    return byteCount + indexByteCount.get();
+  long getByteCount() {
+    return byteCount;
+  }
+
+  Estimate getEstimate() {
+    return estimate;
   }
 
   /** Makes the deltas durable and available to {@code ReplicaStore.applyBatch}. */
@@ -85,7 +116,7 @@ public final class StagingWriter implements AutoCloseable {
     output.flushBuffer();
     output.close();
     publication.run();
-    area.addIndexBytes(stagingId, indexByteCount.get());
+    area.addEstimate(stagingId, estimate);
     area.removeWriter(stagingId, this);
   }
 

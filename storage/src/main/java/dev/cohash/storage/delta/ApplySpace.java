@@ -1,0 +1,82 @@
+package dev.cohash.storage.delta;
+
+import dev.cohash.storage.file.Bitmap;
+import dev.cohash.storage.file.Scratch;
+import dev.cohash.storage.partition.PartitionSnapshot;
+import dev.cohash.storage.segment.Segment;
+import dev.cohash.storage.segment.SegmentKind;
+import dev.cohash.storage.table.TableSnapshot;
+import java.util.Map;
+
+/**
+ * The disk space that {@link DeltaApplier} needs for one partition, besides a copy of the deltas.
+ *
+ * @param retainedBytes remain in the data file: indexes and displaced rows
+ * @param temporaryBytes in temporary runs, until the partition is written
+ * @param sortedRowCount the rows that it sorts
+ */
+public record ApplySpace(long retainedBytes, long temporaryBytes, long sortedRowCount) {
+  public static final ApplySpace NONE = new ApplySpace(0, 0, 0);
+
+  /** The arrays that are live while a key index is sorted: ordinals, parents, hashes and orders. */
+  private static final int SORT_INT_ARRAY_COUNT = 8;
+
+  /** The sort keys, and their second buffer. */
+  private static final int SORT_LONG_ARRAY_COUNT = 2;
+
+  /** Returns the space for the rows of {@code delta} themselves. */
+  public static ApplySpace estimateNewRows(DeltaSet delta) {
+    return new ApplySpace(
+        delta.estimateIndexBytes(),
+        0,
+        delta.getTableIds().stream()
+            .mapToLong(
+                id ->
+                    delta
+                        .selectRows(id, SegmentKind.INSERTED, SegmentKind.UPSERTED)
+                        .getOrdinalCount())
+            .sum());
+  }
+
+  /**
+   * Returns the space for the rows of {@code base} that {@code step} displaces, which go through a
+   * temporary run. A row counts with the mean size in its segment.
+   */
+  public static ApplySpace estimateDisplacedRows(
+      PartitionSnapshot base, DeltaSet step, Scratch scratch) {
+    Map<Integer, Bitmap> splitRows =
+        new RootKeyUpdate(base, step.findRootKeys(base)).findNewlySplitRows(scratch);
+    if (splitRows.isEmpty() && !step.replacesParentOf(base.readLayouts())) {
+      return NONE;
+    }
+    long byteCount = 0;
+    long rowCount = 0;
+    for (Map.Entry<Integer, Bitmap> rows :
+        new RowRemoval(base, step, splitRows, scratch).getDisplacedRows().entrySet()) {
+      TableSnapshot table = base.getTable(rows.getKey());
+      for (int index = 0; index < table.getSegmentCount(); index++) {
+        Segment segment = table.getSegment(index);
+        int start = table.getSegmentStart(index);
+        int count = rows.getValue().countBits(start, start + segment.getRowCount());
+        byteCount +=
+            (long) ((double) segment.getByteCount() * count / Math.max(1, segment.getRowCount()));
+        rowCount += count;
+      }
+    }
+    return new ApplySpace(byteCount, byteCount, rowCount);
+  }
+
+  public ApplySpace addSpace(ApplySpace other) {
+    return new ApplySpace(
+        retainedBytes + other.retainedBytes,
+        temporaryBytes + other.temporaryBytes,
+        sortedRowCount + other.sortedRowCount);
+  }
+
+  /** Returns the bytes of all files that are deleted once the partition is written. */
+  public long estimateScratchBytes() {
+    return temporaryBytes
+        + SORT_INT_ARRAY_COUNT * Scratch.estimateFileBytes(sortedRowCount * Integer.BYTES)
+        + SORT_LONG_ARRAY_COUNT * Scratch.estimateFileBytes(sortedRowCount * Long.BYTES);
+  }
+}
