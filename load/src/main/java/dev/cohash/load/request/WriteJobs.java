@@ -12,6 +12,7 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.load.context.LoadContext;
 import dev.cohash.rpc.NodeErrors;
 import dev.cohash.rpc.cluster.ClusterState;
@@ -88,10 +89,15 @@ public final class WriteJobs {
   /** Limits {@link Job#completeCopies} if another replica could run the job. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 
+  /** A write fails once a node has revoked the memory of one partition more often than this. */
+  private static final int MAX_REVOCATION_COUNT = 8;
+
   private static final class Target {
     final Multiset<Integer> failedNodeIds = HashMultiset.create();
     final Set<Integer> refusingNodeIds = new HashSet<>();
     int attemptIndex;
+    int revocationCount;
+    boolean isExclusive;
     long nextAttemptNanos = System.nanoTime();
 
     /** The end of the first failed attempt, or the start of the task if there is none. */
@@ -195,12 +201,17 @@ public final class WriteJobs {
 
   @CanIgnoreReturnValue
   private RunningJob startJob(Assignment assignment, Job job) {
+    boolean isExclusive =
+        assignment.partitionIndexes().stream()
+            .map(targets::get)
+            .anyMatch(target -> target != null && target.isExclusive);
     RunWriteJob.Definition definition =
         new RunWriteJob.Definition(
             state.getLoadVersion(),
             readsReplicatedTables ? state.manifest().replicated().contentId() : null,
             PartitionContent.listContents(state.manifest(), assignment.partitionIndexes()),
-            job.getTask());
+            job.getTask(),
+            isExclusive);
     RunningJob running =
         new RunningJob(
             new WriteJobClient(context, assignment, definition, pagePermits, job::acceptPages),
@@ -377,6 +388,16 @@ public final class WriteJobs {
     client.cancelJob();
     RunningJob rival = rivalJobs.remove(completed);
     rivalJobs.remove(rival);
+    if (client.getResult().isCompletedExceptionally()
+        && client.getResult().exceptionNow() instanceof SqlException error
+        && (error.getSqlState() == SqlState.OUT_OF_MEMORY
+            || error.getSqlState() == SqlState.CONFIGURATION_LIMIT_EXCEEDED)) {
+      deferPartitions(client.getAssignment(), error);
+      if (rival == null) {
+        unassignedIndexes.addAll(client.getAssignment().partitionIndexes());
+      }
+      return;
+    }
     boolean hasFailed = !checkResult(completed, rival != null);
     if (!hasFailed && !client.getResult().join().receipts().isEmpty()) {
       RunWriteJob.Result result = client.getResult().join();
@@ -403,6 +424,22 @@ public final class WriteJobs {
           unassignedIndexes.add(index);
         }
       }
+    }
+  }
+
+  /** The node's memory is in use by others, which is no failure of the node and has no timeout. */
+  private void deferPartitions(Assignment assignment, SqlException cause) {
+    for (Target target : listTargets(assignment)) {
+      // Only a revoked job has run.
+      if (cause.getSqlState() == SqlState.OUT_OF_MEMORY) {
+        if (++target.revocationCount > MAX_REVOCATION_COUNT) {
+          throw MemoryPool.createLimitError(requireNonNull(cause.getMessage()));
+        }
+        target.attemptIndex++;
+      }
+      target.nextAttemptNanos =
+          System.nanoTime() + MAX_RETRY_DELAY_NANOS * Math.max(1, target.revocationCount);
+      target.isExclusive = true;
     }
   }
 

@@ -27,6 +27,7 @@ final class WriteJob {
   private long sentPageCount;
   private RunWriteJob.@Nullable Result result;
   private volatile @Nullable SqlException failure;
+  private volatile boolean isConcurrent;
   private final Monitor.Guard hasRoom =
       monitor.newGuard(() -> bufferedByteCount < MAX_BUFFERED_BYTES || failure != null);
   private final Monitor.Guard hasProgress =
@@ -60,6 +61,14 @@ final class WriteJob {
     } catch (SqlException error) {
       failJob(error);
     }
+  }
+
+  /**
+   * Records that another write of the role has run beside this one, so that a revocation is not
+   * final.
+   */
+  void markConcurrent() {
+    isConcurrent = true;
   }
 
   void addRows(long addedCount) {
@@ -121,7 +130,14 @@ final class WriteJob {
   void failJob(SqlException cause) {
     monitor.enter();
     try {
-      failure = Objects.requireNonNullElse(failure, cause);
+      if (failure == null) {
+        boolean mayFit =
+            isConcurrent || memory.getReservedBytes() <= memory.getPool().getCapacityBytes() / 2;
+        failure =
+            memory.isRevoked() && mayFit
+                ? new SqlException(SqlState.OUT_OF_MEMORY, cause.getMessage())
+                : cause;
+      }
       pages.clear();
       pageMemory.close();
       memory.announceClose();

@@ -12,7 +12,6 @@ import dev.cohash.common.error.SqlState;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
-import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Transport;
@@ -54,6 +53,7 @@ public final class WriteJobService implements AutoCloseable {
           Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
   private final WriterScheduler workers =
       new WriterScheduler(workerCount, MemoryPool.getProcessPool());
+  private final WriteAdmission admission = new WriteAdmission(MemoryPool.getProcessPool());
   private final Cache<Long, WriteJob> jobs =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -123,12 +123,13 @@ public final class WriteJobService implements AutoCloseable {
   /** The fragment is on the heap from now on, also while the job waits for a worker. */
   private RunWriteJob.Result runChargedJob(
       long jobId, WriteJob job, RunWriteJob.Definition definition) {
-    try (MemoryAccount memory = job.openAccount()) {
-      if (definition.task() instanceof WriteTask.WriteRows task) {
-        memory.reserveAllocatedBytes(task.fragment().length, job::checkNotFailed);
-      }
-      return runJob(jobId, job, definition);
-    }
+    return definition.task() instanceof WriteTask.WriteRows task
+        ? admission.runJob(
+            job,
+            task.fragment().length,
+            definition.isExclusive(),
+            () -> runJob(jobId, job, definition))
+        : runJob(jobId, job, definition);
   }
 
   private RunWriteJob.Result runJob(long jobId, WriteJob job, RunWriteJob.Definition definition) {

@@ -29,12 +29,15 @@ public record RunWriteJob(
     implements Request<RunWriteJob.Progress>, Bulk {
   /**
    * The job skips each partition that the node lacks, and all if it lacks the replicated tables.
+   *
+   * @param isExclusive whether it runs without the role's other writes, after a lack of memory
    */
   public record Definition(
       long loadVersion,
       @Nullable Long replicatedContentId,
       List<PartitionContent> partitions,
-      WriteTask task) {}
+      WriteTask task,
+      @Ignorable boolean isExclusive) {}
 
   /**
    * The state of a job.
