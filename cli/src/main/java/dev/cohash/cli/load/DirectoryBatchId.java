@@ -19,13 +19,13 @@ import java.util.regex.Pattern;
 
 /**
  * The batch id of a directory, {@code
- * NAME[@HINT/...]@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records enough to resume a
+ * NAME[@HINT.../]@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records enough to resume a
  * load without state on the client.
  *
  * @param hints identify a directory that has changed: {@code s} and the hash of its partition
- *     values as the path spells them; {@code r} and the hashes of a {@link RowSample}; and as
- *     {@code anchor}, a hash of each next largest file. The text has those that fit after the name,
- *     and none before release 0.5.0.
+ *     values as the path spells them; {@code r} and the hashes of a {@link RowSample}; and for each
+ *     next largest file, {@code h} and a hash like {@code anchor}. The text has those that fit
+ *     after the name, and none before release 0.5.0.
  * @param anchor a hash of the bytes of the largest file, which a directory retains when it is moved
  *     or gains files; empty in an id of release 0.3.0
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
@@ -47,12 +47,14 @@ record DirectoryBatchId(
 
   private static final String SPELLING_TAG = "s";
   private static final String ROWS_TAG = "r";
+  private static final String FILE_TAG = "h";
+  private static final Splitter HINT_SPLITTER = Splitter.onPattern("(?=[hrs])").omitEmptyStrings();
   private static final int HASH_CHARS = 12;
   private static final int MAX_ID_CHARS = 256;
   private static final int MAX_TABLES_CHARS = 171;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?:@((?:[rs]?\\p{XDigit}{%d,}/)+))?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+          "(?:@((?:[hrs]\\p{XDigit}{%d,})+)/)?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
               .formatted(
                   ANCHOR_CHARS, ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
@@ -73,7 +75,12 @@ record DirectoryBatchId(
     }
     String tables = differences.toString();
     return new DirectoryBatchId(
-        anchors.stream().distinct().skip(1).limit(MAX_ID_CHARS / ANCHOR_CHARS).toList(),
+        anchors.stream()
+            .distinct()
+            .skip(1)
+            .limit(MAX_ID_CHARS / ANCHOR_CHARS)
+            .map(FILE_TAG::concat)
+            .toList(),
         anchors.getFirst(),
         fingerprint,
         oidFingerprint,
@@ -86,9 +93,7 @@ record DirectoryBatchId(
     return parts.find()
         ? Optional.of(
             new DirectoryBatchId(
-                Splitter.on('/')
-                    .omitEmptyStrings()
-                    .splitToList(Objects.requireNonNullElse(parts.group(1), "")),
+                HINT_SPLITTER.splitToList(Objects.requireNonNullElse(parts.group(1), "")),
                 Objects.requireNonNullElse(parts.group(2), ""),
                 parts.group(3),
                 parts.group(4),
@@ -116,7 +121,8 @@ record DirectoryBatchId(
 
   List<String> listFileHashes() {
     return hints.stream()
-        .filter(hint -> !hint.startsWith(SPELLING_TAG) && !hint.startsWith(ROWS_TAG))
+        .filter(hint -> hint.startsWith(FILE_TAG))
+        .map(hint -> hint.substring(FILE_TAG.length()))
         .toList();
   }
 
@@ -147,10 +153,12 @@ record DirectoryBatchId(
     StringBuilder hashes = new StringBuilder();
     for (String hint : hints) {
       if ((name + "@" + hashes + hint + "/").length() <= freeChars) {
-        hashes.append(hint).append('/');
+        hashes.append(hint);
       }
     }
-    return Ascii.truncate(name, freeChars, "") + (hashes.isEmpty() ? "" : "@" + hashes) + suffix;
+    return Ascii.truncate(name, freeChars, "")
+        + (hashes.isEmpty() ? "" : "@" + hashes + "/")
+        + suffix;
   }
 
   /**
