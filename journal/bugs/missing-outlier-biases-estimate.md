@@ -7,4 +7,4 @@
 - **What failed.** Applying that to every outlier hid the total of 40 similar ones in `CertaintyStratumTest`, which the counted ones estimate. An outlier is therefore lone only if fewer than nine are as large.
 - **Test.** `UnevenColumnTest.hidesAValueThatAMissingOutlierMayBias`.
 - **What remains.** With G ≥ 50 groups, up to G/50 missing outliers are disregarded for their own groups, whose estimates are too low inside valid bounds. The sample is the same whichever group has the outlier, so the only alternative is to hide every group. The same holds for a group that has only one of nine or more similar outliers.
-- **Cost.** While such an outlier is missing, a result of under 50 groups shows only the bounds of the totals that are under ten times its size. The pricing mix has the same figures at 50%, 90% and 99.5%.
+- **Cost.** While such an outlier is missing, a result of under 50 groups shows only the bounds of the totals that are under ten times its size. The pricing mix has the same figures at 50%, 90% and 99.5%. Of the 32 rental queries, 12, 6 and 2 mostly have only bounds at those shares; how many did so before was not measured.
