@@ -1,13 +1,11 @@
-# Sampled outer self-joins with a correlated mode() outlast the deadline
-
-**This bug is open.**
+# Sampled outer self-joins with a correlated mode() outlasted the deadline
 
 - **Found by** a model, as a lead; reproduced by another.
-- **Symptom.** Three `FULL JOIN`s of a 40-row table with a split key, filtered by a correlated `mode()`, get 53000 at a 50% sample and a deadline of 2 s.
-  On 3 cores of a busy machine, the query took 0.7 to 2.6 s unsampled after its first run, and 5 to 7 s sampled. Under that load, some unsampled runs got 53000 too, with deadlines of 3 to 5 s.
-- **Cause.** In a profile of the coordinator, where a sampled run took 25 s on 6 busy cores, 36% of the samples were in `RangeKeys.chooseIndexes`. It searches the whole plan for smooth expressions again for each exchange.
-  Caching that would not suffice: the deadline needs a gain of 12 times, and the rest is spread over bounding and comparing subplans. The plan itself would have to shrink.
-  The `EXPLAIN` has 8,376 lines, against 2,831 with one join fewer, and takes 0.4 s.
-- **Not reproduced** with a correlated `IN` in place of `mode()`: 12 such queries took at most 0.9 s sampled.
-- **No fix was tried,** for lack of time.
-- **Test.** `sampled_self_join_outlasts_deadline.py`, expected to fail. It may pass on a fast machine.
+- **Symptom.** Three `FULL JOIN`s of a 40-row table with a split key, filtered by a correlated `mode()`, got 53000 at a 50% sample and a deadline of 2 s.
+- **Cause.** A distributed outer join repeats its inputs: for the matches, for the unmatched rows, and for the split keys. Nested joins multiply those copies, and the `EXPLAIN` had 8,376 lines.
+  The estimator searches the whole plan for each of its fragments.
+- **Wrong guess.** A profile had 36% in `RangeKeys.chooseIndexes`, but no cache gains the required factor.
+- **Fix.** A join on keys whose plan would have over four `Gather`s for each scan gathers each input once. The `EXPLAIN` has 550 lines. On 4 cores of a machine at a load of 60 to 90,
+  a sampled run took 45 s or more under a profiler before, and 0.6 to 1.9 s after, also under one. `RandomQueryTest` and `CertainClaimTest` passed with that limit at 0.
+- **Tests.** `PlannerTest.limitsCopiesOfInputsOfNestedOuterJoins` and `sampled_self_join_outlasts_deadline.py`.
+- **Cost.** Such a join of large tables needs an exchange instead of broadcasts, and a sample of it gives bounds without an estimate. Joins without an equality still repeat their inputs.

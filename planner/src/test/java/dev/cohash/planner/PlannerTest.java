@@ -385,6 +385,18 @@ final class PlannerTest {
             error -> assertThat(error.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15})
+  void limitsCopiesOfInputsOfNestedOuterJoins(int joinCount) {
+    StringBuilder sql = new StringBuilder("SELECT count(*) FROM line_items l");
+    for (int index = 0; index < joinCount; index++) {
+      sql.append(" FULL JOIN orders o%1$d ON o%1$d.order_id = l.order_id + %1$d".formatted(index));
+    }
+    assertThat(formatOperators(sql.toString()).lines())
+        .filteredOn(line -> line.endsWith("Gather"))
+        .hasSizeLessThanOrEqualTo(4 * (joinCount + 1));
+  }
+
   @Test
   void keepsRepeatedComputationsOutOfLine() {
     String sql = "SELECT amount AS x, order_date FROM line_items JOIN orders USING (order_id)";

@@ -78,6 +78,15 @@ public final class Plans {
     return false;
   }
 
+  /** Counts the operators of {@code type} in {@code plan}, a shared one once for each use. */
+  public static long countNodes(PlanNode plan, Class<? extends PlanNode> type) {
+    long count = type.isInstance(plan) ? 1 : 0;
+    for (PlanNode input : plan.getInputs()) {
+      count += countNodes(input, type);
+    }
+    return count;
+  }
+
   /** Like {@link #containsMatch}, but also searches the plans of subqueries. */
   public static boolean containsNestedMatch(PlanNode plan, Predicate<PlanNode> matcher) {
     return containsMatch(

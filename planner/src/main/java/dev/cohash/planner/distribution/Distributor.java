@@ -58,7 +58,8 @@ public final class Distributor {
         yield new SplitPlan(rows.outputs(), rows.local(), rows.global(), Set.of());
       }
       case PlanNode.Join join ->
-          joins.distributeJoin(join, distributeNode(join.left()), distributeNode(join.right()));
+          joins.distributeLogicalJoin(
+              join, distributeNode(join.left()), distributeNode(join.right()));
       case PlanNode.Aggregate aggregate -> {
         SplitPlan input = distributeNode(aggregate.input());
         yield DimensionAggregation.aggregateMatches(aggregate, input, context)

@@ -24,8 +24,26 @@ import java.util.Set;
  * two inputs that are not co-located, one is gathered and broadcast.
  */
 record JoinDistributor(GroupDistributor groups, PlannerContext context, boolean readsSplitKeys) {
+  /** Beyond this, a plan's rounds and bounds cost more than its broadcasts save. */
+  private static final int MAX_GATHERS_PER_SCAN = 4;
+
+  /**
+   * Returns the logical {@code join} over its distributed inputs. An outer join, or one of inputs
+   * with two parts, repeats its inputs, so nested ones grow exponentially. Past a limit, each input
+   * is gathered once instead, if the join has keys by which an exchange can divide large inputs.
+   */
+  SplitPlan distributeLogicalJoin(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+    SplitPlan distributed = distributeJoin(join, left, right);
+    long gatherCount = distributed.countGathers();
+    return !join.keys().isEmpty()
+            && gatherCount > MAX_GATHERS_PER_SCAN * Plans.countNodes(join, PlanNode.Scan.class)
+            && gatherCount > left.countGathers() + right.countGathers() + join.getInputs().size()
+        ? gatherInputs(join, left, right)
+        : distributed;
+  }
+
   /** Returns {@code join} over the given inputs; its own inputs only describe their columns. */
-  SplitPlan distributeJoin(PlanNode.Join join, SplitPlan left, SplitPlan right) {
+  private SplitPlan distributeJoin(PlanNode.Join join, SplitPlan left, SplitPlan right) {
     if (join.type() == JoinType.FULL) {
       return distributeFullJoin(join, left, right);
     }

@@ -84,6 +84,12 @@ record SplitPlan(
         outputs);
   }
 
+  long countGathers() {
+    return getParts().stream()
+        .mapToLong(part -> Plans.countNodes(part.getOnlyPart(), PlanNode.Gather.class))
+        .sum();
+  }
+
   boolean hasBothParts() {
     return local != null && global != null;
   }
