@@ -48,6 +48,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -265,11 +266,17 @@ public final class JoinBounder {
               createOr(match.estimated(), negatePredicate(isFirst)),
               match.certain());
       List<Variable> outputs = new ArrayList<>(join.right().getOutputs());
-      if (listsGroupingSets()) {
+      if (findGroupingSets().isPresent()) {
         // Only a grand total exists without a match, so every group keeps its keys.
         List<Variable> setIndex = List.of(join.keys().getFirst().right());
         extendWithNulls(setIndex, right, shown, mayMatchUnseen, unseenRows, columns);
         outputs.removeAll(setIndex);
+        if (context.canExecute() && !isRightUnique && uncertainCondition.equals(Literal.TRUE)) {
+          // The result's unseen rows allow for unseen groups, and a grand total has NULL keys with
+          // or without a match. A later join would compare all pairs of uncertain keys.
+          List<Variable> groupingKeys = findGroupingSets().orElseThrow().outputs();
+          outputs.removeIf(output -> groupingKeys.contains(output) && !right.isUncertain(output));
+        }
         shown = new Match(match.possible(), match.possible(), match.certain());
       }
       extendWithNulls(outputs, right, shown, mayMatchUnseen, unseenRows, columns);
@@ -289,15 +296,22 @@ public final class JoinBounder {
         Plans.createFilter(columns.buildPlan(node), isKept), values, state, List.of(), List.of());
   }
 
-  /** Returns whether the join matches the list of a query's grouping sets with their groups. */
-  private boolean listsGroupingSets() {
+  /** Returns the grouping sets of a query, if the join matches their list with their groups. */
+  private Optional<PlanNode.Expand> findGroupingSets() {
     if (!(join.left() instanceof PlanNode.Values) || join.keys().size() != 1) {
-      return false;
+      return Optional.empty();
     }
     Variable key = join.keys().getFirst().right();
-    return new PlanFacts(join.right()).getDefiningNode(key) instanceof PlanNode.Expand expand
-        && Plans.getBranchValues(expand, expand.outputs().indexOf(key)).stream()
-            .allMatch(Literal.class::isInstance);
+    if (!(new PlanFacts(join.right()).getDefiningNode(key) instanceof PlanNode.Expand expand)) {
+      return Optional.empty();
+    }
+    // A constant grouping key has one value besides NULL, unlike the index of the set.
+    long indexCount =
+        Plans.getBranchValues(expand, expand.outputs().indexOf(key)).stream()
+            .filter(value -> value instanceof Literal literal && literal.value() != null)
+            .distinct()
+            .count();
+    return Optional.of(expand).filter(_ -> indexCount == expand.projections().size());
   }
 
   /** Returns each left row once, without the pairs, which may be quadratically many. */
