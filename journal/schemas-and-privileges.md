@@ -40,7 +40,7 @@ The same checks run when the catalog changes under an open transaction, or its u
 
 Hard bounds come from each partition's column ranges and sums, and unseen groups from referenced tables. Both describe hidden rows.
 A query through a view that hides rows is therefore exact or fails. That gives up the deadline promise for such roles when partitions are missing.
-Intervals from the visible rows alone would restore it, but lose the allowance for unseen large customers, on which coverage depends. Not built.
+A view that only filters one table [gets estimates](bugs/filtering-view-gets-no-estimate.md), with the allowances that hold for any rows.
 
 Where only a referenced table is unreadable, the first version just named no unseen groups. A model that tested it spelled out a key from
 `_groups_possibly_missing` alone, one `LIKE` prefix at a time. Such a query is now planned and estimated without its foreign keys. It also found that

@@ -5,6 +5,7 @@ import static dev.cohash.system.Sql.execute;
 import static dev.cohash.system.Sql.queryColumn;
 import static dev.cohash.system.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
 import dev.cohash.launcher.SqlUrl;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * decides.
  */
 final class PrivilegeTest {
-  /** Buyer 7 is split. The view hides the costs from 900,000 up. */
+  /** Buyer 7 is split. The views hide the costs from 900,000 up, and the fees of 777. */
   private static final String SETUP =
       """
       CREATE ROLE team IN ROLE analysts; CREATE ROLE maria PASSWORD 'test' IN ROLE team;
@@ -50,6 +51,15 @@ final class PrivilegeTest {
       CREATE VIEW own AS SELECT id, cost FROM costs JOIN deals USING (deal) WHERE manager = current_user;
       CREATE VIEW cheap AS SELECT id, cost FROM costs WHERE md5(deal) = md5('open');
       CREATE VIEW ids AS SELECT id FROM costs;
+      CREATE TABLE fees (id integer PRIMARY KEY, deal text REFERENCES deals, fee integer) DISTRIBUTED BY (id);
+      INSERT INTO fees SELECT i, CASE i % 2 WHEN 0 THEN 'open' ELSE 'closed' END,
+        CASE WHEN i % 2 = 1 THEN 777 WHEN i % 10 > 0 THEN 3 END FROM generate_series(1, 4000) i;
+      CREATE VIEW open_fees AS SELECT deal, fee FROM fees WHERE md5(deal) = md5('open');
+      CREATE VIEW low_fees AS SELECT fee FROM fees WHERE fee < (SELECT avg(fee) FROM fees);
+      CREATE VIEW fee_digits AS SELECT fee % 10 AS digit FROM fees;
+      CREATE VIEW open_deals AS SELECT deal FROM deals WHERE manager = 'maria';
+      GRANT INSERT ON fees TO team;
+      GRANT SELECT ON open_fees, low_fees, fee_digits, open_deals TO team;
       GRANT SELECT ON own, cheap, ids TO team; GRANT SELECT (deal) ON costs TO team""";
 
   private static TestCluster cluster;
@@ -96,6 +106,47 @@ final class PrivilegeTest {
     assertSqlState(
         "53000",
         () -> execute(maria, "SELECT cohash_answer(), cohash_high(max(cost)) FROM finance.own"));
+  }
+
+  @Test
+  void estimatesFromVisibleRowsOnly() throws SQLException {
+    execute(maria, "SET cohash.sample_percent = 50");
+    Map<String, String> row =
+        queryRows(maria, "SELECT sum(fee), max(fee), avg(fee) FROM finance.open_fees").getFirst();
+    assertThat(row)
+        .containsEntry("_answer", "approximate")
+        .containsEntry("max", null)
+        .containsEntry("max_low", "3")
+        .containsEntry("max_high", null)
+        .containsEntry("sum_high", null)
+        .containsEntry("avg_high", null);
+    assertThat(Double.parseDouble(row.get("sum"))).isCloseTo(4800, withinPercentage(20));
+    assertThat(queryColumn(maria, "SELECT deal, count(*) FROM finance.open_fees GROUP BY deal"))
+        .containsExactly("open");
+    assertThat(
+            queryColumn(
+                maria, "SELECT fee, count(*) FROM finance.open_fees WHERE fee > 770 GROUP BY fee"))
+        .containsOnlyNulls();
+    assertSqlState("42501", () -> execute(maria, "EXPLAIN TABLE finance.open_fees"));
+
+    execute(maria, "BEGIN; INSERT INTO finance.fees VALUES (0, NULL, 1)");
+    assertSqlState("53000", () -> execute(maria, "SELECT sum(fee) FROM finance.open_fees"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "finance.cheap",
+        "finance.low_fees",
+        "finance.fee_digits",
+        "finance.low_fees, finance.open_fees",
+        "finance.open_fees JOIN finance.open_deals USING (deal)",
+        "finance.open_fees JOIN finance.ids ON id = fee"
+      })
+  void refusesEstimateThatCouldListHiddenRowsOrSplitKeys(String from) throws SQLException {
+    execute(maria, "SET cohash.sample_percent = 50");
+    assertSqlState("53000", () -> execute(maria, "SELECT count(*) FROM " + from))
+        .hasMessageContaining("hides rows");
   }
 
   @ParameterizedTest

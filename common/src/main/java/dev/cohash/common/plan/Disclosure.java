@@ -6,6 +6,16 @@ public enum Disclosure {
   FULL,
   /** The role cannot read some keys that the tables reference or are placed by. */
   NO_KEYS,
-  /** A view hides rows, which bounds, plans and the values in error messages would describe. */
-  RESULT_ONLY
+  /**
+   * A view hides rows of one table, each by its own values. Every seen row is then visible, so an
+   * estimate may use those rows, but no statistics other than row counts.
+   */
+  VISIBLE_ROWS,
+  /** A view hides rows that any bounds could describe. */
+  RESULT_ONLY;
+
+  /** Returns whether plans and the values in error messages would describe hidden rows. */
+  public boolean hidesRows() {
+    return this == VISIBLE_ROWS || this == RESULT_ONLY;
+  }
 }

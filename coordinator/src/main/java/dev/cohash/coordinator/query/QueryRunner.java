@@ -361,10 +361,17 @@ public final class QueryRunner {
     StateRead pinned = timedRead.read();
     return new TimedRead(
         new StateRead(
-            hideStaleBounds(pinned.state()),
+            hideStatistics(query, hideStaleBounds(pinned.state())),
             pinned.linearizable(),
             pinned.incompletePartitionCount()),
         timedRead.startNanos());
+  }
+
+  private ClusterState hideStatistics(QueryPlan query, ClusterState state) {
+    return query.disclosure() == Disclosure.VISIBLE_ROWS
+        ? runPlanningStep(
+            this::checkCancellation, () -> new DisclosureGuard(query).hideStatistics(state))
+        : state;
   }
 
   /** Bounds and plans must not show values that were removed before the role got its access. */
@@ -457,11 +464,11 @@ public final class QueryRunner {
             () ->
                 writeOverlay.applyWrites(query, state.catalog(), latest.state().getLoadVersion()));
     return runPlanningStep(
-            check,
-            () ->
-                Planner.planQuery(
-                    overlaid, selectReliableCatalog(state, permitted), state.manifest(), check))
-        .withDisclosure(permitted.disclosure());
+        check,
+        () ->
+            Planner.planQuery(
+                    overlaid, selectReliableCatalog(state, permitted), state.manifest(), check)
+                .withDisclosure(new DisclosureGuard(permitted).resolveDisclosure(state, overlaid)));
   }
 
   /**
@@ -494,7 +501,9 @@ public final class QueryRunner {
    * foreign key must not lead an estimate to a table that the role cannot read.
    */
   private Catalog selectReliableCatalog(ClusterState state, QueryPlan query) {
-    return metadata.getLosses().isEmpty() && query.disclosure() != Disclosure.NO_KEYS
+    return metadata.getLosses().isEmpty()
+            && query.disclosure() != Disclosure.NO_KEYS
+            && query.disclosure() != Disclosure.VISIBLE_ROWS
         ? state.catalog()
         : state.catalog().retainParentKeys();
   }

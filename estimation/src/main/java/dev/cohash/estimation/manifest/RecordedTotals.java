@@ -71,7 +71,9 @@ record RecordedTotals(RowSource source) {
     }
     ColumnStatistics column = summary.getColumn(scan.tableId(), columnIndex);
     if (call.function() == AggregateFunction.COUNT) {
-      return Range.ZERO.addOffset(rowCount - (double) column.nullCount() - copyCount * splitCount);
+      return column.nullCount() < 0
+          ? Range.UNBOUNDED
+          : Range.ZERO.addOffset(rowCount - (double) column.nullCount() - copyCount * splitCount);
     }
     if (!source.getProfile().hasPreciseSums(scan.tableId(), columnIndex)) {
       return Range.UNBOUNDED;

@@ -214,7 +214,11 @@ final class AccessControl {
     if (!privilegedViews.contains(view.name()) || SecurityBarriers.selectsOnlyColumns(plan)) {
       return plan;
     }
-    disclosure = Disclosure.RESULT_ONLY;
+    disclosure =
+        disclosure != Disclosure.RESULT_ONLY
+                && barriers.filtersOnePartitionedTable(plan, session.catalog())
+            ? Disclosure.VISIBLE_ROWS
+            : Disclosure.RESULT_ONLY;
     return barriers.addBarrier(plan);
   }
 

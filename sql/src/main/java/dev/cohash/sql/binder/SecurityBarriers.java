@@ -1,6 +1,7 @@
 package dev.cohash.sql.binder;
 
 import com.google.common.collect.Sets;
+import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
@@ -34,6 +35,23 @@ final class SecurityBarriers {
         || (plan instanceof PlanNode.Project project
             && Plans.getExpressions(plan).stream().allMatch(Variable.class::isInstance)
             && selectsOnlyColumns(project.input()));
+  }
+
+  /**
+   * Returns whether {@code plan} only selects columns and rows of one partitioned table, each row
+   * by its own values. No missing partition can then make a hidden row a possible one.
+   */
+  boolean filtersOnePartitionedTable(PlanNode plan, Catalog catalog) {
+    return !Plans.containsMatch(
+        plan,
+        node ->
+            switch (node) {
+              case PlanNode.Scan scan -> catalog.getTable(scan.tableId()).isReplicated();
+              case PlanNode.Project _ ->
+                  !Plans.getExpressions(node).stream().allMatch(Variable.class::isInstance);
+              case PlanNode.Filter _ -> !Plans.getSubqueries(node).isEmpty();
+              default -> !barriers.contains(node);
+            });
   }
 
   /**
