@@ -16,7 +16,9 @@ import dev.cohash.common.plan.PlanNode;
 import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.engine.fused.LoopTiering;
+import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.kernel.DecodingWorkload;
+import dev.cohash.storage.partition.PartitionSnapshot;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -133,6 +135,40 @@ class RandomPlanTest {
     checkPlans(PLAN_COUNT / 10, List.of(LARGE_PARTITION, 1), RandomPlanTest::createOrderLocalPlan);
   }
 
+  @Test
+  void dividesUnconvertedPartitionsIntoBuckets() {
+    List<PartitionSnapshot> partitions = List.of(database.getSnapshot(1), database.getSnapshot(3));
+    assertThat(partitions).noneMatch(PartitionSnapshot::isBucketed);
+    for (int seed = 0; seed < 30; seed++) {
+      PreparedFragment scan =
+          prepareFragment(
+              new RandomPlans(seed).createScan(List.of(CUSTOMERS, ORDERS, LINES).get(seed % 3)));
+      assertThat(HashMultiset.create(scan.execute(readByBucket(partitions)).toRows()))
+          .as("seed %d", seed)
+          .isEqualTo(HashMultiset.create(scan.execute(partitions).toRows()));
+    }
+  }
+
+  private static UnitSource readByBucket(List<PartitionSnapshot> partitions) {
+    UnitSource units = UnitSource.readWholePartitions(partitions);
+    return new UnitSource() {
+      @Override
+      public @Nullable PartitionSnapshot nextUnit() {
+        return units.nextUnit();
+      }
+
+      @Override
+      public int nextBucket() {
+        return units.nextBucket();
+      }
+
+      @Override
+      public boolean hasBuckets(PartitionSnapshot partition) {
+        return true;
+      }
+    };
+  }
+
   private static PlanNode createOrderLocalPlan(RandomPlans plans) {
     return plans.createAggregate(
         plans.createJoin(plans.createOrderRelation(), plans.createOrderRelation()));
@@ -194,7 +230,12 @@ class RandomPlanTest {
   }
 
   private static List<List<@Nullable Object>> executePlan(PlanNode plan, List<Integer> partitions) {
+    return prepareFragment(plan)
+        .execute(partitions.stream().map(database::getSnapshot).toList())
+        .toRows();
+  }
 
+  private static PreparedFragment prepareFragment(PlanNode plan) {
     boolean isPartitioned =
         Plans.containsMatch(
             plan, node -> node instanceof PlanNode.Scan scan && scan.tableId() != PRODUCTS.id());
@@ -214,10 +255,8 @@ class RandomPlanTest {
             List.of());
     ExecutionContext context = ExecutionContext.createSerial(() -> false, 1L << 30);
     return Engine.prepareFragment(
-            Engine.optimizeFragment(fragment),
-            database.getSnapshot(REPLICATED_PARTITION_INDEX),
-            context)
-        .execute(partitions.stream().map(database::getSnapshot).toList())
-        .toRows();
+        Engine.optimizeFragment(fragment),
+        database.getSnapshot(REPLICATED_PARTITION_INDEX),
+        context);
   }
 }

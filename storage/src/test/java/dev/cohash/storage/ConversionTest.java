@@ -3,11 +3,14 @@ package dev.cohash.storage;
 import static dev.cohash.storage.SnapshotAssertions.assertMatchesModel;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
+import dev.cohash.storage.bucket.BucketReader;
+import dev.cohash.storage.bucket.RootKeys;
 import dev.cohash.storage.delta.Delta;
 import dev.cohash.storage.delta.DeltaEncoder;
 import dev.cohash.storage.file.ByteOutput;
@@ -21,6 +24,7 @@ import dev.cohash.storage.segment.RunWriter;
 import dev.cohash.storage.segment.SegmentKind;
 import dev.cohash.storage.segment.TableLayout;
 import dev.cohash.storage.table.ColumnSources;
+import dev.cohash.storage.table.TableSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,6 +66,48 @@ class ConversionTest {
       assertThat(loader.getSnapshot(store, 0).isBucketed()).isTrue();
       assertMatchesModel(loader.getSnapshot(store, 0), model);
       assertMatchesModel(unconverted, model);
+    }
+  }
+
+  @Test
+  void computesTheBucketsThatTheConversionAssigns() throws IOException {
+    try (ReplicaStore store = openStore(directory, new TestDisk())) {
+      importFixture(store);
+      PartitionSnapshot unconverted = loader.getSnapshot(store, 0);
+      assertThat(unconverted.canComputeBuckets()).as("without distribution keys").isFalse();
+      store.setDistributionKeys(KEYS);
+      assertThat(unconverted.canComputeBuckets()).isTrue();
+      store.compactReplicas();
+
+      PartitionSnapshot converted = loader.getSnapshot(store, 0);
+      assertThat(converted.getTables()).hasSizeGreaterThan(1);
+      converted
+          .getTables()
+          .forEach(
+              (tableId, table) ->
+                  assertSameBuckets(
+                      unconverted.getTable(tableId), unconverted.readRootKeys(), table));
+    }
+  }
+
+  private static void assertSameBuckets(
+      TableSnapshot unconverted, RootKeys keys, TableSnapshot converted) {
+    List<DataType> types = converted.readLayout().types();
+    List<List<Object>> rows = SnapshotAssertions.readRows(unconverted, types);
+    List<List<Object>> convertedRows = SnapshotAssertions.readRows(converted, types);
+    BucketReader reader = new BucketReader(unconverted, keys, rows.size());
+    int[] ordinals = new int[rows.size()];
+    for (int bucketIndex = 0; bucketIndex < Buckets.COUNT; bucketIndex++) {
+      List<List<Object>> expected = new ArrayList<>();
+      for (int ordinal = 0; ordinal < convertedRows.size(); ordinal++) {
+        if (!converted.isDeleted(ordinal)
+            && converted.findBucket(converted.findSegment(ordinal), ordinal) == bucketIndex) {
+          expected.add(convertedRows.get(ordinal));
+        }
+      }
+      int count = reader.selectRows(bucketIndex, 0, rows.size(), ordinals);
+      assertThat(IntStream.of(ordinals).limit(count).mapToObj(rows::get))
+          .containsExactlyInAnyOrderElementsOf(expected);
     }
   }
 

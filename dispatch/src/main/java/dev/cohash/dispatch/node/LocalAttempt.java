@@ -231,7 +231,7 @@ final class LocalAttempt implements ResultSource {
         absent.set(partitionIndex);
         continue;
       }
-      boolean isAlone = isolated.contains(partitionIndex) || replica.get().isBucketed();
+      boolean isAlone = isolated.contains(partitionIndex) || replica.get().hasBucketSteps(task);
       long weight = isAlone ? SUBTASK_ROW_COUNT + 1 : replica.get().getRowCount();
       if (subtaskRowCount + weight > SUBTASK_ROW_COUNT) {
         addSubtask(members);

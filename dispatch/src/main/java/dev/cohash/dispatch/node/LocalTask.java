@@ -205,7 +205,8 @@ final class LocalTask {
         worker -> prepared.executeSteps(worker, subtask.replicas);
     int[] partitionIndexes = Ints.toArray(subtask.replicas.keySet());
     StepQueue queue =
-        !task.isReplicatedOnly() && subtask.replicas.values().asList().getFirst().isBucketed()
+        !task.isReplicatedOnly()
+                && subtask.replicas.values().asList().getFirst().hasBucketSteps(task)
             ? StepQueue.fromBuckets(partitionIndexes[0], task.policy().queryId(), launcher)
             : StepQueue.fromPartitions(partitionIndexes, launcher);
     subtask.queue = queue;

@@ -20,6 +20,16 @@ public interface QueryBackend {
     long getRowCount();
 
     boolean isBucketed();
+
+    /** Returns whether a large partition that is not bucketed yet can be read by bucket. */
+    default boolean canComputeBuckets() {
+      return false;
+    }
+
+    /** A computed bucket costs a scan of all keys, which pays only for the smallest sample. */
+    default boolean hasBucketSteps(Task task) {
+      return isBucketed() || (task.policy().goal().isSmallest() && canComputeBuckets());
+    }
   }
 
   /** A task whose executions share their lookups. */

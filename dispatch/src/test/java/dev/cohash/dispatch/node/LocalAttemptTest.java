@@ -52,6 +52,7 @@ class LocalAttemptTest {
     long oversizedTaskId = -1;
     int resultBytes;
     int bucketCount;
+    boolean isConverted = true;
     final List<MemoryAccount> reservations = new ArrayList<>();
     IntPredicate hasPartition = _ -> true;
 
@@ -153,7 +154,12 @@ class LocalAttemptTest {
 
     @Override
     public boolean isBucketed() {
-      return true;
+      return isConverted;
+    }
+
+    @Override
+    public boolean canComputeBuckets() {
+      return !isConverted;
     }
   }
 
@@ -196,6 +202,21 @@ class LocalAttemptTest {
     runAttempt(1, 1).closeSource();
     assertComplete(runAttempt(1, 1));
     assertThat(backend.bucketCount).isEqualTo(256);
+  }
+
+  @Test
+  void onlyFirstWaveReadsUnconvertedPartitionsByBucket() {
+    backend.isConverted = false;
+    assertComplete(runAttempt(1, 1));
+    assertThat(backend.bucketCount).as("steps of an exact task").isEqualTo(2);
+
+    backend.bucketCount = 0;
+    LocalAttempt firstWave = startAttempt(2, 2, false, 1, Goal.FIRST_WAVE);
+    simulation.runFor(ofSeconds(1));
+    assertThat(backend.bucketCount).isEqualTo(8);
+    assertThat(firstWave.getResults())
+        .isNotEmpty()
+        .allMatch(result -> result.findCompletePartitions().isEmpty());
   }
 
   @Test

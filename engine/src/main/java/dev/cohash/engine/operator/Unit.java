@@ -9,7 +9,7 @@ import dev.cohash.storage.partition.PartitionSnapshot;
  * loop the same ones.
  */
 public final class Unit {
-  /** The only bucket index of a partition that is not bucketed. */
+  /** The only bucket index of a partition that is read whole. */
   public static final int ALL_BUCKETS = -2;
 
   private final PartitionSnapshot partition;
@@ -21,7 +21,7 @@ public final class Unit {
   Unit(PartitionSnapshot partition, UnitSource source) {
     this.partition = partition;
     this.source = source;
-    isComplete = !partition.isBucketed();
+    isComplete = !source.hasBuckets(partition);
     bucketIndexes = isComplete ? new int[] {ALL_BUCKETS} : new int[Buckets.COUNT];
     takenCount = isComplete ? 1 : 0;
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * that were handed out. Each call means that the work of the previous one is done, and may block.
  *
  * <pre>
- * (nextUnit (nextBucket+ only if the partition is bucketed, until NO_BUCKET))* until null
+ * (nextUnit (nextBucket+ only if hasBuckets, until NO_BUCKET))* until null
  * </pre>
  */
 public interface UnitSource {
@@ -22,6 +22,11 @@ public interface UnitSource {
 
   /** Adds a bucket to the current unit. Returns {@link #NO_BUCKET} to end it, but not at first. */
   int nextBucket();
+
+  /** Returns whether the current unit, which is in {@code partition}, consists of buckets. */
+  default boolean hasBuckets(PartitionSnapshot partition) {
+    return partition.isBucketed();
+  }
 
   /** Returns a source in which each of {@code partitions} is one unit. */
   static UnitSource readWholePartitions(List<PartitionSnapshot> partitions) {

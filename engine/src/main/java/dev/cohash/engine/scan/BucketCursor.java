@@ -5,7 +5,10 @@ import dev.cohash.engine.operator.Unit;
 import dev.cohash.engine.operator.UnitSource;
 import dev.cohash.storage.table.TableSnapshot;
 
-/** The bucket that scans read: one range of ordinals in each segment. At first, all buckets. */
+/**
+ * The bucket that scans read: one range of ordinals in each segment. At first, all buckets. In a
+ * partition that is not in bucket order, the ranges have all rows, and a scan selects the bucket's.
+ */
 public final class BucketCursor implements LoopCursor {
   private final PartitionCursor partition;
   private int bucketIndex = Unit.ALL_BUCKETS;
@@ -37,27 +40,36 @@ public final class BucketCursor implements LoopCursor {
     return sequenceNumber;
   }
 
-  boolean coversAllBuckets() {
-    return bucketIndex == Unit.ALL_BUCKETS;
+  boolean coversAllOrdinals() {
+    return bucketIndex == Unit.ALL_BUCKETS || needsSelection();
+  }
+
+  /** Returns whether the ranges also have rows of other buckets than {@link #getBucketIndex}. */
+  boolean needsSelection() {
+    return bucketIndex != Unit.ALL_BUCKETS && !partition.getPartition().isBucketed();
+  }
+
+  int getBucketIndex() {
+    return bucketIndex;
   }
 
   /** Returns the first ordinal of the bucket in a segment. */
   public int getStart(TableSnapshot table, int segmentIndex) {
-    return coversAllBuckets()
+    return coversAllOrdinals()
         ? table.getSegmentStart(segmentIndex)
         : table.getBucketStart(segmentIndex, bucketIndex);
   }
 
   /** Returns the ordinal after the last one of the bucket in a segment. */
   public int getEnd(TableSnapshot table, int segmentIndex) {
-    return coversAllBuckets()
+    return coversAllOrdinals()
         ? table.getSegmentStart(segmentIndex + 1)
         : table.getBucketStart(segmentIndex, bucketIndex + 1);
   }
 
   /** Returns whether parent ordinals ascend within the bucket's range of each segment. */
   boolean isSortedByParent(TableSnapshot table) {
-    return coversAllBuckets() ? table.isSortedByParent() : table.isSortedByParentInBuckets();
+    return coversAllOrdinals() ? table.isSortedByParent() : table.isSortedByParentInBuckets();
   }
 
   /** Returns the rows of {@code table} in the bucket, deleted ones included. */

@@ -87,7 +87,7 @@ public final class MorselCursor implements LoopCursor {
       }
       // A morsel that spanned the gap to the next segment would have sparse ordinals.
       if (rowCount > 0
-          && !bucket.coversAllBuckets()
+          && !bucket.coversAllOrdinals()
           && segmentIndex + 1 < table.getSegmentCount()) {
         return table.getSegmentStart(++segmentIndex);
       }

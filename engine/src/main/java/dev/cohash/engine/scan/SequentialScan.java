@@ -4,8 +4,10 @@ import static dev.cohash.engine.column.Chunks.CHUNK_SIZE;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
 import dev.cohash.engine.column.ExecutionLimits;
+import dev.cohash.storage.bucket.BucketReader;
 import dev.cohash.storage.partition.PartitionSnapshot;
 import dev.cohash.storage.table.ParentReader;
+import dev.cohash.storage.table.TableSnapshot;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,11 @@ public final class SequentialScan extends TableScan {
   /** The next segment to search for rows of the bucket and the morsel, or the segment count. */
   private int nextSearchedSegment;
 
+  /** Null unless {@link #table} is not in bucket order, and only one bucket is read. */
+  private @Nullable BucketSelection selection;
+
+  private record BucketSelection(TableSnapshot table, BucketReader reader, int[] ordinals) {}
+
   /** Scans the rows of the current {@code bucket}, and of those only the {@code morsel}, if any. */
   public SequentialScan(
       ScanFilter filter,
@@ -50,9 +57,18 @@ public final class SequentialScan extends TableScan {
   public void openCursor() {
     super.openCursor();
     pruner.openPartition(partition);
+    if (!bucket.needsSelection() || table.getOrdinalCount() == 0) {
+      selection = null;
+    } else if (selection == null || !selection.table().equals(table)) {
+      selection =
+          new BucketSelection(
+              table,
+              new BucketReader(table, partition.readRootKeys(), CHUNK_SIZE),
+              new int[CHUNK_SIZE]);
+    }
     morselStart = morsel == null ? MorselCursor.UNBOUNDED_START : morsel.getStart();
     morselEnd = morsel == null ? MorselCursor.UNBOUNDED_END : morsel.getEnd();
-    boolean isOneRange = bucket.coversAllBuckets() && !searchesChildren();
+    boolean isOneRange = bucket.coversAllOrdinals() && !searchesChildren();
     segmentIndex = 0;
     nextOrdinal = Math.max(morselStart, 0);
     rangeEnd = isOneRange ? Math.min(morselEnd, table.getOrdinalCount()) : 0;
@@ -70,13 +86,22 @@ public final class SequentialScan extends TableScan {
         start = hasSkippedRows ? trimChunk(start) : start;
         limits.checkCancellation();
         nextOrdinal = start + chunk.limitRowCount(table, start, nextOrdinal - start);
-        int rowCount = chunk.loadRange(table, start, nextOrdinal - start);
+        int rowCount = loadRows(start, nextOrdinal - start);
         if (rowCount > 0) {
           return rowCount;
         }
       }
     }
     return 0;
+  }
+
+  private int loadRows(int start, int count) {
+    if (selection == null) {
+      return chunk.loadRange(table, start, count);
+    }
+    int[] ordinals = selection.ordinals();
+    int rowCount = selection.reader().selectRows(bucket.getBucketIndex(), start, count, ordinals);
+    return rowCount == 0 ? 0 : chunk.loadRows(table, ordinals, rowCount);
   }
 
   /**

@@ -76,6 +76,11 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     public boolean isBucketed() {
       return snapshot.isBucketed();
     }
+
+    @Override
+    public boolean canComputeBuckets() {
+      return snapshot.canComputeBuckets();
+    }
   }
 
   private final ReplicaStore store;

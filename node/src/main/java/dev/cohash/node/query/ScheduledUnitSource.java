@@ -14,6 +14,7 @@ final class ScheduledUnitSource implements UnitSource {
   private final IntFunction<PartitionSnapshot> snapshots;
   private int firstBucketIndex = NO_BUCKET;
   private boolean isInStep;
+  private boolean hasBuckets;
 
   ScheduledUnitSource(Worker worker, IntFunction<PartitionSnapshot> snapshots) {
     this.worker = worker;
@@ -29,7 +30,13 @@ final class ScheduledUnitSource implements UnitSource {
     }
     isInStep = true;
     firstBucketIndex = step.bucketIndex();
+    hasBuckets = firstBucketIndex != Step.WHOLE_PARTITION;
     return snapshots.apply(step.partitionIndex());
+  }
+
+  @Override
+  public boolean hasBuckets(PartitionSnapshot partition) {
+    return hasBuckets;
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class PartitionSnapshot {
   private final Map<Integer, TableSnapshot> tables = new HashMap<>();
   private volatile @Nullable PartitionStatistics statistics;
   private volatile @Nullable CorruptDataException corruption;
+  private volatile @Nullable RootKeys completeRootKeys;
 
   /** Opens {@code version}, reusing the runs that {@code related} has already opened. */
   public PartitionSnapshot(
@@ -112,6 +113,34 @@ public final class PartitionSnapshot {
    */
   public boolean isBucketed() {
     return !runs.isEmpty() && runs.getLast().isBucketed();
+  }
+
+  /**
+   * Returns whether the partition awaits its conversion to bucket order, and the store has the keys
+   * for {@link #readRootKeys}. Reads no data.
+   */
+  public boolean canComputeBuckets() {
+    return !isBucketed()
+        && getBucketPolicy().isLarge(this, 0)
+        && getTables().entrySet().stream()
+            .allMatch(
+                entry ->
+                    tables.containsKey(entry.getValue().getSegment(0).getParentTableId())
+                        || version.rootKeys().keysByTableId().containsKey(entry.getKey())
+                        || getBucketPolicy()
+                            .getDistributionKeys()
+                            .columnIndexesByTableId()
+                            .containsKey(entry.getKey()));
+  }
+
+  /** Returns {@link BucketPolicy#completeRootKeys}, whose first call may scan the root tables. */
+  public RootKeys readRootKeys() {
+    RootKeys result = completeRootKeys;
+    if (result == null) {
+      result = getBucketPolicy().completeRootKeys(this);
+      completeRootKeys = result;
+    }
+    return result;
   }
 
   private PartitionStatistics readStoredStatistics() {

@@ -15,12 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys of seen groups are certain beside a grand total, so that joins can use them. */
 final class GroupingSetKeyTest {
-  private static final String CUBES =
-      """
-      WITH l AS (SELECT store, day FROM sales GROUP BY CUBE (store, day)),
-        r AS (SELECT store, day FROM sales WHERE %s GROUP BY CUBE (store, day))
-      SELECT count(*) FROM\s""";
-
   @TempDir private static Path directory;
   private static InProcessWarehouse warehouse;
 
@@ -52,7 +46,12 @@ final class GroupingSetKeyTest {
             "(TABLE r INTERSECT TABLE l) intersection",
             "r WHERE store IS NULL AND day IS NULL")) {
       InProcessWarehouse.RepeatedQuery query =
-          warehouse.prepareQuery(CUBES.formatted(condition) + from);
+          warehouse.prepareQuery(
+              """
+              WITH l AS (SELECT store, day FROM sales GROUP BY CUBE (store, day)),
+                r AS (SELECT store, day FROM sales WHERE %s GROUP BY CUBE (store, day))
+              SELECT count(*) FROM %s"""
+                  .formatted(condition, from));
       double expected = parseValue(query.computeTruth().rows().getFirst().getFirst());
       for (int percent : List.of(2, 50, 90)) {
         List<@Nullable String> row =
