@@ -1,11 +1,13 @@
 package dev.cohash.metadata.backup;
 
 import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_INDEX;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -23,6 +25,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +58,9 @@ public final class BackupRunner {
    * be damaged, or lack a table that was dropped in another history. The nodes compare the bytes.
    */
   private final Map<Integer, PartitionBackup> earlierPartitions = new HashMap<>();
+
+  /** The nodes that have failed in a stall. Each further attempt would wait for them again. */
+  private final Set<Integer> stalledNodeIds = new HashSet<>();
 
   private SqlException lastFailure =
       new SqlException(
@@ -153,56 +160,108 @@ public final class BackupRunner {
                 index -> index, index -> state.manifest().getEntry(index).contentId()));
   }
 
-  /** Asks each replica at most once; returns whether every partition is stored. */
+  /**
+   * Asks each replica at most once; returns whether every partition is stored. A stalled job is
+   * hedged: it continues while other replicas write its partitions.
+   */
   private boolean writePartitions(
       MetadataState state, Map<Integer, Long> contentIds, ReplicaInventory inventory) {
     SetMultimap<Integer, Integer> askedNodeIds = HashMultimap.create();
-    Map<Integer, SqlException> failures = new HashMap<>();
-    while (true) {
-      Map<Integer, Map<Integer, Long>> contentIdsByNode = new TreeMap<>();
-      for (Map.Entry<Integer, Long> entry : contentIds.entrySet()) {
-        int partitionIndex = entry.getKey();
-        PartitionBackup stored = storedPartitions.get(partitionIndex);
-        if (stored != null && stored.contentId() == entry.getValue()) {
-          continue;
+    Set<Integer> usableNodeIds =
+        new HashSet<>(Sets.difference(inventory.reports().keySet(), stalledNodeIds));
+    Map<Integer, Long> missingContentIds =
+        Maps.filterEntries(contentIds, entry -> !isStored(entry.getKey(), entry.getValue()));
+    Map<NodeJob, Set<Integer>> indexesByJob = new HashMap<>();
+    try {
+      while (true) {
+        for (NodeJob job : indexesByJob.keySet().stream().filter(NodeJob::hasEnded).toList()) {
+          indexesByJob.remove(job);
+          if (!storeResult(job)) {
+            usableNodeIds.remove(job.getNodeId());
+          }
         }
-        PartitionBackup previous = findPreviousPartition(partitionIndex);
-        Optional<Integer> nodeId =
-            state.placement().getReplicaNodeIds(partitionIndex).stream()
-                .filter(
-                    id ->
-                        inventory.reports().containsKey(id)
-                            && !failures.containsKey(id)
-                            && !askedNodeIds.containsEntry(partitionIndex, id))
-                .min(
-                    Comparator.comparing(
-                            (Integer id) -> previous == null || previous.nodeId() != id)
-                        .thenComparingInt(
-                            id -> contentIdsByNode.getOrDefault(id, Map.of()).size()));
-        if (nodeId.isEmpty()) {
-          return false;
+        for (NodeJob job : List.copyOf(indexesByJob.keySet())) {
+          if (requireNonNull(indexesByJob.get(job)).stream()
+              .noneMatch(missingContentIds::containsKey)) {
+            indexesByJob.remove(job);
+            job.close();
+          }
         }
-        askedNodeIds.put(partitionIndex, nodeId.get());
-        contentIdsByNode
-            .computeIfAbsent(nodeId.get(), _ -> new TreeMap<>())
-            .put(partitionIndex, entry.getValue());
+        if (missingContentIds.isEmpty()) {
+          return true;
+        }
+        if (indexesByJob.keySet().stream().allMatch(NodeJob::isStalled)) {
+          Set<Integer> idleNodeIds = new HashSet<>(usableNodeIds);
+          indexesByJob.keySet().forEach(job -> idleNodeIds.remove(job.getNodeId()));
+          Map<Integer, Map<Integer, Long>> contentIdsByNode =
+              chooseNodes(
+                  state,
+                  missingContentIds,
+                  (index, id) ->
+                      idleNodeIds.contains(id) && !askedNodeIds.containsEntry(index, id));
+          int chosenCount = contentIdsByNode.values().stream().mapToInt(Map::size).sum();
+          if (indexesByJob.isEmpty() && chosenCount < missingContentIds.size()) {
+            return false;
+          }
+          contentIdsByNode.forEach(
+              (nodeId, ids) -> {
+                ids.keySet().forEach(index -> askedNodeIds.put(index, nodeId));
+                indexesByJob.put(context.startJob(nodeId, createRequest(state, ids)), ids.keySet());
+              });
+        }
+        context.pauseFor(MaintenanceContext.CANCELLATION_CHECK_INTERVAL);
       }
-      if (contentIdsByNode.isEmpty()) {
-        return true;
-      }
-      context
-          .runJobs(
-              Maps.transformValues(contentIdsByNode, ids -> createRequest(state, ids)), failures)
-          .values()
-          .forEach(
-              status ->
-                  status
-                      .partitions()
-                      .forEach(
-                          partition ->
-                              storedPartitions.put(partition.partitionIndex(), partition)));
-      failures.values().forEach(failure -> lastFailure = failure);
+    } finally {
+      indexesByJob.keySet().forEach(NodeJob::close);
     }
+  }
+
+  private boolean isStored(int partitionIndex, long contentId) {
+    PartitionBackup stored = storedPartitions.get(partitionIndex);
+    return stored != null && stored.contentId() == contentId;
+  }
+
+  /** Returns whether {@code job}, which has ended, has succeeded. */
+  private boolean storeResult(NodeJob job) {
+    try {
+      job.getResult()
+          .partitions()
+          .forEach(partition -> storedPartitions.put(partition.partitionIndex(), partition));
+      return true;
+    } catch (SqlException failure) {
+      lastFailure = failure;
+      if (job.isStalled()) {
+        stalledNodeIds.add(job.getNodeId());
+      }
+      return false;
+    }
+  }
+
+  /**
+   * Splits {@code contentIds} by node id, and omits the partitions without a candidate.
+   *
+   * @param isCandidate takes a partition index and a node id
+   */
+  private Map<Integer, Map<Integer, Long>> chooseNodes(
+      MetadataState state,
+      Map<Integer, Long> contentIds,
+      BiPredicate<Integer, Integer> isCandidate) {
+    Map<Integer, Map<Integer, Long>> contentIdsByNode = new TreeMap<>();
+    contentIds.forEach(
+        (partitionIndex, contentId) -> {
+          PartitionBackup previous = findPreviousPartition(partitionIndex);
+          state.placement().getReplicaNodeIds(partitionIndex).stream()
+              .filter(id -> isCandidate.test(partitionIndex, id))
+              .min(
+                  Comparator.comparing((Integer id) -> previous == null || previous.nodeId() != id)
+                      .thenComparingInt(id -> contentIdsByNode.getOrDefault(id, Map.of()).size()))
+              .ifPresent(
+                  id ->
+                      contentIdsByNode
+                          .computeIfAbsent(id, _ -> new TreeMap<>())
+                          .put(partitionIndex, contentId));
+        });
+    return contentIdsByNode;
   }
 
   private @Nullable PartitionBackup findPreviousPartition(int partitionIndex) {

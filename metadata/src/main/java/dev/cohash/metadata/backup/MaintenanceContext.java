@@ -1,5 +1,6 @@
 package dev.cohash.metadata.backup;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.repair.OpenBatches;
@@ -37,29 +38,24 @@ public record MaintenanceContext(
     Supplier<ReplicaInventory> inventorySupplier,
     BooleanSupplier isCancelled) {
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(50);
+  static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(50);
 
-  /**
-   * Polls each node's job until all have ended. Returns the results, and adds the errors to {@code
-   * failures}.
-   */
-  Map<Integer, JobStatus> runJobs(
-      Map<Integer, ? extends Request<JobStatus>> requests, Map<Integer, SqlException> failures) {
-    Map<Integer, CompletableFuture<JobStatus>> jobs = new TreeMap<>();
-    requests.forEach((nodeId, request) -> jobs.put(nodeId, pollJob(nodeId, request)));
-    Map<Integer, JobStatus> results = new TreeMap<>();
-    jobs.forEach(
-        (nodeId, job) -> {
-          while (!job.isDone()) {
-            pauseFor(CANCELLATION_CHECK_INTERVAL);
-          }
-          try {
-            results.put(nodeId, Futures.awaitResult(job));
-          } catch (SqlException failure) {
-            failures.put(nodeId, describeFailure(nodeId, failure));
-          }
-        });
-    return results;
+  NodeJob startJob(int nodeId, Request<JobStatus> request) {
+    return NodeJob.startJob(nodeId, () -> sendRequest(nodeId, request));
+  }
+
+  /** Waits until each node's job has ended. Returns the results, or throws the first error. */
+  Map<Integer, JobStatus> runJobs(Map<Integer, ? extends Request<JobStatus>> requests) {
+    Map<Integer, NodeJob> jobs = new TreeMap<>();
+    requests.forEach((nodeId, request) -> jobs.put(nodeId, startJob(nodeId, request)));
+    try {
+      while (!jobs.values().stream().allMatch(NodeJob::hasEnded)) {
+        pauseFor(CANCELLATION_CHECK_INTERVAL);
+      }
+      return new TreeMap<>(Maps.transformValues(jobs, NodeJob::getResult));
+    } finally {
+      jobs.values().forEach(NodeJob::close);
+    }
   }
 
   /**
@@ -86,32 +82,8 @@ public record MaintenanceContext(
 
   void pauseFor(Duration duration) {
     if (isCancelled.getAsBoolean()) {
-      throw createCancellation();
+      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
     Futures.awaitResult(Futures.createDelay(transport.getEventLoop(), duration));
-  }
-
-  private static SqlException createCancellation() {
-    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
-  }
-
-  private CompletableFuture<JobStatus> pollJob(int nodeId, Request<JobStatus> request) {
-    CompletableFuture<JobStatus> result = new CompletableFuture<>();
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            JobStatus status;
-            do {
-              status = Futures.awaitResult(sendRequest(nodeId, request));
-            } while (!status.isDone() && !isCancelled.getAsBoolean());
-            if (!status.isDone()) {
-              throw createCancellation();
-            }
-            result.complete(status);
-          } catch (RuntimeException failure) {
-            result.completeExceptionally(failure);
-          }
-        });
-    return result;
   }
 }

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -67,7 +66,6 @@ public record PurgeRunner(MaintenanceContext context) {
       Map<Integer, Set<Integer>> droppedColumns,
       Map<Integer, Long> purgedRevisions) {
     long jobId = ThreadLocalRandom.current().nextLong();
-    Map<Integer, SqlException> failures = new TreeMap<>();
     Map<Integer, JobStatus> results =
         context.runJobs(
             Maps.toMap(
@@ -79,11 +77,7 @@ public record PurgeRunner(MaintenanceContext context) {
                         state.revision(),
                         droppedColumns,
                         purgedRevisions.get(nodeId),
-                        false)),
-            failures);
-    if (!failures.isEmpty()) {
-      throw failures.values().iterator().next();
-    }
+                        false)));
     return Maps.transformValues(results, JobStatus::importRevision);
   }
 
@@ -115,6 +109,7 @@ public record PurgeRunner(MaintenanceContext context) {
   private MetadataState awaitReleasedDeltas(long loadVersion) {
     long minRemainingCount = Long.MAX_VALUE;
     Stopwatch sinceProgress = Stopwatch.createStarted();
+    StallChecker stallChecker = new StallChecker(context);
     while (true) {
       ReplicaInventory inventory = context.inventorySupplier().get();
       MetadataState state = inventory.state();
@@ -131,6 +126,7 @@ public record PurgeRunner(MaintenanceContext context) {
         return state;
       }
       checkWritableDisks(inventory);
+      stallChecker.checkNodes(inventory.reports().keySet());
       if (remainingCount < minRemainingCount) {
         minRemainingCount = remainingCount;
         sinceProgress.reset().start();

@@ -128,6 +128,7 @@ public record RestoreRunner(MaintenanceContext context) {
   /** Does not wait for a node that is down, if the others have its partitions. */
   private void awaitReplicas(Path indexFile) {
     Stopwatch outageStopwatch = Stopwatch.createStarted();
+    StallChecker stallChecker = new StallChecker(context);
     // The operator may have removed the cause of the failures that an earlier statement reported.
     for (boolean isFirstPoll = true; ; isFirstPoll = false) {
       ReplicaInventory inventory = context.inventorySupplier().get();
@@ -142,6 +143,7 @@ public record RestoreRunner(MaintenanceContext context) {
           inventory,
           new CheckBackup(indexFile.toString(), isFirstPoll),
           "The nodes keep trying. Remove the cause, and repeat the restore to wait for them.");
+      stallChecker.checkNodes(inventory.reports().keySet());
       if (hasNodeForEachPartition(inventory)) {
         outageStopwatch.reset().start();
       } else if (outageStopwatch.elapsed().compareTo(BackupRunner.AVAILABILITY_TIMEOUT) > 0) {

@@ -30,7 +30,7 @@ final class NodeRemovalPlanner {
 
   private final NodeSynchronizer synchronizer;
 
-  /** By node id. Each completes when the node's purge has ended, with whether it succeeded. */
+  /** By node id. Each completes when the purge has ended or stalled, with whether it succeeded. */
   private final Map<Integer, CompletableFuture<Boolean>> purges = new HashMap<>();
 
   NodeRemovalPlanner(NodeSynchronizer synchronizer) {
@@ -127,8 +127,8 @@ final class NodeRemovalPlanner {
         .sendRequest(node, request, REQUEST_TIMEOUT)
         .thenCompose(
             status ->
-                status.isDone()
-                    ? CompletableFuture.completedFuture(true)
+                status.isDone() || status.isStalled()
+                    ? CompletableFuture.completedFuture(status.isDone())
                     : pollPurge(node, request));
   }
 }

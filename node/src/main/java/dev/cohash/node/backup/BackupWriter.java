@@ -36,6 +36,27 @@ final class BackupWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int BUFFER_SIZE = 256 << 10;
 
+  /** Bounds the duration of a sync, which would otherwise look like a stall for a large file. */
+  private static final int SYNC_INTERVAL_BYTES = 8 << 20;
+
+  private static final class SyncingOutput extends FileOutputStream {
+    private long unsyncedByteCount;
+
+    SyncingOutput(Path path) throws IOException {
+      super(path.toFile());
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      super.write(bytes, offset, length);
+      unsyncedByteCount += length;
+      if (unsyncedByteCount >= SYNC_INTERVAL_BYTES) {
+        unsyncedByteCount = 0;
+        getFD().sync();
+      }
+    }
+  }
+
   private final ReplicaStore store;
   private final int nodeId;
   private final WriteBackup request;
@@ -73,7 +94,7 @@ final class BackupWriter {
     List<PartitionBackup> partitions = new ArrayList<>();
     Disk disk = new Disk();
     boolean isKept = false;
-    try (FileOutputStream file = new FileOutputStream(path.toFile())) {
+    try (FileOutputStream file = new SyncingOutput(path)) {
       OutputStream output = new BufferedOutputStream(file, BUFFER_SIZE);
       exports.forEach(
           (index, export) ->

@@ -9,6 +9,7 @@ import dev.cohash.common.manifest.PartitionEntry;
 import dev.cohash.common.manifest.PartitionStatistics;
 import dev.cohash.node.load.StagingService;
 import dev.cohash.node.replication.ReplicationService;
+import dev.cohash.node.replication.StallDetector;
 import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Runs backups and purges, which outlast a request, each on a thread of its own. */
 public final class MaintenanceService implements AutoCloseable {
@@ -40,6 +42,8 @@ public final class MaintenanceService implements AutoCloseable {
   /** Longer than a replica that has moved away is kept. */
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(2);
 
+  private record Job(CompletableFuture<JobStatus> result, StallDetector stallDetector) {}
+
   private final int nodeId;
   private final ReplicaStore store;
   private final ReplicationService replication;
@@ -47,7 +51,7 @@ public final class MaintenanceService implements AutoCloseable {
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().daemon().name("maintenance-", 0).factory());
-  private final Cache<Long, CompletableFuture<JobStatus>> jobs =
+  private final Cache<Long, Job> jobs =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .expireAfterAccess(Duration.ofMinutes(2))
@@ -64,9 +68,10 @@ public final class MaintenanceService implements AutoCloseable {
     this.replication = replication;
     this.staging = staging;
     transport.registerRequestHandler(
-        WriteBackup.class, request -> pollJob(request.jobId(), () -> writeBackup(request)));
+        WriteBackup.class,
+        request -> pollJob(request.jobId(), detector -> writeBackup(request, detector)));
     transport.registerRequestHandler(
-        PurgeReplicas.class, request -> pollJob(request.jobId(), () -> purgeReplicas(request)));
+        PurgeReplicas.class, request -> pollJob(request.jobId(), _ -> purgeReplicas(request)));
     transport.registerRequestHandler(
         CheckErasedColumns.class,
         request -> CompletableFuture.supplyAsync(() -> checkErasedColumns(request), executor));
@@ -88,16 +93,30 @@ public final class MaintenanceService implements AutoCloseable {
     executor.close();
   }
 
-  private CompletableFuture<JobStatus> pollJob(long jobId, Supplier<JobStatus> job) {
-    return jobs.asMap()
-        .computeIfAbsent(jobId, _ -> CompletableFuture.supplyAsync(job, executor))
-        .copy()
-        .completeOnTimeout(JobStatus.RUNNING, POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+  private CompletableFuture<JobStatus> pollJob(
+      long jobId, Function<StallDetector, JobStatus> action) {
+    Job job = jobs.asMap().computeIfAbsent(jobId, _ -> startJob(action));
+    return job.result()
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(
+            status ->
+                status.orElseGet(
+                    () -> JobStatus.createRunning(job.stallDetector().measureStall())));
   }
 
-  private JobStatus writeBackup(WriteBackup request) {
+  private Job startJob(Function<StallDetector, JobStatus> action) {
+    StallDetector detector = replication.createStallDetector();
+    return new Job(
+        CompletableFuture.supplyAsync(
+            () -> detector.callWithLongWaits(() -> action.apply(detector)), executor),
+        detector);
+  }
+
+  private JobStatus writeBackup(WriteBackup request, StallDetector detector) {
     Futures.awaitResult(replication.awaitVersion(request.loadVersion()));
-    return new JobStatus(true, new BackupWriter(store, nodeId, request).writePartitions(), 0);
+    BackupWriter writer = new BackupWriter(store, nodeId, request);
+    return new JobStatus(true, detector.callWithShortWaits(writer::writePartitions), 0, 0);
   }
 
   private Acknowledgement checkErasedColumns(CheckErasedColumns request) {
@@ -157,7 +176,7 @@ public final class MaintenanceService implements AutoCloseable {
       long importRevision = store.getImportRevision();
       if (Objects.equals(request.purgedImportRevision(), importRevision)
           || store.purgeReplicas(request.loadVersion(), request.droppedColumns())) {
-        return new JobStatus(true, List.of(), importRevision);
+        return new JobStatus(true, List.of(), importRevision, 0);
       }
     }
   }

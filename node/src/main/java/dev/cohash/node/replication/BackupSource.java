@@ -28,6 +28,13 @@ final class BackupSource {
   /** By partition index, for as long as the replica is not current. */
   private volatile Map<Integer, Failure> failures = new ConcurrentHashMap<>();
 
+  private final StallDetector stallDetector;
+
+  /** {@code stallDetector} observes every read of the backup. */
+  BackupSource(StallDetector stallDetector) {
+    this.stallDetector = stallDetector;
+  }
+
   Acknowledgement checkBackup(CheckBackup request) {
     var _ = readIndex(request.indexFile());
     if (request.forgetsFailures()) {
@@ -65,7 +72,8 @@ final class BackupSource {
     Path directory = Path.of(indexFile).resolveSibling(BackupIndex.DATA_DIRECTORY_NAME);
     try (ReplicaStorage.Writer<byte[]> writer =
         storage.beginRestore(partition.partitionIndex(), isTableDropped)) {
-      partition.pieces().forEach(piece -> copyPiece(directory, piece, writer));
+      stallDetector.runWithShortWaits(
+          () -> partition.pieces().forEach(piece -> copyPiece(directory, piece, writer)));
       writer.finishWrite();
       attemptFailures.remove(partition.partitionIndex());
     } catch (RuntimeException exception) {
@@ -89,13 +97,14 @@ final class BackupSource {
     return indexes
         .asMap()
         .computeIfAbsent(
-            indexFile,
-            _ -> {
-              try {
-                return BackupIndex.FORMAT.readRecord(Path.of(indexFile));
-              } catch (IOException exception) {
-                throw Disk.translateException(indexFile, exception);
-              }
-            });
+            indexFile, _ -> stallDetector.callWithShortWaits(() -> readIndexFile(indexFile)));
+  }
+
+  private static BackupIndex readIndexFile(String indexFile) {
+    try {
+      return BackupIndex.FORMAT.readRecord(Path.of(indexFile));
+    } catch (IOException exception) {
+      throw Disk.translateException(indexFile, exception);
+    }
   }
 }

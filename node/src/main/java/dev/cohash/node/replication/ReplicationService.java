@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Comparators;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Acknowledgement;
@@ -11,6 +12,7 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.CheckRestoreEnded;
+import dev.cohash.rpc.backup.MeasureStall;
 import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;
@@ -28,6 +30,7 @@ import dev.cohash.rpc.replication.SyncRequest;
 import dev.cohash.rpc.replication.VerificationStatus;
 import dev.cohash.rpc.replication.VerifyProcess;
 import dev.cohash.storage.ReplicaStore;
+import dev.cohash.storage.file.Disk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +78,7 @@ public final class ReplicationService implements AutoCloseable {
   private final ReplicaSource source;
   private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
   private final Runnable diskCloser;
+  private final Supplier<Duration> diskDelayReader;
   private final long processId;
   private final ProcessVerification verification;
 
@@ -97,6 +102,7 @@ public final class ReplicationService implements AutoCloseable {
       List<Address> coordinatorAddresses,
       Consumer<List<Address>> addressWriter,
       CompletableFuture<?> readiness,
+      Supplier<Duration> diskDelayReader,
       Runnable diskCloser) {
     this.context = context;
     this.coordinatorAddresses = new ArrayList<>(coordinatorAddresses);
@@ -104,9 +110,11 @@ public final class ReplicationService implements AutoCloseable {
     this.addressWriter = addressWriter;
     storedAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
+    this.diskDelayReader = diskDelayReader;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
     coordinatorIndex = Math.floorMod(context.nodeId(), coordinatorAddresses.size());
-    BackupSource backupSource = new BackupSource();
+    StallDetector restoreDetector = new StallDetector(diskDelayReader);
+    BackupSource backupSource = new BackupSource(restoreDetector);
     BacklogIndex backlogIndex = new BacklogIndex(context.storage());
     reconciler =
         new Reconciler(
@@ -149,6 +157,13 @@ public final class ReplicationService implements AutoCloseable {
     transport.registerRequestHandler(
         CheckBackup.class,
         request -> context.disk().runRead(() -> backupSource.checkBackup(request)));
+    transport.registerRequestHandler(
+        MeasureStall.class,
+        _ ->
+            CompletableFuture.completedFuture(
+                new MeasureStall.Response(
+                    Comparators.max(diskDelayReader.get(), restoreDetector.measureStall())
+                        .toMillis())));
     transport.registerRequestHandler(CheckRestoreEnded.class, this::checkRestoreEnded);
     transport.addDisconnectListener(this::handleDisconnect);
     readiness.thenRunAsync(this::refreshAndApply, context.getEventLoop());
@@ -186,6 +201,7 @@ public final class ReplicationService implements AutoCloseable {
         addressFile.readAddresses(),
         addressFile::writeAddresses,
         readiness,
+        new DiskProbe(dataDirectory.resolve("disk-probe"), new Disk(), diskExecutor)::measureDelay,
         diskExecutor::close);
   }
 
@@ -193,7 +209,17 @@ public final class ReplicationService implements AutoCloseable {
   public static ReplicationService start(
       ReplicationContext context, List<Address> coordinatorAddresses) {
     return new ReplicationService(
-        context, coordinatorAddresses, _ -> {}, CompletableFuture.completedFuture(null), () -> {});
+        context,
+        coordinatorAddresses,
+        _ -> {},
+        CompletableFuture.completedFuture(null),
+        () -> Duration.ZERO,
+        () -> {});
+  }
+
+  /** Returns a detector for one job, which probes this node's disk. */
+  public StallDetector createStallDetector() {
+    return new StallDetector(diskDelayReader);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.cohash.rpc.backup;
 
+import dev.cohash.common.codec.Ignorable;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -8,7 +10,21 @@ import java.util.List;
  *
  * @param partitions what a finished {@link WriteBackup} has written
  * @param importRevision identifies the replica copies that a finished {@link PurgeReplicas} covers
+ * @param stallMillis for how long a running task has been blocked by a disk that does not respond
  */
-public record JobStatus(boolean isDone, List<PartitionBackup> partitions, long importRevision) {
-  public static final JobStatus RUNNING = new JobStatus(false, List.of(), 0);
+public record JobStatus(
+    boolean isDone,
+    List<PartitionBackup> partitions,
+    long importRevision,
+    @Ignorable long stallMillis) {
+  private static final Duration STALL_THRESHOLD = Duration.ofSeconds(15);
+
+  public static JobStatus createRunning(Duration stallTime) {
+    return new JobStatus(false, List.of(), 0, stallTime.toMillis());
+  }
+
+  /** Returns whether a caller that has an alternative to this task should use it. */
+  public boolean isStalled() {
+    return stallMillis >= STALL_THRESHOLD.toMillis();
+  }
 }
