@@ -312,11 +312,11 @@ Models that made none of these changes read their diffs, except where the table 
 
 ## The first wave of a query that cannot finish
 
-`FinalPlanDeadlineTest` [depended on the machine's speed](bugs/final-plan-deadline-test-depends-on-speed.md). Its checks of the bounds, the status and the estimate are unchanged, and now apply to two answers of each query. Not reviewed.
+`FinalPlanDeadlineTest` [depended on the machine's speed](bugs/final-plan-deadline-test-depends-on-speed.md). Its checks of the bounds, the status and the estimate are unchanged, and now apply to two answers of each query. Another model reviewed the change, and found it looser in two rows.
 
 | Before | Now | Strictness |
 |---|---|---|
-| The first wave has 3 partitions, or 2 for the broadcast, and 197 are not sampled. | `FirstWaveSizeTest` requires those counts in simulated time, for fast and for slow steps. On the cluster, the answer must be that of the first wave and have at least 1%, and a requested sample of 1.5% must have 3 partitions. | As strict. The latency of the nodes decides the count. |
+| The first wave has 3 partitions, or 2 for the broadcast, and 197 are not sampled. | `FirstWaveSizeTest` requires those counts in simulated time, for fast and for slow steps. On the cluster, the answer must be that of the first wave and have at least 1%, and a requested sample of 1.5% must have 3 partitions. | **Looser** on the cluster, where a larger sample would pass. The latency of the nodes decides the count. |
 | The broadcast join has a factor of 100 generated rows. | It has 4. One partition of the last wave still joins 1.3 billion rows, which takes about 35 s on an idle core. | As strict for the fallback; it no longer requires 14 million joined rows in 5.8 s. |
-| Each query is the first of its JVM. | A query without a short deadline precedes it. | **Looser** for cold code, which `cold_cluster_refuses_queries` checks. |
+| Each query is the first of its JVM. | A query without a short deadline precedes it. | **Looser** for cold code. Its refusal is the known issue `cold_cluster_refuses_queries`, an expected failure. |
 | The endless final plan has 5 s. | It has 15 s, like the others, since its rounds must end for the expected message. | As strict |

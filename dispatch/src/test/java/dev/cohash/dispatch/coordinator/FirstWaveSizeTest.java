@@ -29,7 +29,8 @@ class FirstWaveSizeTest {
 
   @Test
   void requestsFurtherPartitionsIfItLacksTheMinimumAtHalfOfItsRound() {
-    assertThat(collectCounts(Duration.ofSeconds(2), 1)).contains(new Counts(3, 195));
+    assertThat(collectCounts(Duration.ofSeconds(2), 1))
+        .containsOnly(new Counts(3, 195), new Counts(2, 197));
   }
 
   private static Set<Counts> collectCounts(Duration stepTime, int... slowNodeIds) {

@@ -25,7 +25,9 @@ final class PredicateExpansion {
       case AND, OR -> positive == null ? expression : negateBetween(predicate);
       case IN ->
           predicate.operands().size() > 2
-                  && predicate.operands().stream().skip(1).allMatch(PredicateExpansion::isLiteral)
+                  && predicate.operands().stream()
+                      .skip(1)
+                      .noneMatch(PredicateExpansion::readsColumn)
               ? expression
               : expandList(predicate.operands(), positive != null);
       default -> expression;
@@ -51,17 +53,17 @@ final class PredicateExpansion {
         predicate.operands().stream().map(PredicateExpansion::negateBetween).toList());
   }
 
-  /** Two or more literals remain a list. Each other item is compared by itself. */
+  /** Two or more constants remain a list, with one type. Each other item is compared by itself. */
   private static ParsedExpression expandList(List<ParsedExpression> operands, boolean isNegated) {
     ParsedExpression value = operands.getFirst();
     List<ParsedExpression> items = new ArrayList<>(operands.subList(1, operands.size()));
-    List<ParsedExpression> literals = items.stream().filter(PredicateExpansion::isLiteral).toList();
+    List<ParsedExpression> constants = items.stream().filter(item -> !readsColumn(item)).toList();
     List<ParsedExpression> terms = new ArrayList<>();
-    if (literals.size() > 1) {
-      items.removeIf(PredicateExpansion::isLiteral);
+    if (constants.size() > 1) {
+      items.removeIf(item -> !readsColumn(item));
       ParsedExpression list =
           new Predicate(
-              PredicateKind.IN, Stream.concat(Stream.of(value), literals.stream()).toList());
+              PredicateKind.IN, Stream.concat(Stream.of(value), constants.stream()).toList());
       terms.add(
           isNegated
               ? new Predicate(PredicateKind.NOT, List.of(new ParsedExpression.Implied(list)))
@@ -73,16 +75,15 @@ final class PredicateExpansion {
         : new Predicate(isNegated ? PredicateKind.AND : PredicateKind.OR, terms);
   }
 
-  private static boolean isLiteral(ParsedExpression item) {
+  /** False also for CASE and subqueries, which the binder separates from the constants. */
+  private static boolean readsColumn(ParsedExpression item) {
     return switch (item) {
-      case ParsedExpression.NumberLiteral _,
-          ParsedExpression.UntypedLiteral _,
-          ParsedExpression.BooleanLiteral _,
-          ParsedExpression.Parameter _ ->
-          true;
-      case ParsedExpression.Cast cast -> isLiteral(cast.operand());
+      case ParsedExpression.ColumnReference _ -> true;
+      case ParsedExpression.Cast cast -> readsColumn(cast.operand());
       case Operation operation ->
-          operation.operands().stream().allMatch(PredicateExpansion::isLiteral);
+          operation.operands().stream().anyMatch(PredicateExpansion::readsColumn);
+      case ParsedExpression.FunctionCall call ->
+          call.arguments().stream().anyMatch(PredicateExpansion::readsColumn);
       default -> false;
     };
   }
