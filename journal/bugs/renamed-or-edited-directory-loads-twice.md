@@ -23,3 +23,6 @@
   An id now also has the hash of the path's own spelling, if that is not canonical.
 - **Ids that `cohash.batches` no longer lists** were recognized only if identical, which these additions prevent for the ids of 0.4.0. With a full list, the batch's exclusion now covers all versions, and a match stops the load.
   `ResumePlannerTest` checks the exclusion; no test has a cluster with 200,000 batches. Each such commit scans the retained ids.
+- **A file that moved to another directory of the command** loaded twice while its original kept the largest file, as a testing model showed in `archived_file_loads_twice.py`. The original must now still have the shared file itself.
+- **Two loaded directories that were merged** ended `--duplicates skip` with an exception, since no single batch had all files (`merged_directories_fail_loader.py`). The loader now reports each file as skipped.
+- **A second rename with an edit,** after `--duplicates skip` had loaded an added file, loaded twice (`twice_renamed_directory_loads_twice.py`). It stops since ids have more hints. A file or row that two paths have had still identifies neither.

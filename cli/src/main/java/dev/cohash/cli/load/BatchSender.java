@@ -48,7 +48,8 @@ final class BatchSender {
     List<BatchFiles.TableFile> remainingFiles = plan.remainingFiles().files();
     BatchFiles skipped = batch.selectFiles(file -> !remainingFiles.contains(file));
     progress.skipBatch(skipped);
-    if (remainingFiles.isEmpty()) {
+    // Several loads together may have had the files, so that none has the id of the plan.
+    if (remainingFiles.isEmpty() && planner.isCommitted(plan.batchId())) {
       progress.printResult(
           "%s: skipped; already committed at load version %d"
               .formatted(plan.batchId(), planner.getCommittedVersion(plan.batchId())));

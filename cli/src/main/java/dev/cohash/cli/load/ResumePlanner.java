@@ -296,6 +296,10 @@ final class ResumePlanner {
         rowHasher);
   }
 
+  boolean isCommitted(String batchId) {
+    return catalog.committedVersions().containsKey(batchId);
+  }
+
   long getCommittedVersion(String batchId) {
     return requireNonNull(catalog.committedVersions().get(batchId));
   }
@@ -495,6 +499,7 @@ final class ResumePlanner {
           findMovedLoad(directory, Sets.union(idsByAnchor.get(hash), idsByFileHash.get(hash)))
               .orElse(null);
       if (load != null
+          && !(isAtOriginalPath(load.id()) && isAtOriginalPath(load.id(), hash))
           && !OriginalDirectory.isSibling(
               requireNonNull(batch.directory()), load.getName(), load.id(), file)
           && !rowHasher.apply(file).isEmpty()) {
@@ -520,6 +525,7 @@ final class ResumePlanner {
             .toList();
     CommittedId load = findMovedLoad(directory, loads).orElse(null);
     if (load != null
+        && !isAtOriginalPath(load.id())
         && !OriginalDirectory.isSibling(
             requireNonNull(batch.directory()), load.getName(), load.id())) {
       throw new SqlException(
@@ -541,8 +547,7 @@ final class ResumePlanner {
     return Optional.of(loads.getLast())
         .filter(
             load ->
-                !isAtOriginalPath(load.id())
-                    && !renamedLocations.containsKey(load.text())
+                !renamedLocations.containsKey(load.text())
                     && !getRelevantIds(directory).contains(load)
                     && getBatchIdPrefix(load.getName())
                         .equals(getBatchIdPrefix(directory.batch().name()))
@@ -690,8 +695,12 @@ final class ResumePlanner {
    * Otherwise the files may have moved, even if others have replaced them.
    */
   private boolean isAtOriginalPath(DirectoryBatchId id) {
+    return isAtOriginalPath(id, id.anchor());
+  }
+
+  private boolean isAtOriginalPath(DirectoryBatchId id, String fileHash) {
     return directoriesByLocation.get(id.location()).stream()
-        .anyMatch(directory -> listAnchors(directory.batch()).contains(id.anchor()));
+        .anyMatch(directory -> listAnchors(directory.batch()).contains(fileHash));
   }
 
   /** Returns the anchors that earlier loads of the files may have, including the empty one. */
