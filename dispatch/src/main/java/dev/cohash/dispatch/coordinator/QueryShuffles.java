@@ -134,12 +134,27 @@ final class QueryShuffles implements ShuffleRunner {
             ShuffleNodes.spreadOverHosts(cells, state), aggregators, slotIndex * ROTATION_PER_SLOT);
     ShuffleDispatch dispatch =
         new ShuffleDispatch(
-            requester, state, nodes, demand.user(), lostNodeIds::addFirst, this::recordDiskFailure);
+            requester,
+            state,
+            nodes,
+            demand.user(),
+            lostNodeIds::addFirst,
+            this::recordFailedLinks,
+            this::recordDiskFailure);
     usedSlots.set(slotIndex);
     dispatch.addEndListener(() -> usedSlots.clear(slotIndex));
     dispatches.removeIf(ShuffleDispatch::hasEnded);
     dispatches.add(dispatch);
     return dispatch;
+  }
+
+  private void recordFailedLinks(FailedLinks links) {
+    Set<Integer> downNodeIds =
+        state.nodes().keySet().stream().filter(nodeId -> !health.isUp(nodeId)).collect(toSet());
+    links
+        .chooseOmittedNodes(state.placement(), downNodeIds)
+        .reversed()
+        .forEach(lostNodeIds::addFirst);
   }
 
   /** Returns false for the second failure of a node, which therefore could not be omitted. */

@@ -52,11 +52,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's side of one {@link Shuffle}. It renews the leases of the exchanges, and fails
@@ -72,6 +74,9 @@ final class ShuffleDispatch {
 
   private static final Duration FIRST_RANGE_TIMEOUT = Duration.ofSeconds(5);
   private static final int STREAM_TIMEOUT_MILLIS = 8_000;
+
+  /** After a relay has reported lost rows, the reports of the others are awaited for this long. */
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(1);
 
   /** The blocks of one exchange take about this much of a node's memory. */
   private static final int STREAM_BYTES_PER_NODE = 16 << 20;
@@ -90,6 +95,7 @@ final class ShuffleDispatch {
   private final List<Integer> nodeIds;
   private final String user;
   private final IntConsumer lossListener;
+  private final Consumer<FailedLinks> linkFailureListener;
   private final IntPredicate diskFailureListener;
   private final long queryId;
   private final int rotation;
@@ -106,6 +112,11 @@ final class ShuffleDispatch {
 
   private long stepCount;
 
+  private final FailedLinks failedLinks = new FailedLinks();
+
+  /** The first report of rows that a link has lost. */
+  private @Nullable String linkFailure;
+
   private final Map<Integer, Integer> coreCounts = new HashMap<>();
   private long renewalNanos;
 
@@ -113,6 +124,7 @@ final class ShuffleDispatch {
    * Starts to watch the nodes.
    *
    * @param lossListener receives the id of the node whose loss fails this shuffle
+   * @param linkFailureListener receives the links whose loss of rows fails this shuffle
    * @param diskFailureListener receives the id of a node that cannot spill, and returns whether the
    *     shuffle may run again without it
    */
@@ -122,6 +134,7 @@ final class ShuffleDispatch {
       ShuffleNodes nodes,
       String user,
       IntConsumer lossListener,
+      Consumer<FailedLinks> linkFailureListener,
       IntPredicate diskFailureListener) {
     this.requester = requester;
     this.state = state;
@@ -129,6 +142,7 @@ final class ShuffleDispatch {
     aggregators = nodes.aggregators();
     this.user = user;
     this.lossListener = lossListener;
+    this.linkFailureListener = linkFailureListener;
     this.diskFailureListener = diskFailureListener;
     eventLoop = requester.getTransport().getEventLoop();
     nodeIds = cells.stream().flatMap(List::stream).toList();
@@ -202,10 +216,11 @@ final class ShuffleDispatch {
         "a node outside exchange %s has a receipt",
         exchangeId);
     return sendToAll(
-        cell ->
-            new CommitExchange(
-                getGeneration(exchangeId).id(),
-                cell.stream().flatMap(nodeId -> receiptsByNode.get(nodeId).stream()).toList()));
+            cell ->
+                new CommitExchange(
+                    getGeneration(exchangeId).id(),
+                    cell.stream().flatMap(nodeId -> receiptsByNode.get(nodeId).stream()).toList()))
+        .thenRun(this::checkLinks);
   }
 
   /**
@@ -296,6 +311,30 @@ final class ShuffleDispatch {
     if (!hasEnded()) {
       lossListener.accept(nodeId);
       failDispatch(new ResultLostException("node %d is lost: %s".formatted(nodeId, reason)));
+    }
+  }
+
+  /** One report cannot tell which end of a link is cut off, so the failure awaits the others. */
+  private void recordCommit(int nodeId, CommitExchange.Response response) {
+    if (response.lostRangeIndexes().isEmpty()) {
+      return;
+    }
+    List<Integer> peerIds = response.failedPeerIds();
+    if (peerIds == null) {
+      loseNode(nodeId, "it lacks rows of ranges " + response.lostRangeIndexes());
+      return;
+    }
+    failedLinks.addLinks(nodeId, peerIds);
+    if (linkFailure == null) {
+      linkFailure = "rows are lost between node %d and nodes %s".formatted(nodeId, peerIds);
+      eventLoop.scheduleTask(REPORT_TIMEOUT, this::checkLinks);
+    }
+  }
+
+  private void checkLinks() {
+    if (linkFailure != null && !hasEnded()) {
+      linkFailureListener.accept(failedLinks);
+      failDispatch(new ResultLostException(linkFailure));
     }
   }
 
@@ -390,12 +429,7 @@ final class ShuffleDispatch {
           sendRequest(nodeId, renewal, FIRST_REQUEST_TIMEOUT).thenAccept(_ -> {});
       case CommitExchange commit ->
           sendRequest(nodeId, commit.retainWriters(nodeIndex), FIRST_REQUEST_TIMEOUT)
-              .thenAccept(
-                  response -> {
-                    if (!response.lostRangeIndexes().isEmpty()) {
-                      loseNode(nodeId, "it lacks rows of ranges " + response.lostRangeIndexes());
-                    }
-                  });
+              .thenAccept(response -> recordCommit(nodeId, response));
       case CloseExchanges close -> {
         requester.getTransport().sendMessage(getAddress(nodeId), close);
         yield CompletableFuture.completedFuture(null);

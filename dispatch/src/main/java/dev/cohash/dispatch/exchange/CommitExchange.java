@@ -1,7 +1,9 @@
 package dev.cohash.dispatch.exchange;
 
+import dev.cohash.common.codec.Ignorable;
 import dev.cohash.rpc.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls {@link NodeExchange#commitWriters}. It fails with SQLSTATE 08006 if the generation is not
@@ -11,8 +13,14 @@ import java.util.List;
  */
 public record CommitExchange(GenerationId generationId, List<WriterReceipt> receipts)
     implements Request<CommitExchange.Response>, ExchangeCommand {
-  /** {@code lostRangeIndexes} are the relayed ranges whose delivery is not confirmed. */
-  public record Response(List<Integer> lostRangeIndexes) {}
+  /**
+   * The outcome on one relay.
+   *
+   * @param lostRangeIndexes the relayed ranges whose delivery is not confirmed
+   * @param failedPeerIds the nodes whose rows the relay lacks, or that have not confirmed its rows
+   */
+  public record Response(
+      List<Integer> lostRangeIndexes, @Ignorable @Nullable List<Integer> failedPeerIds) {}
 
   /** Keeps the receipts of the writers that have sent rows to the relay at {@code relayIndex}. */
   public CommitExchange retainWriters(int relayIndex) {

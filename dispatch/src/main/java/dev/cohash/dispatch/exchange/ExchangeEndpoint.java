@@ -72,10 +72,7 @@ public final class ExchangeEndpoint {
     transport.registerRequestHandler(
         CommitExchange.class,
         request ->
-            getGeneration(request.generationId())
-                .exchange()
-                .commitWriters(request.receipts())
-                .thenApply(CommitExchange.Response::new));
+            getGeneration(request.generationId()).exchange().commitWriters(request.receipts()));
     transport.registerRequestHandler(
         ForwardToCell.class, request -> new CommandForwarder(transport, request).forwardCommand());
     transport.registerMessageHandler(

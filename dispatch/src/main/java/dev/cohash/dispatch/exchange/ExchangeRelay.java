@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ final class ExchangeRelay {
   private final RelayTable relayTable;
   private final Map<Long, Long> rowCountsByTag = new TreeMap<>();
   private final Map<Integer, CompletableFuture<?>> lastAppendsByInput = new HashMap<>();
-  private @Nullable CompletableFuture<List<Integer>> commitResult;
+  private @Nullable CompletableFuture<CommitExchange.Response> commitResult;
 
   ExchangeRelay(GenerationContext context, RelayTable relayTable, List<Generation.Route> routes) {
     this.relayTable = relayTable;
@@ -52,19 +52,19 @@ final class ExchangeRelay {
   }
 
   /** See {@link NodeExchange#commitWriters}. */
-  CompletableFuture<List<Integer>> commitWriters(List<WriterReceipt> receipts) {
+  CompletableFuture<CommitExchange.Response> commitWriters(List<WriterReceipt> receipts) {
     if (commitResult == null) {
-      CompletableFuture<List<Integer>> result = context.createFuture();
+      CompletableFuture<CommitExchange.Response> result = context.createFuture();
       commitResult = result;
       context.propagateFailure(
           CompletableFuture.allOf(lastAppendsByInput.values().toArray(CompletableFuture<?>[]::new))
               .thenCompose(_ -> finishOutputs(receipts))
               .thenAccept(
-                  lostRanges -> {
+                  response -> {
                     inputs.forEach(InboundStream::closeStream);
                     outputs.forEach(OutboundStream::closeStream);
 
-                    result.complete(lostRanges);
+                    result.complete(response);
                   }));
     }
     return commitResult;
@@ -86,9 +86,9 @@ final class ExchangeRelay {
     return future;
   }
 
-  /** Returns the indexes of the ranges whose streams did not end. */
-  private CompletableFuture<List<Integer>> finishOutputs(List<WriterReceipt> receipts) {
+  private CompletableFuture<CommitExchange.Response> finishOutputs(List<WriterReceipt> receipts) {
     Set<Long> uncommittedTags = new TreeSet<>(rowCountsByTag.keySet());
+    Set<Integer> failedWriterNodeIds = new TreeSet<>();
     for (WriterReceipt receipt : receipts) {
       long expectedCount = receipt.rowCounts().get(context.nodeIndex);
       if (expectedCount == 0) {
@@ -96,21 +96,36 @@ final class ExchangeRelay {
       }
       if (!inputs.get(context.cell.indexOf(receipt.nodeId())).hasSender(receipt.incarnation())
           || rowCountsByTag.getOrDefault(receipt.writerTag(), 0L) != expectedCount) {
-        return CompletableFuture.completedFuture(selectRanges(_ -> true));
+        failedWriterNodeIds.add(receipt.nodeId());
       }
       uncommittedTags.remove(receipt.writerTag());
+    }
+    if (!failedWriterNodeIds.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          createResponse(routes, failedWriterNodeIds.stream()));
     }
     List<Long> rejectedTags = List.copyOf(uncommittedTags);
     List<CompletableFuture<Boolean>> deliveries =
         outputs.stream().map(output -> output.finishStream(rejectedTags)).toList();
     return CompletableFuture.allOf(deliveries.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> selectRanges(index -> !deliveries.get(index).join()));
+        .thenApply(
+            _ -> {
+              List<Generation.Route> lostRoutes =
+                  IntStream.range(0, routes.size())
+                      .filter(index -> !deliveries.get(index).join())
+                      .mapToObj(routes::get)
+                      .toList();
+              return createResponse(
+                  lostRoutes, lostRoutes.stream().map(Generation.Route::consumerId));
+            });
   }
 
-  private List<Integer> selectRanges(IntPredicate outputFilter) {
-    return IntStream.range(0, routes.size())
-        .filter(outputFilter)
-        .mapToObj(index -> routes.get(index).rangeIndex())
-        .toList();
+  private CommitExchange.Response createResponse(
+      List<Generation.Route> lostRoutes, Stream<Integer> failedNodeIds) {
+    List<Integer> peerIds =
+        failedNodeIds.filter(id -> id != context.environment.nodeId()).distinct().toList();
+    return new CommitExchange.Response(
+        lostRoutes.stream().map(Generation.Route::rangeIndex).toList(),
+        peerIds.isEmpty() ? null : peerIds);
   }
 }

@@ -62,9 +62,8 @@ public final class NodeExchange {
    * Ends the streams that this node relays, and discards what its writers still write. Idempotent.
    *
    * @param receipts those of this node's cell's accepted writers
-   * @return the indexes of the relayed ranges whose delivery is not confirmed
    */
-  public CompletableFuture<List<Integer>> commitWriters(List<WriterReceipt> receipts) {
+  public CompletableFuture<CommitExchange.Response> commitWriters(List<WriterReceipt> receipts) {
     writerStreams.forEach(OutboundStream::closeStream);
     return relay.commitWriters(receipts);
   }

@@ -5,6 +5,7 @@ import static dev.cohash.dispatch.coordinator.SimulatedShuffleNode.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import dev.cohash.common.catalog.Buckets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -74,6 +75,30 @@ final class ShuffleSimulationTest {
     assertThat(runQuery()).isBetween(2, 3);
     assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos))
         .isLessThan(Duration.ofSeconds(fault.equals("cut") ? 12 : 3));
+  }
+
+  /** Omitting the peers instead of the node would cost a stream timeout for each of them. */
+  @ParameterizedTest
+  @CsvSource({"8, 0, 1 2 7", "8, 3, 1 4 5", "8, 7, 0 1 6", "8, 4, 2 6", "90, 50, 44 47 53 56"})
+  void partlyCutNodeCostsOneRerun(int nodeCount, int nodeId, String peerIds) {
+    for (int seed = 0; seed < 5; seed++) {
+      startCluster(seed, nodeCount);
+      Address address = cluster.nodes[nodeId].getLocalAddress();
+      List<Address> peers =
+          Splitter.on(' ')
+              .splitToStream(peerIds)
+              .map(id -> cluster.nodes[Integer.parseInt(id)].getLocalAddress())
+              .toList();
+      cluster.simulation.setNetworkPartition(
+          (source, target) ->
+              (source.equals(address) && peers.contains(target))
+                  || (target.equals(address) && peers.contains(source)));
+      long startNanos = cluster.simulation.getTimeNanos();
+
+      assertThat(runQuery()).as("seed %d", seed).isEqualTo(2);
+      assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(14));
+    }
   }
 
   /** The summaries still list the restarted node as down when a node with its partitions dies. */

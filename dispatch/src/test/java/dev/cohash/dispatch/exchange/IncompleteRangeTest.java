@@ -80,7 +80,8 @@ class IncompleteRangeTest {
         writer.writeBlock(SimulatedRows.encodeBlock(writer, rows, 1, 0));
     cluster.simulation.runFor(SETTINGS.getStreamTimeout().dividedBy(2));
     assertThat(write).isNotDone();
-    assertThat(cluster.awaitResult(openNode(PRODUCER_ID).commitWriters(List.of())))
+    assertThat(
+            cluster.awaitResult(openNode(PRODUCER_ID).commitWriters(List.of())).lostRangeIndexes())
         .containsExactly(0);
   }
 
@@ -123,7 +124,8 @@ class IncompleteRangeTest {
     for (List<Integer> cell : cluster.cells) {
       List<WriterReceipt> receipts = cell.contains(PRODUCER_ID) ? List.of(receipt) : List.of();
       for (int nodeId : cell) {
-        lostRanges.addAll(cluster.awaitResult(openNode(nodeId).commitWriters(receipts)));
+        lostRanges.addAll(
+            cluster.awaitResult(openNode(nodeId).commitWriters(receipts)).lostRangeIndexes());
       }
     }
     return lostRanges;

@@ -127,7 +127,7 @@ class LoopbackExchangeTest {
     runOnEventLoops(
             nodeId ->
                 exchanges.get(nodeId).commitWriters(commits.get(generation.findCellIndex(nodeId))))
-        .forEach(lostRanges -> assertThat(lostRanges.join()).isEmpty());
+        .forEach(response -> assertThat(response.join().lostRangeIndexes()).isEmpty());
     Map<Integer, CompletableFuture<EncodedRows>> ranges = new HashMap<>();
     runOnEventLoops(nodeId -> exchanges.get(nodeId).getRanges()).forEach(ranges::putAll);
     List<Long> sums =

@@ -91,7 +91,7 @@ final class SimulatedNode {
         commit ->
             openGeneration(commit.open())
                 .commitWriters(commit.receipts())
-                .thenApply(LostRanges::new));
+                .thenApply(response -> new LostRanges(response.lostRangeIndexes())));
     transport.registerBlockingHandler(Consume.class, this::consumeRanges);
   }
 
