@@ -9,42 +9,46 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores the addresses of the coordinators that a node has learned from a known one, so that it
- * finds them after a restart. Methods block.
+ * Stores a node's {@link KnownCoordinators}. Methods block.
  *
  * @param listedAddresses the node's {@code --coordinators}
  */
 record CoordinatorAddressFile(Path file, List<Address> listedAddresses) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorAddressFile.class);
   private static final RecordFile<StoredAddresses> FORMAT =
       new RecordFile<>(0x43484341, StorageFormat.VERSION, StoredAddresses.class);
 
-  private record StoredAddresses(List<Address> listedAddresses, List<Address> knownAddresses) {}
+  private record StoredAddresses(List<Address> listedAddresses, KnownCoordinators coordinators) {}
 
-  /**
-   * Returns the listed addresses, followed by the learned ones. Those are void if the list has
-   * changed, since a copy of the directory must not register with the original's coordinators.
-   */
-  List<Address> readAddresses() {
+  /** Also stores a new {@code listedAddresses}, which a start with another list needs. */
+  KnownCoordinators loadAddresses() {
+    KnownCoordinators coordinators = KnownCoordinators.createFromList(listedAddresses);
     try {
       if (Files.exists(file)) {
         StoredAddresses stored = FORMAT.readRecord(file);
         if (stored.listedAddresses().equals(listedAddresses)) {
-          return stored.knownAddresses();
+          return stored.coordinators();
         }
+        coordinators = stored.coordinators().replaceList(listedAddresses);
       }
     } catch (IOException | SqlException exception) {
-      LoggerFactory.getLogger(CoordinatorAddressFile.class)
-          .warn("Cannot read {}; using only --coordinators", file, exception);
+      LOGGER.warn("Cannot read {}; using only --coordinators", file, exception);
     }
-    return listedAddresses;
+    try {
+      writeAddresses(coordinators);
+    } catch (UncheckedIOException exception) {
+      LOGGER.warn("Cannot write {}", file, exception);
+    }
+    return coordinators;
   }
 
-  void writeAddresses(List<Address> knownAddresses) {
+  void writeAddresses(KnownCoordinators coordinators) {
     try {
-      FORMAT.writeRecord(file, new StoredAddresses(listedAddresses, knownAddresses));
+      FORMAT.writeRecord(file, new StoredAddresses(listedAddresses, coordinators));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -1,5 +1,6 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.Maps;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
@@ -9,18 +10,20 @@ import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.replication.ListCoordinators;
 import dev.cohash.rpc.replication.SyncRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a node follows a coordinator that polls it from an unknown address. That one was
- * added or has moved, or it runs on a copy of the cluster's directories, which has the same cluster
- * id and this node's address. Confined to the event loop.
+ * added, has moved or is about to, or it runs on a copy of the cluster's directories, which has the
+ * same cluster id and this node's address. Confined to the event loop.
  */
 final class CoordinatorAdmission {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -29,14 +32,20 @@ final class CoordinatorAdmission {
   private final CoalescedTask<Map<Address, ListCoordinators.Members>> memberLookup;
   private final Set<Address> refusedAddresses = new HashSet<>();
 
-  /** Appends the admitted coordinators to {@code knownAddresses}. */
-  CoordinatorAdmission(Transport transport, List<Address> knownAddresses) {
+  /**
+   * Appends the admitted coordinators to {@code knownAddresses}. Those at {@code previousAddresses}
+   * decide only while none of the known ones responds.
+   */
+  CoordinatorAdmission(
+      Transport transport,
+      List<Address> knownAddresses,
+      Supplier<List<Address>> previousAddresses) {
     this.knownAddresses = knownAddresses;
     memberLookup =
         new CoalescedTask<>(
             () ->
                 Futures.collectSuccesses(
-                    List.copyOf(knownAddresses),
+                    KnownCoordinators.mergeAddresses(knownAddresses, previousAddresses.get()),
                     address ->
                         transport.sendRequest(address, new ListCoordinators(), REQUEST_TIMEOUT)));
   }
@@ -52,10 +61,12 @@ final class CoordinatorAdmission {
         .thenAccept(
             replies -> {
               List<Address> memberAddresses =
-                  replies.values().stream()
-                      .filter(members -> members.clusterId() == request.clusterId())
-                      .flatMap(members -> members.addresses().stream())
-                      .toList();
+                  listMembers(
+                      Maps.filterKeys(replies, knownAddresses::contains).values(),
+                      request.clusterId());
+              if (memberAddresses.isEmpty()) {
+                memberAddresses = listMembers(replies.values(), request.clusterId());
+              }
               boolean hasMoved =
                   memberAddresses.isEmpty()
                       && !Collections.disjoint(knownAddresses, request.previousAddresses());
@@ -65,6 +76,14 @@ final class CoordinatorAdmission {
               }
               addAddress(request.coordinator());
             });
+  }
+
+  private static List<Address> listMembers(
+      Collection<ListCoordinators.Members> replies, long clusterId) {
+    return replies.stream()
+        .filter(members -> members.clusterId() == clusterId)
+        .flatMap(members -> members.addresses().stream())
+        .toList();
   }
 
   private static boolean namesSender(List<Address> addresses, SyncRequest request) {

@@ -41,7 +41,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +72,7 @@ public final class ReplicationService implements AutoCloseable {
   private final ReplicationContext context;
   private final List<Address> coordinatorAddresses;
   private final CoordinatorAdmission admission;
-  private final Consumer<List<Address>> addressWriter;
+  private final Consumer<KnownCoordinators> addressWriter;
   private final Reconciler reconciler;
   private final ReplicaSource source;
   private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
@@ -89,7 +88,7 @@ public final class ReplicationService implements AutoCloseable {
   private final List<VersionWait> versionWaits = new ArrayList<>();
   private CompletableFuture<?> fileCheck = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> addressWrite = CompletableFuture.completedFuture(null);
-  private List<Address> storedAddresses;
+  private KnownCoordinators storedCoordinators;
   private int coordinatorIndex;
   private long minRevision;
   private long minLoadVersion;
@@ -99,16 +98,20 @@ public final class ReplicationService implements AutoCloseable {
 
   private ReplicationService(
       ReplicationContext context,
-      List<Address> coordinatorAddresses,
-      Consumer<List<Address>> addressWriter,
+      KnownCoordinators coordinators,
+      Consumer<KnownCoordinators> addressWriter,
       CompletableFuture<?> readiness,
       Supplier<Duration> diskDelayReader,
       Runnable diskCloser) {
     this.context = context;
-    this.coordinatorAddresses = new ArrayList<>(coordinatorAddresses);
-    admission = new CoordinatorAdmission(context.transport(), this.coordinatorAddresses);
+    coordinatorAddresses = new ArrayList<>(coordinators.addresses());
+    storedCoordinators = coordinators;
+    admission =
+        new CoordinatorAdmission(
+            context.transport(),
+            coordinatorAddresses,
+            () -> storedCoordinators.previousAddresses());
     this.addressWriter = addressWriter;
-    storedAddresses = List.copyOf(coordinatorAddresses);
     this.diskCloser = diskCloser;
     this.diskDelayReader = diskDelayReader;
     processId = context.random().nextLong(1, Long.MAX_VALUE);
@@ -198,7 +201,7 @@ public final class ReplicationService implements AutoCloseable {
         new CoordinatorAddressFile(dataDirectory.resolve("coordinators"), coordinatorAddresses);
     return new ReplicationService(
         context,
-        addressFile.readAddresses(),
+        addressFile.loadAddresses(),
         addressFile::writeAddresses,
         readiness,
         new DiskProbe(dataDirectory.resolve("disk-probe"), new Disk(), diskExecutor)::measureDelay,
@@ -210,7 +213,7 @@ public final class ReplicationService implements AutoCloseable {
       ReplicationContext context, List<Address> coordinatorAddresses) {
     return new ReplicationService(
         context,
-        coordinatorAddresses,
+        KnownCoordinators.createFromList(coordinatorAddresses),
         _ -> {},
         CompletableFuture.completedFuture(null),
         () -> Duration.ZERO,
@@ -358,20 +361,15 @@ public final class ReplicationService implements AutoCloseable {
         .thenApply(_ -> reconciler.createReport(getVerificationStatus()));
   }
 
-  /** Only a stored coordinator names members. The next poll repeats a failed write. */
+  /** The next poll repeats a failed write. */
   private void storeMemberAddresses(SyncRequest request) {
-    if (storedAddresses.contains(request.coordinator())
-        && !storedAddresses.containsAll(request.memberAddresses())
-        && addressWrite.isDone()) {
-      List<Address> addresses =
-          Stream.concat(storedAddresses.stream(), request.memberAddresses().stream())
-              .distinct()
-              .toList();
+    KnownCoordinators coordinators = storedCoordinators.applyPoll(request);
+    if (!coordinators.equals(storedCoordinators) && addressWrite.isDone()) {
       addressWrite =
           context
               .disk()
-              .runWrite(() -> addressWriter.accept(addresses))
-              .thenRun(() -> storedAddresses = addresses);
+              .runWrite(() -> addressWriter.accept(coordinators))
+              .thenRun(() -> storedCoordinators = coordinators);
     }
   }
 
