@@ -51,15 +51,17 @@ final class GroupComparisons {
   /** For each variable that is the least or greatest of several values, their count. */
   private final Map<Expression, Long> operandCounts = new HashMap<>();
 
-  /** For each variable, the thresholds on estimates on which it depends. */
-  private final Map<Expression, Set<Expression>> thresholds = new HashMap<>();
+  /** For each variable, the result of {@link #countCaseBranches} for its definition. */
+  private final Map<Expression, Long> caseBranchCounts = new HashMap<>();
+
+  private final EstimateSteps steps;
 
   private long maxOperandCount = 1;
 
   /** The most rows that unions and grouping sets have put beside each group. */
   private long branchCount = 1;
 
-  /** The most estimates that a CASE on known values spreads over rows, as an unpivot does. */
+  /** The most estimates that conditions on known values spread over rows, as an unpivot does. */
   private long maxCaseBranchCount = 1;
 
   /** The variables other than totals that may be NULL beside most of the groups. */
@@ -72,8 +74,9 @@ final class GroupComparisons {
   private boolean combinesComparisons;
   private boolean comparesOnlyExtremes = true;
 
-  private GroupComparisons(PlanNode.Aggregate groups) {
+  private GroupComparisons(PlanNode query, PlanNode.Aggregate groups) {
     this.groups = groups;
+    steps = new EstimateSteps(query, groups);
     groups.calls().stream()
         .filter(call -> call.function() != AggregateFunction.ANY_VALUE)
         .forEach(call -> functions.put(call.output(), call.function()));
@@ -91,7 +94,7 @@ final class GroupComparisons {
       Predicate<Expression> isNullable,
       LongSupplier groupCount,
       BoundingContext context) {
-    GroupComparisons comparisons = new GroupComparisons(groups);
+    GroupComparisons comparisons = new GroupComparisons(query, groups);
     comparisons.addOptionalOutputs(isNullable);
     comparisons.visitAncestors(query);
     BoundingContext adjusted =
@@ -110,7 +113,7 @@ final class GroupComparisons {
 
   /** Returns whether one value of {@code query} depends on comparisons of {@code groups}. */
   static boolean areCompared(PlanNode query, PlanNode.Aggregate groups) {
-    GroupComparisons comparisons = new GroupComparisons(groups);
+    GroupComparisons comparisons = new GroupComparisons(query, groups);
     return comparisons.visitAncestors(query) && comparisons.combinesComparisons;
   }
 
@@ -161,7 +164,7 @@ final class GroupComparisons {
         isSortedByEstimate =
             isEstimate(firstKey)
                 && firstKey.type().kind() != TypeKind.BOOLEAN
-                && listThresholds(firstKey).isEmpty();
+                && !steps.hasThreshold(firstKey);
       } else if (node instanceof PlanNode.Join join && join.type() == JoinType.LEFT) {
         optionalValues.addAll(join.right().getOutputs());
       }
@@ -243,15 +246,8 @@ final class GroupComparisons {
         || (!isNanTest && call.arguments().stream().anyMatch(this::readsOptionalValue));
   }
 
-  /** A formula is guarded against totals of 0 or 1, which few groups have. */
   private boolean isGuard(Expression condition) {
-    return isEstimate(condition)
-        && !Expressions.containsMatch(
-            condition,
-            operand ->
-                operand instanceof Literal(_, Number value)
-                    && Double.isFinite(value.doubleValue())
-                    && Math.abs(value.doubleValue()) > 1);
+    return isEstimate(condition) && EstimateSteps.hasOnlyGuardConstants(condition);
   }
 
   private boolean keepsEachGroup(PlanNode.Join join) {
@@ -267,34 +263,13 @@ final class GroupComparisons {
     }
     for (Expression expression : Plans.getExpressions(node)) {
       if (!combinesComparisons) {
-        maxCaseBranchCount = Math.max(maxCaseBranchCount, countCaseBranches(expression));
+        // No value selects among more estimates than there are, however often it repeats them.
+        maxCaseBranchCount =
+            Math.max(maxCaseBranchCount, Math.min(estimates.size(), countCaseBranches(expression)));
       }
-      maxOperandCount =
-          Math.max(
-              maxOperandCount,
-              Math.max(countOperands(expression), listThresholds(expression).size()));
+      int stepCount = isEstimate(expression) ? steps.countSteps(expression) : 0;
+      maxOperandCount = Math.max(maxOperandCount, Math.max(countOperands(expression), stepCount));
     }
-  }
-
-  /** Returns the steps in {@code expression} each of which one missed interval can decide. */
-  private Set<Expression> listThresholds(Expression expression) {
-    Set<Expression> steps = new HashSet<>(thresholds.getOrDefault(expression, Set.of()));
-    if (expression instanceof Call call) {
-      call.arguments().forEach(argument -> steps.addAll(listThresholds(argument)));
-      boolean isStep =
-          switch (call.function()) {
-            case ABS, LEAST, GREATEST -> true;
-            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
-                !isGuard(call)
-                    || call.arguments().stream().noneMatch(functions::containsKey)
-                    || call.arguments().stream().allMatch(this::isEstimate);
-            default -> false;
-          };
-      if (isStep && isEstimate(call)) {
-        steps.add(call);
-      }
-    }
-    return steps;
   }
 
   /**
@@ -312,15 +287,30 @@ final class GroupComparisons {
     return counts.reduce(0, selectsEstimate ? LongMath::saturatedAdd : Math::max);
   }
 
+  /**
+   * Returns the number of estimates in {@code expression} that known values select, by a CASE or as
+   * a factor that may be 0.
+   */
   private long countCaseBranches(Expression expression) {
     if (!(expression instanceof Call call) || !isEstimate(call)) {
-      return isEstimate(expression) ? 1 : 0;
+      return caseBranchCounts.getOrDefault(expression, 0L);
     }
     boolean isUnpivot =
-        call.function() == ScalarFunction.CASE && !isEstimate(call.arguments().getFirst());
+        switch (call.function()) {
+          case CASE -> !isEstimate(call.arguments().getFirst());
+          case MULTIPLY ->
+              isWeighting(call) && !call.arguments().stream().allMatch(this::isEstimate);
+          default -> false;
+        };
     return call.arguments().stream()
-        .mapToLong(this::countCaseBranches)
-        .reduce(0, isUnpivot ? Long::sum : Math::max);
+        .filter(this::isEstimate)
+        .distinct()
+        .mapToLong(argument -> Math.max(isUnpivot ? 1 : 0, countCaseBranches(argument)))
+        .reduce(
+            0,
+            call.function() == ScalarFunction.CASE && !isUnpivot
+                ? Math::max
+                : LongMath::saturatedAdd);
   }
 
   private void addSelectedExtremes(PlanNode node) {
@@ -481,7 +471,7 @@ final class GroupComparisons {
     if (isEstimate(value)) {
       estimates.add(output);
       operandCounts.merge(output, countOperands(value), Math::max);
-      thresholds.computeIfAbsent(output, _ -> new HashSet<>()).addAll(listThresholds(value));
+      caseBranchCounts.merge(output, countCaseBranches(value), Math::max);
       functions.computeIfAbsent(output, _ -> functions.get(value));
     }
   }

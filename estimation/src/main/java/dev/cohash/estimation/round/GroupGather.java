@@ -279,7 +279,10 @@ public final class GroupGather implements GatherTask {
           rows = RowType.COUNTED_GROUPS;
         }
         return allowForUnmatchedGroups(
-            deriveGroupType(sample.getRowType(), support.describeSupport(rows), context),
+            deriveGroupType(
+                sample.getRowType(),
+                support.describeSupport(rows, GroupGather.this::getOrigin),
+                context),
             this,
             unsharedUnits,
             context);

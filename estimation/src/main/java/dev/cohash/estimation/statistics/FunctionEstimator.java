@@ -25,6 +25,11 @@ final class FunctionEstimator {
   /** The relative error that evaluating the function in doubles may cause. */
   private static final double ROUNDING_ERROR = 1e-11;
 
+  /** The first-order margins of one step of the function, at the estimated totals of a group. */
+  private interface StepMargins {
+    Range computeMargins(int group, int step);
+  }
+
   private final SmoothFunction function;
   private final List<SampledTotal> totals;
   private final double[][][] products;
@@ -100,18 +105,11 @@ final class FunctionEstimator {
   double computeBias(int group) {
     double bias = 0;
     for (int divisor : function.getDivisorSteps()) {
-      linearizeStep(group, function.getResultStep());
-      double[] resultGradient = coefficients.clone();
-      double resultSquares = residualSquares;
-      linearizeStep(group, divisor);
-      // At equal variances, that of their sum shows the covariance without cancellation.
-      double scale = Math.sqrt(resultSquares / residualSquares);
-      Arrays.setAll(coefficients, index -> resultGradient[index] + scale * coefficients[index]);
-      sumResiduals(group);
-      double term = (resultSquares - residualSquares / 2) / scale / function.getValue(divisor);
-      bias += Double.isFinite(term) ? term : 0;
+      double term =
+          computeCovariance(group, function.getResultStep(), divisor) / function.getValue(divisor);
+      bias -= Double.isFinite(term) ? term : 0;
     }
-    return weights.ratio() * (1 + weights.ratio()) * bias;
+    return bias;
   }
 
   /**
@@ -149,34 +147,135 @@ final class FunctionEstimator {
             .toArray(Range[]::new);
     boolean lacksStratum = sample.getMissingStratumShare() > 0;
     boolean hasMissingOutliers = !sample.getMissingOutliers().isEmpty();
+    StepMargins stepMargins =
+        (group, step) -> {
+          linearizeStep(group, step);
+          // What is rare in each group is not rare in their sum.
+          boolean isLikelyComplete =
+              !isSummedAgain && interval.isRare(estimateMissingContributors(supports[group]));
+          Range margins =
+              isLikelyComplete
+                  ? Range.ZERO.spanValue(computeSeenOffset(group, step))
+                  : computeSamplingMargins(group, covariateStep, interval);
+          return interval
+              .allowForUnseen(margins, level -> combineRanges(amountsByLevel[level]))
+              .addRange(computeCutOffMargins().scaleRange(sample.getCutOffWeight()))
+              .addRange(
+                  lacksStratum
+                      ? computeStratumMargins(group, stratumLimits, interval)
+                      : Range.ZERO);
+        };
     return group -> {
       double estimate = computeEstimate(group);
       double leverage = computeLeverage(group, inflatedShare, interval);
       if (!Double.isFinite(leverage)) {
         return Range.UNBOUNDED;
       }
-      linearizeStep(group, function.getResultStep());
-      // What is rare in each group is not rare in their sum.
-      boolean isLikelyComplete =
-          !isSummedAgain && interval.isRare(estimateMissingContributors(supports[group]));
-      Range margins =
-          isLikelyComplete
-              ? Range.ZERO.spanValue(evaluateTotals(total -> total.getSeenTotal(group)) - estimate)
-              : computeSamplingMargins(group, covariateStep, interval);
-      Range widened =
-          interval.allowForUnseen(margins, level -> combineRanges(amountsByLevel[level]));
+      double remainder = computeRemainder(group, stepMargins);
       // Only the hard bounds may have no width.
       double resolution =
           Math.max(ValueEncoding.getMinimumMargin(estimate), ROUNDING_ERROR * Math.abs(estimate));
-      return widened
-          .addRange(computeCutOffMargins().scaleRange(sample.getCutOffWeight()))
-          .addRange(
-              lacksStratum ? computeStratumMargins(group, stratumLimits, interval) : Range.ZERO)
+      return stepMargins
+          .computeMargins(group, function.getResultStep())
+          .addRange(new Range(-remainder, remainder))
           .scaleRange(leverage)
           .addRange(new Range(-resolution, resolution))
           .addOffset(estimate)
           .spanValue(hasMissingOutliers ? computeStratifiedEstimate(group) : estimate);
     };
+  }
+
+  /** Returns what {@code step} gains from the estimated totals to the seen ones. */
+  private double computeSeenOffset(int group, int step) {
+    evaluateTotals(total -> total.getSeenTotal(group));
+    double seenValue = function.getValue(step);
+    computeEstimate(group);
+    return seenValue - function.getValue(step);
+  }
+
+  /**
+   * Returns the second-order margin of the last result of {@link #computeEstimate}. The gradient of
+   * a product vanishes where both factors are near 0, and the product of their errors remains. It
+   * applies to both sides, since the same errors also move the gradient.
+   */
+  private double computeRemainder(int group, StepMargins margins) {
+    double remainder = 0;
+    for (SmoothFunction.Product product : function.getProducts()) {
+      if (hasSignedFactors(product)) {
+        double leftError = margins.computeMargins(group, product.left()).getMagnitude();
+        double rightError = margins.computeMargins(group, product.right()).getMagnitude();
+        remainder +=
+            Math.abs(computeWeight(product))
+                * function.computeRemainder(product, leftError, rightError);
+      }
+    }
+    return remainder;
+  }
+
+  /**
+   * Returns the support that products of factors which may be near 0 give the last evaluated
+   * result. Each is biased by the covariance of its factors. Their bias may be as large a share of
+   * the result as that of a square whose base is just precise enough, or negligible for its error.
+   */
+  private double computeProductSupport(int group) {
+    double bias = 0;
+    for (SmoothFunction.Product product : function.getProducts()) {
+      if (hasSignedFactors(product)) {
+        double covariance = computeCovariance(group, product.left(), product.right());
+        double error = Math.sqrt(Math.abs(covariance));
+        bias +=
+            Math.signum(covariance)
+                * computeWeight(product)
+                * function.computeRemainder(product, error, error);
+      }
+    }
+    if (!(Math.abs(bias) > 0)) {
+      return 1;
+    }
+    double maxBias =
+        Math.max(
+            Math.pow(SupportThresholds.MAX_RELATIVE_ERROR, 2)
+                * Math.abs(function.getValue(function.getResultStep())),
+            SupportThresholds.MAX_RELATIVE_BIAS * computeStandardError(group));
+    return maxBias < Math.abs(bias) ? maxBias / Math.abs(bias) : 1;
+  }
+
+  private boolean hasSignedFactors(SmoothFunction.Product product) {
+    function.computeGradient(product.left(), coefficients);
+    if (!mayHaveEitherSign(product.left())) {
+      return false;
+    }
+    function.computeGradient(product.right(), coefficients);
+    return mayHaveEitherSign(product.right());
+  }
+
+  /** Returns the derivative of the result by {@code product}, at the last evaluated point. */
+  private double computeWeight(SmoothFunction.Product product) {
+    function.computeGradient(function.getResultStep(), coefficients);
+    return function.getAdjoint(product.step());
+  }
+
+  /** Returns the covariance of the errors of two steps, or 0 if either has no finite error. */
+  private double computeCovariance(int group, int firstStep, int secondStep) {
+    linearizeStep(group, firstStep);
+    double[] firstGradient = coefficients.clone();
+    double firstSquares = residualSquares;
+    linearizeStep(group, secondStep);
+    // At equal variances, that of their sum shows the covariance without cancellation.
+    double scale = Math.sqrt(firstSquares / residualSquares);
+    Arrays.setAll(coefficients, index -> firstGradient[index] + scale * coefficients[index]);
+    sumResiduals(group);
+    double covariance =
+        weights.ratio() * (1 + weights.ratio()) * (residualSquares / 2 - firstSquares) / scale;
+    return Double.isFinite(covariance) ? covariance : 0;
+  }
+
+  /**
+   * Returns whether rounding errors are negligible in the variances of the last evaluated result.
+   */
+  boolean hasSignificantVariances() {
+    return function.hasSignificantVariances(
+        SupportThresholds.computeMinVarianceShare(weights.unitCount()));
   }
 
   private double evaluateTotals(ToDoubleFunction<SampledTotal> values) {
@@ -221,7 +320,7 @@ final class FunctionEstimator {
    * {@link #computeEstimate}. The square that a variance subtracts is only a small part of it.
    */
   double computeOperandSupport(int group) {
-    double support = 1;
+    double support = computeProductSupport(group);
     List<Integer> bases =
         function.containsDifference(function.getResultStep()) ? List.of() : function.getBaseSteps();
     for (int operand : Iterables.concat(function.getDivisorSteps(), bases)) {

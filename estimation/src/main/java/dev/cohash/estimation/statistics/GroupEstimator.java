@@ -487,11 +487,14 @@ public final class GroupEstimator {
               : estimator.computeStratifiedEstimate(group);
       estimates[group] = clampValue(estimate, valueRange);
       areNull[group] = hasNoEstimate.get(group) || !Double.isFinite(estimate);
-      operandSupports[group] =
-          areNull[group] || isRecorded
-              ? 1
-              : Math.min(
-                  estimator.computeOperandSupport(group), outlierSupports.applyAsDouble(group));
+      if (!hasNoEstimate.get(group) && !estimator.hasSignificantVariances()) {
+        operandSupports[group] = 0;
+      } else if (areNull[group] || isRecorded) {
+        operandSupports[group] = 1;
+      } else {
+        operandSupports[group] =
+            Math.min(estimator.computeOperandSupport(group), outlierSupports.applyAsDouble(group));
+      }
     }
     List<double[]> spreadRowCounts =
         formulas.findSquaredDeviations(expression).values().stream()

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Derives the {@link GroupSupport} of an Aggregate from the number of units that have each group.
@@ -72,7 +73,8 @@ public final class GroupSupportEstimator {
     return unseenCount > MAX_NEGLIGIBLE_COUNT ? RowType.MOST_GROUPS : RowType.COMPLETE;
   }
 
-  public GroupSupport describeSupport(RowType rows) {
+  /** {@code origins} returns the call of the query whose estimate reads a call. */
+  public GroupSupport describeSupport(RowType rows, UnaryOperator<AggregateCall> origins) {
     Set<Variable> totals = new HashSet<>();
     Set<Variable> sparseTotals = new HashSet<>();
     Set<Variable> zeroTotals = new HashSet<>();
@@ -87,7 +89,9 @@ public final class GroupSupportEstimator {
             .filter(this::isSparse)
             .ifPresent(_ -> sparseTotals.add(call.output()));
         measure.filter(this::hasZeroTotal).ifPresent(_ -> zeroTotals.add(call.output()));
-        measure.filter(this::hasRoundingBias).ifPresent(_ -> roundedTotals.add(call.output()));
+        measure
+            .filter(this::hasRoundingBias)
+            .ifPresent(_ -> roundedTotals.add(origins.apply(call).output()));
       } else if (call.function() == AggregateFunction.COUNT) {
         distinctCounts.add(call.output());
       }

@@ -28,7 +28,14 @@ public final class SmoothFunction {
   private record Step(
       @Nullable ScalarFunction function, int left, int right, int inputIndex, double constant) {}
 
+  /**
+   * A step that multiplies two factors which read totals, or a power of the factor {@code left}.
+   */
+  record Product(int step, int left, int right) {}
+
   private final List<Variable> inputs;
+  private final List<Product> products = new ArrayList<>();
+  private final List<Integer> varianceSteps = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private final List<Integer> divisorSteps = new ArrayList<>();
   private final List<Integer> baseSteps = new ArrayList<>();
@@ -158,6 +165,75 @@ public final class SmoothFunction {
     return baseSteps;
   }
 
+  /**
+   * Returns the products and powers of totals, other than the Σx·Σy that a covariance subtracts.
+   */
+  List<Product> getProducts() {
+    return products;
+  }
+
+  /**
+   * Returns how far {@code product} may deviate from its linearization at the last point, if its
+   * factors err by up to {@code leftError} and {@code rightError}.
+   */
+  double computeRemainder(Product product, double leftError, double rightError) {
+    Step step = steps.get(product.step());
+    if (step.function() == ScalarFunction.MULTIPLY) {
+      return leftError * rightError;
+    }
+    double base = Math.abs(values[step.left()]);
+    double exponent = values[step.right()];
+    return Math.max(
+        0,
+        Math.pow(base + leftError, exponent)
+            - Math.pow(base, exponent)
+            - exponent * Math.pow(base, exponent - 1) * leftError);
+  }
+
+  /** Returns the derivative of the last step of {@link #computeGradient} by {@code step}. */
+  double getAdjoint(int step) {
+    return adjoints[step];
+  }
+
+  /** Returns whether each variance exceeds {@code minShare} of its subtrahend at the last point. */
+  boolean hasSignificantVariances(double minShare) {
+    for (int step : varianceSteps) {
+      if (Math.abs(values[step]) < minShare * Math.abs(values[steps.get(step).right()])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether {@code call} subtracts a square of totals, as every form of a variance does.
+   */
+  static boolean subtractsSquare(Call call) {
+    return call.function() == ScalarFunction.SUBTRACT && containsSquare(call.arguments().getLast());
+  }
+
+  private static boolean containsSquare(Expression expression) {
+    return stripWrappers(expression) instanceof Call call
+        && !Expressions.getVariables(call).isEmpty()
+        && (call.function() == ScalarFunction.POWER
+            || (call.function() == ScalarFunction.MULTIPLY
+                && call.arguments().getFirst().equals(call.arguments().getLast()))
+            || (call.function() == ScalarFunction.DIVIDE
+                && containsSquare(call.arguments().getFirst())));
+  }
+
+  /** Returns whether {@code call} has the form n·Σxy − Σx·Σy, whose second-order errors cancel. */
+  static boolean isComoment(Call call) {
+    return call.function() == ScalarFunction.SUBTRACT
+        && call.arguments().stream()
+            .allMatch(
+                operand ->
+                    stripWrappers(operand) instanceof Call product
+                        && product.function() == ScalarFunction.MULTIPLY
+                        && product.arguments().stream()
+                            .allMatch(factor -> stripWrappers(factor) instanceof Variable));
+  }
+
   /** Returns whether a step contains a sum of terms with opposite signs at the last point. */
   boolean addsOppositeSigns(int stepIndex) {
     Step step = steps.get(stepIndex);
@@ -255,6 +331,21 @@ public final class SmoothFunction {
     };
   }
 
+  /** {@code call} is the next step, and {@code left} and {@code right} are its operands. */
+  private void addProduct(Call call, int left, int right) {
+    if (isComoment(call)) {
+      products.removeIf(product -> product.step() == right);
+    } else if (call.function() == ScalarFunction.MULTIPLY
+        && call.arguments().stream()
+            .noneMatch(factor -> Expressions.getVariables(factor).isEmpty())) {
+      products.add(new Product(steps.size(), left, right));
+    } else if (call.function() == ScalarFunction.POWER
+        && !Expressions.getVariables(call.arguments().getFirst()).isEmpty()
+        && !(steps.get(right).constant() > 0 && steps.get(right).constant() <= 1)) {
+      products.add(new Product(steps.size(), left, left));
+    }
+  }
+
   private int addSteps(Expression operand) {
     Expression core = stripWrappers(operand);
     if (core instanceof Call call) {
@@ -266,6 +357,10 @@ public final class SmoothFunction {
           || (call.function() == ScalarFunction.MULTIPLY
               && call.arguments().getFirst().equals(call.arguments().getLast()))) {
         baseSteps.add(left);
+      }
+      addProduct(call, left, right);
+      if (subtractsSquare(call)) {
+        varianceSteps.add(steps.size());
       }
       boolean subtractsTotal =
           call.function() == ScalarFunction.SUBTRACT

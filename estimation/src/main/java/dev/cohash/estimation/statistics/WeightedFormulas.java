@@ -17,8 +17,11 @@ import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.aggregate.WeightedFormula;
 import dev.cohash.estimation.bounds.relation.ExpressionBounder;
 import dev.cohash.estimation.bounds.value.DoubleExpressions;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.manifest.PartitionSummary;
 import dev.cohash.estimation.manifest.RowSource;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +51,7 @@ public final class WeightedFormulas {
             .filter(call -> source.getRange(call.arguments().getFirst(), summary).low() < 0)
             .map(AggregateCall::output)
             .collect(Collectors.toSet());
+    double minVarianceShare = SupportThresholds.computeMinVarianceShare(countAddedTerms(source));
     KnownFormulas formulas = new KnownFormulas(aggregate, source);
     Set<Expression> expressions =
         MomentDesign.findSmoothExpressions(
@@ -66,12 +70,18 @@ public final class WeightedFormulas {
         .filter(expression -> expression.type().kind().isNumber())
         .map(
             expression -> {
-              List<Expression> operands = listSignedOperands(expression, signedTotals).toList();
+              List<Expression> factors = listSignedFactors(expression, signedTotals).toList();
+              List<Expression> operands =
+                  Stream.concat(
+                          listSignedOperands(expression, signedTotals), factors.stream().distinct())
+                      .toList();
               return new WeightedFormula(
                   expression,
                   createDoubleFunction(expression),
                   formulas.findRange(expression),
                   !formulas.findSquaredDeviations(expression).isEmpty(),
+                  sums -> hasSignificantVariances(expression, sums, minVarianceShare),
+                  !factors.isEmpty(),
                   operands.stream().map(WeightedFormulas::createDoubleFunction).toList(),
                   operands.stream()
                       .flatMap(operand -> Expressions.getVariables(operand).stream())
@@ -134,6 +144,57 @@ public final class WeightedFormulas {
     return Stream.concat(
         operands.filter(operand -> !Expressions.getVariables(operand).isEmpty()),
         call.arguments().stream().flatMap(argument -> listSignedOperands(argument, signedTotals)));
+  }
+
+  /** Returns the factors of the products whose bias is the covariance of two values near 0. */
+  private static Stream<Expression> listSignedFactors(
+      Expression expression, Set<Variable> signedTotals) {
+    if (!(SmoothFunction.stripWrappers(expression) instanceof Call call)) {
+      return Stream.empty();
+    }
+    if (SmoothFunction.isComoment(call)) {
+      return listSignedFactors(call.arguments().getFirst(), signedTotals);
+    }
+    boolean hasSignedFactors =
+        call.function() == ScalarFunction.MULTIPLY
+            && call.arguments().stream()
+                .allMatch(
+                    factor ->
+                        !Expressions.getVariables(factor).isEmpty()
+                            && mayHaveEitherSign(factor, signedTotals));
+    return Stream.concat(
+        hasSignedFactors ? call.arguments().stream() : Stream.empty(),
+        call.arguments().stream().flatMap(argument -> listSignedFactors(argument, signedTotals)));
+  }
+
+  /** A sum in doubles adds the rows of each partition, and then the partitions. */
+  private static double countAddedTerms(RowSource source) {
+    double[] rowCounts = source.getProfile().getDistribution(source.getRowCovariate()).values();
+    return Arrays.stream(rowCounts).max().orElse(0) + rowCounts.length;
+  }
+
+  /** As {@link SmoothFunction#hasSignificantVariances}, at {@code sums}; never NULL. */
+  private static Expression hasSignificantVariances(
+      Expression expression, Map<Variable, Expression> sums, double minShare) {
+    if (!(SmoothFunction.stripWrappers(expression) instanceof Call call)) {
+      return Literal.TRUE;
+    }
+    List<Expression> conditions = new ArrayList<>();
+    call.arguments()
+        .forEach(argument -> conditions.add(hasSignificantVariances(argument, sums, minShare)));
+    if (SmoothFunction.subtractsSquare(call)) {
+      Expression isRoundingError =
+          DoubleExpressions.isLess(
+              DoubleExpressions.applyFunction(ScalarFunction.ABS, convertToDoubles(call, sums)),
+              DoubleExpressions.createProduct(
+                  convertToDoubles(call.arguments().getLast(), sums),
+                  Expressions.createDouble(minShare)));
+      conditions.add(
+          Expressions.createNot(
+              DoubleExpressions.isTrue(
+                  ExpressionBounder.suppressErrors(isRoundingError, Literal.FALSE))));
+    }
+    return Expressions.createAnd(conditions);
   }
 
   private static boolean mayHaveEitherSign(Expression divisor, Set<Variable> signedTotals) {

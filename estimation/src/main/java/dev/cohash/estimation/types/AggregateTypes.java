@@ -113,7 +113,8 @@ public record AggregateTypes(
               || (call.function() == AggregateFunction.SUM
                   && (!isMeasured || support.zeroTotals().contains(call.output())));
       return result
-          .widenTo(isLinear ? Kind.TOTAL : Kind.SMOOTH)
+          .widenTo(isLinear ? Kind.TOTAL : term.isAtMost(Kind.ADDITIVE) ? Kind.SMOOTH : Kind.FINAL)
+          .setTrait(Trait.SUMMED_ESTIMATES, !term.isExact())
           .setTrait(Trait.CONDITIONAL, isConditional)
           .setTrait(Trait.VALIDATED_BY_ROW, isConditional && isMeasured);
     }

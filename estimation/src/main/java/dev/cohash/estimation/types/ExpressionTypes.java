@@ -94,7 +94,7 @@ record ExpressionTypes(RelationType input) {
           applyFunction(
               merged,
               merged.isAtMost(Kind.SMOOTH) && !merged.hasTrait(Trait.DIFFERENCE)
-                  ? Kind.SMOOTH
+                  ? chooseProductKind(merged)
                   : Kind.BOUNDED);
       case EXP, LN, LOG10, LOG ->
           applyFunction(merged, merged.isAtMost(Kind.SMOOTH) ? Kind.SMOOTH : Kind.BOUNDED);
@@ -201,7 +201,13 @@ record ExpressionTypes(RelationType input) {
     if (left.isExact() || right.isExact()) {
       return left.widenTo(right.kind()).kind();
     }
-    return left.widenTo(right.kind()).widenTo(Kind.SMOOTH).kind();
+    ValueType factors = ValueType.mergeTypes(List.of(left, right));
+    return factors.widenTo(chooseProductKind(factors)).kind();
+  }
+
+  /** A variance or covariance of estimates over sampled rows is mostly that of their errors. */
+  private static Kind chooseProductKind(ValueType factors) {
+    return factors.hasTrait(Trait.SUMMED_ESTIMATES) ? Kind.FINAL : Kind.SMOOTH;
   }
 
   private static Kind divideKinds(ValueType dividend, ValueType divisor) {

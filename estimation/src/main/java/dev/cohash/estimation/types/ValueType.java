@@ -22,7 +22,10 @@ public record ValueType(Kind kind, Set<Trait> traits, EstimateUses uses) {
     ADDITIVE,
     /** A smooth formula of estimates. Its second-order bias does not cancel in a sum. */
     SMOOTH,
-    /** Sound only by itself or as a factor: a distinct count, or a step that the bounds decide. */
+    /**
+     * Sound only by itself or as a factor: a distinct count, a step that the bounds decide, or a
+     * second moment of estimates whose bias no replicate has measured.
+     */
     FINAL,
     /** No sound estimator is known, and only the bounds hold. */
     BOUNDED;
@@ -46,6 +49,8 @@ public record ValueType(Kind kind, Set<Trait> traits, EstimateUses uses) {
     SIGNED,
     /** Errors may cancel to the first order, so the value may be mostly their square. */
     SQUARED_DIFFERENCE,
+    /** A total of sampled rows reads estimates, whose errors are correlated with those rows. */
+    SUMMED_ESTIMATES,
     /** The value is unknown in the placeholder of an unseen match, which thus has no group. */
     BROADCAST,
     /** The estimate is sound only in the rows in which its estimator has validated it. */

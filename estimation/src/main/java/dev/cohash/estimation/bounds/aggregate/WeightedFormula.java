@@ -29,7 +29,9 @@ import java.util.function.Function;
  *     variables
  * @param range the values that {@code expression} can have
  * @param hasSpread whether it contains a variance, which is biased in a group of few rows
- * @param signedOperands its divisors and bases that may be near 0, in the form of {@code
+ * @param hasSignificantVariances holds at the sums at which no variance is mostly rounding error
+ * @param hasSignedProduct whether it multiplies two of {@code signedOperands}
+ * @param signedOperands its divisors, bases and factors that may be near 0, in the form of {@code
  *     doubleExpression}
  * @param operandTotals the totals that {@code signedOperands} read
  */
@@ -38,6 +40,8 @@ public record WeightedFormula(
     Function<Map<Variable, Expression>, Expression> doubleExpression,
     Range range,
     boolean hasSpread,
+    Function<Map<Variable, Expression>, Expression> hasSignificantVariances,
+    boolean hasSignedProduct,
     List<Function<Map<Variable, Expression>, Expression>> signedOperands,
     Set<Variable> operandTotals) {
 
@@ -70,6 +74,10 @@ public record WeightedFormula(
     Expression estimate =
         columns.bindExpression(
             ExpressionBounder.suppressErrors(doubleExpression.apply(sums), Literal.FALSE));
+    Expression isUnbiased =
+        Expressions.createAnd(
+            hasSignificantVariances.apply(sums),
+            hasSignedProduct ? hasPreciseOperands : Literal.TRUE);
     BoundedValue limits = BoundedValue.createInRange(estimate, range);
     return limits
         .replaceEstimate(
@@ -80,6 +88,6 @@ public record WeightedFormula(
             selectCase(hasPreciseOperands, createGreatest(plain.low(), limits.low()), limits.low()),
             selectCase(hasPreciseOperands, createLeast(plain.high(), limits.high()), limits.high()))
         .replaceUnvalidated(hasSpread ? Literal.TRUE : plain.unvalidated())
-        .replaceSupport(plain.support());
+        .replaceSupport(selectCase(isUnbiased, plain.support(), ZERO));
   }
 }

@@ -23,6 +23,14 @@ public record SupportThresholds(double missingShare) {
     return new SupportThresholds(1 - 1 / (1 + ratio));
   }
 
+  /**
+   * Returns the least share of (Σx)² at which n·Σx² − (Σx)² is not biased by rounding in doubles.
+   * Each of its four factors adds {@code termCount} terms, whose rounding errors are independent.
+   */
+  public static double computeMinVarianceShare(double termCount) {
+    return 4 * Math.sqrt(termCount) * (Math.ulp(1.0) / 2) / MAX_RELATIVE_BIAS;
+  }
+
   /** A spread or quantile of n seen rows has a relative bias near the missing share over n. */
   public double getMinRowCount() {
     return missingShare / MAX_RELATIVE_BIAS;
