@@ -125,7 +125,9 @@ record AlterationBinder(StatementContext context) {
         RelationName newName =
             context.getResolver().resolveNewName(new QualifiedName(schemaName, name.localName()));
         yield newName.equals(name)
-            ? new CatalogChange.Sequence(List.of())
+            ? new CatalogChange.CheckRelations(
+                context.getCatalog().findTable(name).stream().toList(),
+                context.getCatalog().findView(name).stream().toList())
             : createRename(name, newName);
       }
       case Command.SetOwner(RoleReference owner) ->

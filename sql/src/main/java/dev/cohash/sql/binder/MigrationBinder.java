@@ -128,7 +128,7 @@ record MigrationBinder(StatementContext context, Table table) {
   private Statement bindNotNull(Command.SetNotNull set) {
     int index = AlterationBinder.resolveColumn(table, set.columnName());
     if (table.columns().get(index).nullable() != set.notNull()) {
-      return new Statement.NoOperation(TAG, List.of());
+      return createUnchangedCheck();
     }
     if (table.primaryKey().contains(index)) {
       throw createError(
@@ -245,7 +245,7 @@ record MigrationBinder(StatementContext context, Table table) {
       fields.set(index, new Field(column.name(), context.getCoercer().assignValue(value, column)));
     }
     if (columns.equals(table.columns()) && fields.equals(storedFields)) {
-      return new Statement.NoOperation(TAG, List.of());
+      return createUnchangedCheck();
     }
     Table converted = table.withColumns(List.copyOf(columns), table.foreignKeys());
     new TableBinder(context).checkKeyColumns(converted);
@@ -268,6 +268,13 @@ record MigrationBinder(StatementContext context, Table table) {
   private FromBinder.Source bindScan() {
     return new FromBinder(context, Scope.createRoot(null))
         .bindTarget(table, table.name().localName());
+  }
+
+  /**
+   * An action without an effect still conflicts with a concurrent change that would give it one.
+   */
+  private Statement createUnchangedCheck() {
+    return createChange(new CatalogChange.CheckRelations(List.of(table), List.of()));
   }
 
   private static Statement.ChangeCatalog createChange(CatalogChange change) {
