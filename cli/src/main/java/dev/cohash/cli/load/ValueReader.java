@@ -43,7 +43,13 @@ final class ValueReader {
       Pattern.compile("(?i)T?[\\d:]++(?:[.,]\\d*+)? *+(?:[AP]M)?");
 
   /** Neither HHMM nor HHMMSS. */
-  private static final Pattern ODD_DIGITS = Pattern.compile("\\d{3}(?:\\d\\d)?(?:[.,]\\d*+)?");
+  private static final String ODD_DIGITS = "\\d{3}(?:\\d\\d)?(?![\\d:])";
+
+  private static final Pattern AMBIGUOUS_TIME = Pattern.compile("(?i)T?" + ODD_DIGITS);
+
+  /** The year is at the start or at the end of the date. */
+  private static final Pattern AMBIGUOUS_TIMESTAMP =
+      Pattern.compile("(?i)(?:\\d{4}[^:]{4,}|[^:]{4,}\\d{4},?\\s*)[\\sT]" + ODD_DIGITS);
 
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");
@@ -93,7 +99,7 @@ final class ValueReader {
           "type %s would lose spaces at the end of the value".formatted(type),
           "Pass --round to allow that.");
     }
-    if (type.kind() == TypeKind.TIME && ODD_DIGITS.matcher(text).matches()) {
+    if (hasAmbiguousTime(type, text)) {
       throw new SqlException(
           SqlState.INVALID_DATETIME_FORMAT,
           "the time is ambiguous: it may lack a leading zero, or be a number of seconds",
@@ -121,6 +127,14 @@ final class ValueReader {
       numberReader.checkFloatingPoint(type, text, number);
     }
     return text;
+  }
+
+  private static boolean hasAmbiguousTime(DataType type, String text) {
+    return switch (type.kind()) {
+      case TIME -> AMBIGUOUS_TIME.matcher(text).lookingAt();
+      case TIMESTAMP, TIMESTAMPTZ -> AMBIGUOUS_TIMESTAMP.matcher(text).lookingAt();
+      default -> false;
+    };
   }
 
   private Object parseValue(DataType type, String text) {

@@ -80,9 +80,21 @@ class ValueReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"930", "45000", "45000.5"})
+  @CsvSource({"930", "45000", "45000.5", "930 pm"})
   void refusesATimeThatMayBeANumberOfSeconds(String text) {
     assertThatThrownBy(() -> readTime(text, true)).hasMessageContaining("ambiguous");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2024-01-31 930", "20240131 93000.5", "2024-01-31T930Z", "31 Jan 2024 930 pm"})
+  void refusesATimestampWhoseTimeMayBeANumberOfSeconds(String text) {
+    assertThatThrownBy(() -> readTimestamp(text, "UTC")).hasMessageContaining("leading zero");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2024-01-31 0930", "20240131T093000", "2024-01-31 9:30 +530", "31 Jan 2024 0930"})
+  void acceptsATimestampWithAnUnambiguousTime(String text) {
+    assertThat(readTimestamp(text, "UTC")).isEqualTo(text);
   }
 
   @Test
