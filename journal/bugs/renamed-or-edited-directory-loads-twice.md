@@ -25,4 +25,7 @@
   `ResumePlannerTest` checks the exclusion; no test has a cluster with 200,000 batches. Each such commit scans the retained ids.
 - **A file that moved to another directory of the command** loaded twice while its original kept the largest file, as a testing model showed in `archived_file_loads_twice.py`. The original must now still have the shared file itself.
 - **Two loaded directories that were merged** ended `--duplicates skip` with an exception, since no single batch had all files (`merged_directories_fail_loader.py`). The loader now reports each file as skipped.
-- **A second rename with an edit,** after `--duplicates skip` had loaded an added file, loaded twice (`twice_renamed_directory_loads_twice.py`). It stops since ids have more hints. A file or row that two paths have had still identifies neither.
+- **A second rename with an edit,** after `--duplicates skip` had loaded an added file, loaded twice (`twice_renamed_directory_loads_twice.py`). More hints stopped that script, but not a directory of 15 files:
+  a file or row that two paths had had identified neither. Loads now count as one directory if the latest records the largest file of each. The rows of unrelated loads are compared separately,
+  so that the concatenated files of two days stop the load too. Test: `ResumePlannerTest`. Cost: after unrelated directories with an equal largest file, another with that file needs `--duplicates load`,
+  unless the latest of them is in the command or beside it.

@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -105,12 +108,24 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
       Path realPath = directory.toRealPath();
       // Unlike a path's string, its URI does not depend on the locale.
       String name = new File(realPath.toUri().getPath()).getName();
-      batches.add(new BatchFiles(prefix + name, realPath, files));
+      batches.add(new BatchFiles(prefix + name, realPath, omitRedundantLinks(files)));
     }
     for (Path entry :
         entries.stream().filter(Files::isDirectory).sorted(DIRECTORY_ORDER).toList()) {
       addDirectory(batches, tableName, entry, prefix);
     }
+  }
+
+  /** Omits each symbolic link whose target another of {@code files} loads into the same table. */
+  private static List<TableFile> omitRedundantLinks(List<TableFile> files) throws IOException {
+    Map<Map.Entry<String, Path>, TableFile> filesByTarget = new HashMap<>();
+    for (TableFile file : files) {
+      filesByTarget.merge(
+          Map.entry(file.tableName(), file.path().toRealPath()),
+          file,
+          (first, second) -> Files.isSymbolicLink(second.path()) ? first : second);
+    }
+    return files.stream().filter(Set.copyOf(filesByTarget.values())::contains).toList();
   }
 
   /** Compares numbers by the length, and then the text, of the group in {@code numberRegex}. */

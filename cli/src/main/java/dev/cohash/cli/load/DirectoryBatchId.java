@@ -126,6 +126,13 @@ record DirectoryBatchId(
         .toList();
   }
 
+  /** A directory retains its largest file when it is moved and gains files. */
+  boolean mayBeLaterLoadOf(DirectoryBatchId earlier) {
+    return location.equals(earlier.location)
+        || anchor.equals(earlier.anchor)
+        || listFileHashes().contains(earlier.anchor);
+  }
+
   List<String> listRowHashes() {
     return findHint(ROWS_TAG)
         .map(Splitter.fixedLength(RowSample.HASH_CHARS)::splitToList)

@@ -511,43 +511,46 @@ final class ResumePlanner {
   /** As {@link #checkSharedFiles}, for the majority of the sampled rows of a load. */
   private void checkSharedRows(Directory directory, Set<String> rowHashes) {
     BatchFiles batch = directory.batch();
-    List<CommittedId> loads =
-        rowHashes.stream()
-            .flatMap(hash -> idsByRowHash.get(hash).stream())
-            .distinct()
-            .filter(
-                load -> {
-                  List<String> sample = load.id().listRowHashes();
-                  return directory.mayHaveValuesOf(load)
-                      && 2 * sample.stream().filter(rowHashes::contains).count() > sample.size();
-                })
-            .sorted(Comparator.comparingLong(load -> getCommittedVersion(load.text())))
-            .toList();
-    CommittedId load = findMovedLoad(directory, loads).orElse(null);
-    if (load != null
-        && !isAtOriginalPath(load.id())
-        && !OriginalDirectory.isSibling(
-            requireNonNull(batch.directory()), load.getName(), load.id())) {
-      throw new SqlException(
-          SqlState.UNIQUE_VIOLATION,
-          "%s has rows that were loaded in batch %s, and it is unknown which of its rows are new"
-              .formatted(batch.directory(), load.text()),
-          "Move the new rows to another directory, or pass --duplicates load to load all.");
+    // Samples of the same rows have the same smallest hash, unlike those of merged directories.
+    SetMultimap<String, CommittedId> loadsBySmallestHash = LinkedHashMultimap.create();
+    for (String hash : rowHashes) {
+      for (CommittedId load : idsByRowHash.get(hash)) {
+        List<String> sample = load.id().listRowHashes();
+        List<String> sharedHashes = sample.stream().filter(rowHashes::contains).toList();
+        if (2 * sharedHashes.size() > sample.size() && directory.mayHaveValuesOf(load)) {
+          loadsBySmallestHash.put(sharedHashes.getFirst(), load);
+        }
+      }
+    }
+    for (Collection<CommittedId> loads : loadsBySmallestHash.asMap().values()) {
+      CommittedId load = findMovedLoad(directory, loads).orElse(null);
+      if (load != null
+          && !isAtOriginalPath(load.id())
+          && !OriginalDirectory.isSibling(
+              requireNonNull(batch.directory()), load.getName(), load.id())) {
+        throw new SqlException(
+            SqlState.UNIQUE_VIOLATION,
+            "%s has rows that were loaded in batch %s, and it is unknown which of its rows are new"
+                .formatted(batch.directory(), load.text()),
+            "Move the new rows to another directory, or pass --duplicates load to load all.");
+      }
     }
   }
 
-  /** Returns the last of {@code candidates}, if all had one path that may have become this one. */
+  /**
+   * Returns the latest of {@code candidates}, if all may be loads of one directory whose files may
+   * have moved to {@code directory}.
+   */
   private Optional<CommittedId> findMovedLoad(
       Directory directory, Collection<CommittedId> candidates) {
     List<CommittedId> loads =
         candidates.stream().filter(load -> sharesTable(load.id(), directory.id().get())).toList();
-    if (loads.stream().map(load -> load.id().location()).distinct().count() != 1) {
-      return Optional.empty();
-    }
-    return Optional.of(loads.getLast())
+    return loads.stream()
+        .max(Comparator.comparingLong(load -> getCommittedVersion(load.text())))
         .filter(
             load ->
-                !renamedLocations.containsKey(load.text())
+                loads.stream().allMatch(earlier -> load.id().mayBeLaterLoadOf(earlier.id()))
+                    && !renamedLocations.containsKey(load.text())
                     && !getRelevantIds(directory).contains(load)
                     && getBatchIdPrefix(load.getName())
                         .equals(getBatchIdPrefix(directory.batch().name()))

@@ -302,6 +302,58 @@ class ResumePlannerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtAnEditedDirectoryThatWasLoadedFromTwoPaths(boolean editsAllFiles) throws IOException {
+    selectDirectory("first");
+    writeFiles(100, 115);
+    commitDirectory(null);
+    directory = Files.move(directory, directory.resolveSibling("old"));
+    writeFiles(10, 11);
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("10.csv");
+    directory = Files.move(directory, directory.resolveSibling("corrected"));
+    for (int index = 100; index < 115; index++) {
+      Path path = directory.resolve(index + ".csv");
+      String hash = ResumePlanner.hashFile(new BatchFiles.TableFile("", path, Files.size(path)));
+      String anchor = "@" + hash.substring(0, DirectoryBatchId.ANCHOR_CHARS);
+      if (editsAllFiles
+          || versionsByBatchId.keySet().stream().anyMatch(id -> id.contains(anchor))) {
+        Files.writeString(path, "note\n%d\nadded".formatted(index));
+      }
+    }
+
+    assertThatThrownBy(() -> commitDirectory(null))
+        .hasMessageContaining(editsAllFiles ? "has rows that" : "the file");
+  }
+
+  @Test
+  void stopsAtTheConcatenatedRowsOfTwoLoadedDirectories() throws IOException {
+    writeNote("day-1/0.csv", "a\nb\nc");
+    writeNote("day-2/0.csv", "d\ne\nf");
+    commitDirectories("", null, false);
+    Files.delete(rootDirectory.resolve("day-1/0.csv"));
+    Files.delete(rootDirectory.resolve("day-2/0.csv"));
+    writeNote("month/0.csv", "a\nb\nc\nd\ne\nf");
+
+    assertThatThrownBy(() -> commitDirectories("", null, false))
+        .hasMessageContaining("has rows that");
+  }
+
+  @Test
+  void omitsASymbolicLinkToAFileOfTheSameBatchAndTable() throws IOException {
+    Path target = Files.writeString(directory.resolve("notes.v2.csv"), "note\nx\n");
+    Files.createSymbolicLink(directory.resolve("notes.latest.csv"), target.getFileName());
+    Files.createSymbolicLink(directory.resolve("tags.csv"), target);
+    writeNote("external.csv", "y");
+    for (String name : List.of("notes.a.csv", "notes.b.csv")) {
+      Files.createSymbolicLink(directory.resolve(name), rootDirectory.resolve("external.csv"));
+    }
+
+    assertThat(BatchFiles.resolveArguments(List.of(directory.toString()), null).getFirst().files())
+        .map(file -> file.path().getFileName().toString())
+        .containsExactly("notes.a.csv", "notes.v2.csv", "tags.csv");
+  }
+
   @Test
   void loadsEqualFilesOfASiblingDirectory() throws IOException {
     selectDirectory("first");
@@ -370,16 +422,21 @@ class ResumePlannerTest {
     Files.writeString(file, "note\n" + note);
   }
 
-  /** Records the planned batches as committed, and returns the number of their files. */
   private int upsertDirectories(String path) throws IOException {
+    return commitDirectories(path, null, true);
+  }
+
+  /** Records the planned batches as committed, and returns the number of their files. */
+  private int commitDirectories(String path, @Nullable DuplicateAction action, boolean upsert)
+      throws IOException {
     List<BatchFiles> batches =
         BatchFiles.resolveArguments(List.of("notes=" + rootDirectory.resolve(path)), null);
     ResumePlanner planner =
         new ResumePlanner(
             createCatalog(Map.copyOf(versionsByBatchId)),
             batches,
-            null,
-            true,
+            action,
+            upsert,
             _ -> new PathValues(List.of(), List.of(), List.of()),
             ResumePlannerTest::hashRows);
     int fileCount = 0;
