@@ -211,6 +211,18 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return locator.getPreviousAddresses();
   }
 
+  @Override
+  public List<Address> listNonMemberAddresses() {
+    List<Address> addresses = getAddresses();
+    return store.findCoordinators().map(CoordinatorSet::listAllIds).stream()
+        .flatMap(
+            memberIds ->
+                IntStream.range(0, addresses.size())
+                    .filter(index -> !memberIds.contains(index))
+                    .mapToObj(addresses::get))
+        .toList();
+  }
+
   /** Returns the members as of the local state. */
   public CoordinatorSet getMembers() {
     return store.findCoordinators().orElseGet(log::getMembers);

@@ -253,7 +253,8 @@ public final class NodeSynchronizer {
             timeout.toMillis() * 3 / 4,
             state.getClusterId(),
             List.copyOf(consensus.getAddresses()),
-            consensus.getPreviousAddresses());
+            consensus.getPreviousAddresses(),
+            consensus.listNonMemberAddresses());
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(

@@ -37,6 +37,9 @@ public interface Consensus {
   /** Returns the coordinators' addresses that this one had stored when its process started. */
   List<Address> getPreviousAddresses();
 
+  /** Returns the addresses of the listed coordinators that the local state has as no members. */
+  List<Address> listNonMemberAddresses();
+
   /** Returns whether this coordinator believes that it leads. Only efficiency depends on it. */
   boolean isLeader();
 }

@@ -270,6 +270,7 @@ class RepairScenarioTest {
               1_000,
               state.getClusterId(),
               List.of(),
+              List.of(),
               List.of());
       CompletableFuture<NodeReport> report =
           transport.sendRequest(node.getAddress(), request, TIMEOUT);

@@ -153,6 +153,11 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
+  public List<Address> listNonMemberAddresses() {
+    return List.of();
+  }
+
+  @Override
   public boolean isLeader() {
     return isLeader.getAsBoolean();
   }

@@ -7,6 +7,7 @@ import dev.cohash.rpc.Address;
 import dev.cohash.rpc.CoalescedTask;
 import dev.cohash.rpc.Futures;
 import dev.cohash.rpc.Transport;
+import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.replication.ListCoordinators;
 import dev.cohash.rpc.replication.SyncRequest;
 import java.time.Duration;
@@ -21,39 +22,49 @@ import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a node follows a coordinator that polls it from an unknown address. That one was
- * added, has moved or is about to, or it runs on a copy of the cluster's directories, which has the
- * same cluster id and this node's address. Confined to the event loop.
+ * Decides whether a node follows a coordinator at an unknown address, or at that of a dropped one.
+ * It was added, has moved or is about to, or it runs on a copy of the cluster's directories, which
+ * has the same cluster id and this node's address. Confined to the event loop.
  */
 final class CoordinatorAdmission {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
+  private final Transport transport;
   private final List<Address> knownAddresses;
   private final CoalescedTask<Map<Address, ListCoordinators.Members>> memberLookup;
   private final Set<Address> refusedAddresses = new HashSet<>();
 
+  // As of the admitted poll with the highest revision.
+  private long revision;
+  private List<Address> groupAddresses = List.of();
+  private List<Address> nonMemberAddresses;
+
   /**
-   * Appends the admitted coordinators to {@code knownAddresses}. Those at {@code previousAddresses}
-   * decide only while none of the known ones responds.
+   * Appends the admitted coordinators to {@code knownAddresses}. Those at the previous addresses of
+   * {@code storedCoordinators} decide only while none of the known ones responds.
    */
   CoordinatorAdmission(
       Transport transport,
       List<Address> knownAddresses,
-      Supplier<List<Address>> previousAddresses) {
+      Supplier<KnownCoordinators> storedCoordinators) {
+    this.transport = transport;
+    nonMemberAddresses = storedCoordinators.get().nonMemberAddresses();
     this.knownAddresses = knownAddresses;
     memberLookup =
         new CoalescedTask<>(
             () ->
                 Futures.collectSuccesses(
-                    KnownCoordinators.mergeAddresses(knownAddresses, previousAddresses.get()),
+                    KnownCoordinators.mergeAddresses(
+                        listTrustedAddresses(), storedCoordinators.get().previousAddresses()),
                     address ->
                         transport.sendRequest(address, new ListCoordinators(), REQUEST_TIMEOUT)));
   }
 
   /** Fails with 55000 unless the sender belongs to the group of the known coordinators. */
   CompletableFuture<Void> admitSender(SyncRequest request) {
-    if (namesSender(knownAddresses, request)) {
-      addAddress(request.coordinator());
+    List<Address> trustedAddresses = listTrustedAddresses();
+    if (namesSender(trustedAddresses, request)) {
+      recordPoll(request);
       return CompletableFuture.completedFuture(null);
     }
     return memberLookup
@@ -62,27 +73,55 @@ final class CoordinatorAdmission {
             replies -> {
               List<Address> memberAddresses =
                   listMembers(
-                      Maps.filterKeys(replies, knownAddresses::contains).values(),
+                      Maps.filterKeys(replies, trustedAddresses::contains).values(),
                       request.clusterId());
               if (memberAddresses.isEmpty()) {
                 memberAddresses = listMembers(replies.values(), request.clusterId());
               }
               boolean hasMoved =
                   memberAddresses.isEmpty()
-                      && !Collections.disjoint(knownAddresses, request.previousAddresses());
+                      && !Collections.disjoint(trustedAddresses, request.previousAddresses());
               // The node's list may spell the addresses differently than the coordinators do.
               if (!hasMoved && !namesSender(memberAddresses, request)) {
                 throw reportRefusal(request.coordinator());
               }
-              addAddress(request.coordinator());
+              recordPoll(request);
             });
   }
 
-  private static List<Address> listMembers(
-      Collection<ListCoordinators.Members> replies, long clusterId) {
+  /**
+   * Fails with a {@link TransportException} if {@code address} is that of a non-member, unless the
+   * process there lists a member, as one that has been added since does.
+   */
+  CompletableFuture<Void> checkRecipient(Address address) {
+    if (!nonMemberAddresses.contains(address)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return transport
+        .sendRequest(address, new ListCoordinators(), REQUEST_TIMEOUT)
+        .thenAccept(
+            members -> {
+              if (Collections.disjoint(listTrustedAddresses(), members.addresses())) {
+                throw new TransportException(address, "a coordinator of another group is there");
+              }
+            });
+  }
+
+  List<Address> getNonMemberAddresses() {
+    return nonMemberAddresses;
+  }
+
+  private List<Address> listTrustedAddresses() {
+    return KnownCoordinators.mergeAddresses(knownAddresses, groupAddresses).stream()
+        .filter(address -> !nonMemberAddresses.contains(address))
+        .toList();
+  }
+
+  private List<Address> listMembers(Collection<ListCoordinators.Members> replies, long clusterId) {
     return replies.stream()
         .filter(members -> members.clusterId() == clusterId)
         .flatMap(members -> members.addresses().stream())
+        .filter(address -> !nonMemberAddresses.contains(address))
         .toList();
   }
 
@@ -91,16 +130,23 @@ final class CoordinatorAdmission {
         || !Collections.disjoint(addresses, request.memberAddresses());
   }
 
-  private void addAddress(Address address) {
-    if (!knownAddresses.contains(address)) {
-      knownAddresses.add(address);
+  /** A sender that is no member itself may not list any member, so its view is ignored. */
+  private void recordPoll(SyncRequest request) {
+    if (!knownAddresses.contains(request.coordinator())) {
+      knownAddresses.add(request.coordinator());
+    }
+    if (request.revision() >= revision
+        && !request.nonMemberAddresses().contains(request.coordinator())) {
+      revision = request.revision();
+      groupAddresses = request.memberAddresses();
+      nonMemberAddresses = request.nonMemberAddresses();
     }
   }
 
   private SqlException reportRefusal(Address address) {
     String message =
         "the coordinator at %s is not in the group of this node's coordinators %s; it may run on a copy of the cluster's directories"
-            .formatted(address, knownAddresses);
+            .formatted(address, listTrustedAddresses());
     if (refusedAddresses.add(address)) {
       LoggerFactory.getLogger(CoordinatorAdmission.class).warn("Refused a poll: {}", message);
     }

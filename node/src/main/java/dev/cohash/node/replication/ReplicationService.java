@@ -108,9 +108,7 @@ public final class ReplicationService implements AutoCloseable {
     storedCoordinators = coordinators;
     admission =
         new CoordinatorAdmission(
-            context.transport(),
-            coordinatorAddresses,
-            () -> storedCoordinators.previousAddresses());
+            context.transport(), coordinatorAddresses, () -> storedCoordinators);
     this.addressWriter = addressWriter;
     this.diskCloser = diskCloser;
     this.diskDelayReader = diskDelayReader;
@@ -363,7 +361,8 @@ public final class ReplicationService implements AutoCloseable {
 
   /** The next poll repeats a failed write. */
   private void storeMemberAddresses(SyncRequest request) {
-    KnownCoordinators coordinators = storedCoordinators.applyPoll(request);
+    KnownCoordinators coordinators =
+        storedCoordinators.applyPoll(request, admission.getNonMemberAddresses());
     if (!coordinators.equals(storedCoordinators) && addressWrite.isDone()) {
       addressWrite =
           context
@@ -417,10 +416,11 @@ public final class ReplicationService implements AutoCloseable {
    */
   private CompletableFuture<AssignmentReply> requestAssignment(
       AssignmentRequest request, int askedIndex, int hedgeCount) {
+    Address address = coordinatorAddresses.get(askedIndex);
     CompletableFuture<AssignmentReply> firstReply =
-        context
-            .transport()
-            .sendRequest(coordinatorAddresses.get(askedIndex), request, REQUEST_TIMEOUT)
+        admission
+            .checkRecipient(address)
+            .thenCompose(_ -> context.transport().sendRequest(address, request, REQUEST_TIMEOUT))
             .thenApply(assignment -> new AssignmentReply(askedIndex, assignment));
     if (hedgeCount == 0) {
       return firstReply;

@@ -89,7 +89,8 @@ class CoordinatorAdmissionTest {
               1_000,
               CLUSTER_ID,
               List.of(createAddress(memberHost), SENDER_ADDRESS),
-              previousHost == null ? List.of() : List.of(createAddress(previousHost)));
+              previousHost == null ? List.of() : List.of(createAddress(previousHost)),
+              List.of());
       CompletableFuture<NodeReport> report =
           sender.sendRequest(node.getLocalAddress(), poll, OBSERVATION_DURATION);
       simulation.runFor(OBSERVATION_DURATION);

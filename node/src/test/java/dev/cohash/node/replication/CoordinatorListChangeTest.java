@@ -62,7 +62,7 @@ class CoordinatorListChangeTest {
   @Test
   void refusesPreviousAddressAfterListedCoordinatorHasPolled() {
     CoordinatorAddressFile file = openFile(NEW_ADDRESS);
-    file.writeAddresses(file.loadAddresses().applyPoll(createPoll(NEW_ADDRESS)));
+    file.writeAddresses(file.loadAddresses().applyPoll(createPoll(NEW_ADDRESS), List.of()));
 
     assertThat(isAdmitted(file.loadAddresses(), PREVIOUS_ADDRESS)).isFalse();
   }
@@ -82,7 +82,7 @@ class CoordinatorListChangeTest {
   private boolean isAdmitted(KnownCoordinators coordinators, Address sender) {
     CompletableFuture<Void> admission =
         new CoordinatorAdmission(
-                node, new ArrayList<>(coordinators.addresses()), coordinators::previousAddresses)
+                node, new ArrayList<>(coordinators.addresses()), () -> coordinators)
             .admitSender(createPoll(sender));
     simulation.runFor(Duration.ofMinutes(1));
     assertThat(admission).isDone();
@@ -90,6 +90,6 @@ class CoordinatorListChangeTest {
   }
 
   private static SyncRequest createPoll(Address sender) {
-    return new SyncRequest(0, 1, sender, 1_000, CLUSTER_ID, List.of(sender), List.of());
+    return new SyncRequest(0, 1, sender, 1_000, CLUSTER_ID, List.of(sender), List.of(), List.of());
   }
 }

@@ -288,7 +288,14 @@ class ReplicationServiceTest {
     return fixture.sendRequest(
         transports[nodeId],
         new SyncRequest(
-            nodeId, getRevision(), coordinator.getLocalAddress(), 1_000, 1, List.of(), List.of()));
+            nodeId,
+            getRevision(),
+            coordinator.getLocalAddress(),
+            1_000,
+            1,
+            List.of(),
+            List.of(),
+            List.of()));
   }
 
   private void assertReplicaVersion(int nodeId, long expected) {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param memberAddresses all coordinators that the sender knows, which a node stores if it already
  *     has the sender's address on its disk or in its list
  * @param previousAddresses the coordinators' addresses before the sender's process started
+ * @param nonMemberAddresses those of {@code memberAddresses} that are outside the Raft group
  */
 public record SyncRequest(
     int nodeId,
@@ -23,5 +24,6 @@ public record SyncRequest(
     long maxWaitMillis,
     long clusterId,
     List<Address> memberAddresses,
-    List<Address> previousAddresses)
+    List<Address> previousAddresses,
+    List<Address> nonMemberAddresses)
     implements Request<NodeReport> {}
