@@ -24,6 +24,8 @@
 - **Ids that `cohash.batches` no longer lists** were recognized only if identical, which these additions prevent for the ids of 0.4.0. With a full list, the batch's exclusion now covers all versions, and a match stops the load.
   `ResumePlannerTest` checks the exclusion; no test has a cluster with 200,000 batches. Each such commit scans the retained ids.
 - **A file that moved to another directory of the command** loaded twice while its original kept the largest file, as a testing model showed in `archived_file_loads_twice.py`. The original must now still have the shared file itself.
+  That missed a file that the id does not record, and a file that moved into a loaded directory, under `--duplicates skip`. Added files are now checked too, and no new file loads
+  while a directory of the command with the same tables has changed other than by added files. Such a command now stops before its earlier directories commit. Test: `ResumePlannerTest`.
 - **Two loaded directories that were merged** ended `--duplicates skip` with an exception, since no single batch had all files (`merged_directories_fail_loader.py`). The loader now reports each file as skipped.
 - **A second rename with an edit,** after `--duplicates skip` had loaded an added file, loaded twice (`twice_renamed_directory_loads_twice.py`). More hints stopped that script, but not a directory of 15 files:
   a file or row that two paths had had identified neither. Loads now count as one directory if the latest records the largest file of each. The rows of unrelated loads are compared separately,

@@ -137,6 +137,9 @@ final class ResumePlanner {
   private final Supplier<Map<Integer, Integer>> lastSkippedIndexes =
       Suppliers.memoize(this::findLastSkippedIndexes);
 
+  private final Supplier<List<Directory>> changedDirectories =
+      Suppliers.memoize(this::findChangedDirectories);
+
   /**
    * @param pathValueReader returns the column values that the path of a file supplies
    * @param rowHasher returns the hashes of the leading rows of a file
@@ -241,16 +244,21 @@ final class ResumePlanner {
     if (duplicateAction == null && !loadedFiles.isEmpty()) {
       throw createAdditionError(batch, loadedFiles.size());
     }
-    if (!upsert && !isUnchanged && loadedFiles.isEmpty()) {
-      checkSharedFiles(directory);
-      checkSharedRows(directory, rows.get().loadedHashes());
+    BatchFiles remainingFiles =
+        plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file));
+    if (!upsert && !isUnchanged && !remainingFiles.files().isEmpty()) {
+      checkSharedFiles(directory, remainingFiles.files());
+      if (loadedFiles.isEmpty()) {
+        checkSharedRows(directory, rows.get().loadedHashes());
+      }
+      checkChangedDirectories(directory);
     }
     if (checksOrder && loadedFiles.isEmpty()) {
       checkUpsertOrder(directory);
     }
     return new Plan(
         plan.batchId(),
-        plan.remainingFiles().selectFiles(file -> !loadedFiles.contains(file)),
+        remainingFiles,
         id.formatExclusion(
                 mayHaveUnlistedLoad(batch) ? 0 : lastKnownVersion,
                 listDuplicateLocations(directory, _ -> true))
@@ -488,12 +496,13 @@ final class ResumePlanner {
   }
 
   /**
-   * Refuses a directory that may be a loaded one with another path and other files. A file that
-   * several directories had, or that has no rows, does not identify one of them.
+   * Refuses a file of {@code remainingFiles} that may have been moved from a loaded directory,
+   * alone or with it. A file that several directories had, or that has no rows, does not identify
+   * one of them.
    */
-  private void checkSharedFiles(Directory directory) {
+  private void checkSharedFiles(Directory directory, List<BatchFiles.TableFile> remainingFiles) {
     BatchFiles batch = directory.batch();
-    for (BatchFiles.TableFile file : batch.files()) {
+    for (BatchFiles.TableFile file : remainingFiles) {
       String hash = getAnchor(file);
       CommittedId load =
           findMovedLoad(directory, Sets.union(idsByAnchor.get(hash), idsByFileHash.get(hash)))
@@ -555,6 +564,43 @@ final class ResumePlanner {
                     && getBatchIdPrefix(load.getName())
                         .equals(getBatchIdPrefix(directory.batch().name()))
                     && directory.mayHaveValuesOf(load));
+  }
+
+  /**
+   * Refuses new files while another directory of this command may have lost files of their tables,
+   * since an id does not record every file. The command would stop at that directory anyway. A load
+   * whose largest file has moved to {@code directory} was already compared with it.
+   */
+  private void checkChangedDirectories(Directory directory) {
+    Set<String> anchors = listAnchors(directory.batch());
+    for (Directory changed : changedDirectories.get()) {
+      if (listLoadedIds(changed.batch(), changed.id().get()).stream()
+          .filter(load -> isAtOriginalPath(load.id()) || !anchors.contains(load.id().anchor()))
+          .anyMatch(load -> sharesTable(load.id(), directory.id().get()))) {
+        throw createUnknownChangeError(changed.batch());
+      }
+    }
+  }
+
+  /** Returns the loaded directories of this command that have changed other than by added files. */
+  private List<Directory> findChangedDirectories() {
+    return Sets.intersection(directoriesByLocation.keySet(), idsByLocation.keySet()).stream()
+        .flatMap(location -> directoriesByLocation.get(location).stream())
+        .filter(this::hasUnknownChange)
+        .toList();
+  }
+
+  private boolean hasUnknownChange(Directory directory) {
+    try {
+      DirectoryBatchId id = directory.id().get();
+      if (listMatchingIds(id).isEmpty()) {
+        findOwnSubsets(directory.batch(), id, listAnchors(directory.batch()));
+      }
+      return false;
+    } catch (SqlException e) {
+      // The batch reports any other error in its turn.
+      return e.getSqlState() == SqlState.UNIQUE_VIOLATION;
+    }
   }
 
   private LeadingRows readLeadingRows(BatchFiles batch) {

@@ -339,6 +339,37 @@ class ResumePlannerTest {
         .hasMessageContaining("has rows that");
   }
 
+  /** An id records the smallest of 2 files, and not the smallest of 30. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "30, false", "30, true"})
+  void commitsNoFileThatWasMovedFromALaterDirectory(int fileCount, boolean isTargetLoaded)
+      throws IOException {
+    directory = Files.createDirectory(rootDirectory.resolve("inbox"));
+    writeFiles(9, 9 + fileCount);
+    Path archive = Files.createDirectory(rootDirectory.resolve("archive"));
+    if (isTargetLoaded) {
+      writeNote("archive/old.csv", "old");
+    }
+    commitDirectories("", null, false);
+    Map<String, Long> expectedVersions = Map.copyOf(versionsByBatchId);
+    Files.move(directory.resolve("9.csv"), archive.resolve("9.csv"));
+
+    assertThatThrownBy(() -> commitDirectories("", DuplicateAction.SKIP, false))
+        .hasMessageContaining("unknown which");
+    assertThat(versionsByBatchId).isEqualTo(expectedVersions);
+  }
+
+  @Test
+  void loadsACopyOfAFileThatAnotherDirectoryOfTheCommandRetains() throws IOException {
+    directory = Files.createDirectory(rootDirectory.resolve("inbox"));
+    writeFiles(9, 11);
+    commitDirectories("", null, false);
+    writeNote("archive/9.csv", "9");
+    writeNote("inbox/added.csv", "added");
+
+    assertThat(commitDirectories("", DuplicateAction.SKIP, false)).isEqualTo(2);
+  }
+
   @Test
   void omitsASymbolicLinkToAFileOfTheSameBatchAndTable() throws IOException {
     Path target = Files.writeString(directory.resolve("notes.v2.csv"), "note\nx\n");
