@@ -22,6 +22,7 @@ Turns alone changed nothing, because of the boxed rows. Without those, all 300 q
 ## Test
 
 `coordinator_only_queries_starve_other_roles.py` (28 of 28 lookups, the slowest in 0.93 s), `CoreThrottleTest` and `WaveSchedulerTest`.
+The script needs its cores: it failed once, with 5 of 14 lookups, while other work kept the load average near 90. Five runs on idle cores then answered all 140.
 
 ## Cost
 
