@@ -22,21 +22,29 @@ import java.util.regex.Pattern;
 /** Reads intervals in PostgreSQL's, SQL's and ISO 8601's forms, and writes PostgreSQL's. */
 final class IntervalText {
   private static final String NUMBER = "([-+]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20}))";
-  private static final ImmutableMap<Pattern, List<DateField>> ISO_FORMS =
-      ImmutableMap.of(
-          Pattern.compile(
-              "p(?=.*\\d)(?:#y)?(?:#m)?(?:#w)?(?:#d)?(?:t(?:#h)?(?:#m)?(?:#s)?)?"
-                  .replace("#", NUMBER)),
-          List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND),
-          Pattern.compile("p(?=.*\\d)(?:#-#(?:-#)?)?(?:t#:#(?::#)?)?".replace("#", NUMBER)),
-          List.of(YEAR, MONTH, DAY, HOUR, MINUTE, SECOND));
+
+  /** The date and the time each have designators, the basic format or the extended format. */
+  private static final Pattern ISO_FORM =
+      Pattern.compile(
+          ("p(?=.)(?:(?:#y)?(?:#m)?(?:#w)?(?:#d)?|(\\d{4})(\\d\\d)(\\d\\d)"
+                  + "|(?![-+]?\\d{8}(?:\\.\\d*)?(?:t|$))#(?:-#(?:-#)?)?)"
+                  + "(?:t(?:(?:#h)?(?:#m)?(?:#s)?|(\\d\\d)(\\d\\d)(\\d\\d)"
+                  + "|(?![-+]?\\d{6}(?:\\.\\d*)?$)#(?::#(?::#)?)?))?")
+              .replace("#", NUMBER));
+
+  /** The unit of each group of {@link #ISO_FORM}. */
+  private static final List<DateField> ISO_UNITS =
+      List.of(
+          YEAR, MONTH, WEEK, DAY, YEAR, MONTH, DAY, YEAR, MONTH, DAY, HOUR, MINUTE, SECOND, HOUR,
+          MINUTE, SECOND, HOUR, MINUTE, SECOND);
+
   private static final Pattern DETACHED_SIGN = Pattern.compile("(?<!\\d)([-+])\\s++(?=\\d)");
   private static final Pattern CLOCK =
       Pattern.compile("([-+]?)(\\d{1,20}):([0-5]?\\d)(?::([0-5]?\\d(?:\\.\\d{0,20})?))?[\\s,]*+");
   private static final Pattern MINUTES_AND_SECONDS =
       Pattern.compile("([-+]?)([0-5]?\\d):([0-5]?\\d\\.\\d{0,20})[\\s,]*+");
   private static final Pattern YEARS_AND_MONTHS =
-      Pattern.compile("([-+]?)(\\d{1,20})-(1[01]|0?\\d)(?:\\s++|$)");
+      Pattern.compile("([-+]?)(\\d{1,20})-(1[01]|0?\\d)?(?:\\s++|$)");
   private static final Pattern AMOUNT = Pattern.compile(NUMBER + "\\s*+([a-z]*+)[\\s,]*+");
 
   /** The signed terms that have several fields, in the order in which they are tried. */
@@ -60,12 +68,10 @@ final class IntervalText {
       throw TextFormat.createSyntaxError(DataType.INTERVAL, text);
     }
     IntervalBuilder builder = new IntervalBuilder();
-    for (Map.Entry<Pattern, List<DateField>> form : ISO_FORMS.entrySet()) {
-      Matcher fields = form.getKey().matcher(input);
-      if (fields.matches()) {
-        addGroups(builder, fields, 1, BigDecimal.ONE, form.getValue());
-        return builder.build(SqlState.INTERVAL_FIELD_OVERFLOW);
-      }
+    Matcher fields = ISO_FORM.matcher(input);
+    if (fields.matches()) {
+      addGroups(builder, fields, 1, BigDecimal.ONE, ISO_UNITS);
+      return builder.build(SqlState.INTERVAL_FIELD_OVERFLOW);
     }
     input = DETACHED_SIGN.matcher(input).replaceAll("$1");
     boolean isPast = input.endsWith(" ago");
