@@ -18,7 +18,7 @@ At first the check reserved nothing, so concurrent batches could each count on t
 It still omitted the files in which a large partition is sorted, and the descendants that an update displaces, as two more models showed in `sort_files_exceed_space_check.py`, `update_of_parents_exceeds_space_check.py` and `parent_update_exceeds_space_check.py`.
 `SpaceEstimator` now finds the rows that upserts and split keys displace in the replica's current version, and adds the temporary files of the partitions that are applied at the same time.
 Reserving the size of all descendants instead would refuse an update of one customer on a half-full disk.
-Other programs and compaction can still fill both disks before a batch is applied, and displaced rows that are much wider than the others in their segment are underestimated.
+Other programs and compaction can still fill both disks before a batch is applied.
 
 ## Test
 

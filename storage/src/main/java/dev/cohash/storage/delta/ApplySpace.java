@@ -40,7 +40,7 @@ public record ApplySpace(long retainedBytes, long temporaryBytes, long sortedRow
 
   /**
    * Returns the space for the rows of {@code base} that {@code step} displaces, which go through a
-   * temporary run. A row counts with the mean size in its segment.
+   * temporary run.
    */
   public static ApplySpace estimateDisplacedRows(
       PartitionSnapshot base, DeltaSet step, Scratch scratch) {
@@ -57,10 +57,8 @@ public record ApplySpace(long retainedBytes, long temporaryBytes, long sortedRow
       for (int index = 0; index < table.getSegmentCount(); index++) {
         Segment segment = table.getSegment(index);
         int start = table.getSegmentStart(index);
-        int count = rows.getValue().countBits(start, start + segment.getRowCount());
-        byteCount +=
-            (long) ((double) segment.getByteCount() * count / Math.max(1, segment.getRowCount()));
-        rowCount += count;
+        byteCount += segment.estimateCopyBytes(rows.getValue(), start);
+        rowCount += rows.getValue().countBits(start, start + segment.getRowCount());
       }
     }
     return new ApplySpace(byteCount, byteCount, rowCount);

@@ -100,6 +100,11 @@ public final class PackedLongs {
     return value | -(nullWord >>> index & 1);
   }
 
+  /** Returns the bits that each value in the block of {@code index} occupies. */
+  int readBitWidth(int index) {
+    return getWidth(run.get(LONG, getHeaderOffset(index) + DESCRIPTOR_OFFSET));
+  }
+
   public boolean isNull(int index) {
     if (!hasNulls) {
       return false;

@@ -8,6 +8,7 @@ import static dev.cohash.storage.file.Bytes.SHORT;
 import static java.util.Objects.checkIndex;
 
 import dev.cohash.common.catalog.Buckets;
+import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.file.Bytes;
 import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
@@ -153,11 +154,19 @@ public final class Segment {
     return column;
   }
 
-  /** Returns the size of the streams, which include the indexes. */
-  public long getByteCount() {
+  /**
+   * Estimates the size of a copy of the rows whose bits are set in {@code rows}, from bit {@code
+   * start}. In each stream, they count with their own size, and at least with the mean size.
+   */
+  public long estimateCopyBytes(Bitmap rows, int start) {
+    int end = start + getRowCount();
+    int count = rows.countBits(start, end);
     long byteCount = 0;
-    for (int streamIndex = 0; streamIndex < streams.length; streamIndex++) {
-      byteCount += getStream(streamIndex).byteSize();
+    for (int streamIndex = 0; count > 0 && streamIndex < streams.length; streamIndex++) {
+      byteCount +=
+          Math.max(
+              (long) ((double) getStream(streamIndex).byteSize() * count / getRowCount()),
+              getColumn(streamIndex).measureRows(rows, start, end));
     }
     return byteCount;
   }

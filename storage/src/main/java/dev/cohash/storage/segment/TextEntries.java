@@ -124,6 +124,14 @@ public final class TextEntries {
     return readLength(offsets.readValue(code));
   }
 
+  /** Returns the bytes of an entry with its header and its offset. */
+  long measureEntry(int code) {
+    int length = readEntryLength(code);
+    return (long) length
+        + getHeaderSize(length)
+        + Math.ceilDiv(offsets.readBitWidth(code), Byte.SIZE);
+  }
+
   private void verifyEntries(long firstPosition, long lastPosition) {
     int length = readLength(lastPosition);
     pages.verifyRange(firstPosition, lastPosition + getHeaderSize(length) + length);
