@@ -92,7 +92,9 @@ record AutomaticGrants(StatementContext context) {
     try {
       BoundQuery _ = FromBinder.bindViewQuery(context, view, FromBinder.parseView(view));
     } catch (SqlException e) {
-      if (!e.getSqlState().getCode().startsWith("42")) {
+      String code = e.getSqlState().getCode();
+      if (code.startsWith("53") || code.startsWith("57")) {
+        // A lack of resources or a cancellation says nothing about the text.
         throw e;
       }
       // The text is no longer valid, so nothing proves that the grant was explicit.
