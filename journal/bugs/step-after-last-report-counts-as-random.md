@@ -11,4 +11,4 @@
   A repeated round that started after its end received results from slow holders in its final reports, which failed `MassRestartTest`. It now ends at once.
 - **Tests.** `FinalReportTest`; three of its six cases fail without the fix.
 - **Cost.** An incomplete round takes one more round trip through the tree, and up to 1/32 of the timeout if a peer falls silent just then. On saturated hosts more partitions are `late while running`. A surge was not measured again.
-- **What remains.** Three absences still count as random although a cost may have caused them: a step that silences both of its replicas before either reports it; a started partition whose last replica then goes down; and one that starts in the 200 ms before a planned sample replaces it for being stalled or late.
+- **Later fix.** [Steps that a failure or a replacement interrupts](interrupted-step-counts-as-random.md).

@@ -30,7 +30,13 @@ public final class Attempt {
   private final int fragmentBytes;
   private PartitionSet partitions;
   private Progress progress;
+
+  /** The partitions that had started when their replica restarted, or their last one failed. */
+  private PartitionSet interrupted = PartitionSet.EMPTY;
+
   private boolean isKnownToPeer;
+  private boolean hasReport;
+  private boolean isAnswered;
   private boolean awaitsFinalReport;
   private int sequenceNumber;
   private long dueNanos;
@@ -80,7 +86,26 @@ public final class Attempt {
 
   /** Returns the partitions that may have started, although no result of them has arrived. */
   PartitionSet getOverrunning() {
-    return awaitsFinalReport ? partitions : progress.overrunning().plus(progress.finished());
+    return awaitsFinalReport ? partitions : getStarted();
+  }
+
+  private PartitionSet getStarted() {
+    return progress.overrunning().plus(progress.finished());
+  }
+
+  /** Returns the started partitions that later reports of the peer omit. */
+  PartitionSet getInterrupted() {
+    return interrupted;
+  }
+
+  /** Returns whether the peer has answered a poll of this attempt. */
+  boolean hasReport() {
+    return hasReport;
+  }
+
+  /** Returns whether the last poll is answered, so that no further report will arrive. */
+  boolean isAnswered() {
+    return isAnswered;
   }
 
   boolean awaitsFinalReport() {
@@ -93,10 +118,19 @@ public final class Attempt {
       return false;
     }
     isKnownToPeer = report.progress() != null;
+    hasReport = true;
+    isAnswered = true;
     awaitsFinalReport = false;
-    if (report.progress() != null) {
+    if (report.progress() == null) {
+      interrupted = interrupted.plus(getStarted());
+    } else {
       progress = report.progress();
       partitions = partitions.minus(progress.unavailable());
+      // A replica refuses a partition for its version or checksum, whatever its rows cost.
+      if (!isDirect) {
+        interrupted =
+            interrupted.plus(progress.overrunning().intersectWith(progress.unavailable()));
+      }
     }
     return true;
   }
@@ -106,6 +140,7 @@ public final class Attempt {
   }
 
   void sendNextPoll(long nowNanos) {
+    awaitsFinalReport = false;
     // Shorter polls near the deadline bring the last finished partitions in time.
     long remainingMillis = Duration.ofNanos(remainingNanos.getAsLong()).toMillis();
     replacePoll(
@@ -119,6 +154,7 @@ public final class Attempt {
 
   private void replacePoll(long nowNanos, long waitMillis) {
     sequenceNumber++;
+    isAnswered = false;
     dueNanos = nowNanos + Duration.ofMillis(waitMillis).toNanos();
     retransmitDelayNanos =
         MIN_RETRANSMIT_NANOS

@@ -152,11 +152,32 @@ public final class AttemptGroup {
 
   /**
    * Returns the pending partitions whose absence may depend on their rows: those that an attempt
-   * last reported as overrunning or as finished, or whose final report has not arrived.
+   * last reported as overrunning or as finished, those that a failure interrupted, and those whose
+   * final report has not arrived.
    */
   public PartitionSet getOverrunning() {
     return PartitionSet.collectUnion(activeAttempts, Attempt::getOverrunning)
+        .plus(PartitionSet.collectUnion(allAttempts, Attempt::getInterrupted))
         .intersectWith(getPending());
+  }
+
+  /**
+   * Returns the partitions that were requested from a peer which has reported to this group, and is
+   * silent now. A step that started after that report may be the cause.
+   */
+  PartitionSet findPartitionsOfSilencedPeers() {
+    return PartitionSet.collectUnion(
+        activeAttempts,
+        attempt ->
+            getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE
+                    && hasReportFrom(attempt.getPeer())
+                ? attempt.getPartitions()
+                : PartitionSet.EMPTY);
+  }
+
+  private boolean hasReportFrom(Address peer) {
+    return allAttempts.stream()
+        .anyMatch(attempt -> attempt.hasReport() && attempt.getPeer().equals(peer));
   }
 
   /** Returns whether {@link #requestFinalReports} would poll a peer. */
@@ -174,8 +195,8 @@ public final class AttemptGroup {
   }
 
   /**
-   * Sends the last polls of this group, whose owner must start no further attempt. Later calls have
-   * no effect.
+   * Sends the last polls of this group. Until {@link #resumePolling}, its owner must start no
+   * attempt, and further calls have no effect.
    *
    * @param timeout the time for which the owner waits for the reports
    */
@@ -190,7 +211,19 @@ public final class AttemptGroup {
     }
   }
 
-  /** Returns whether {@link #requestFinalReports} has been called. */
+  /** Undoes {@link #requestFinalReports}, if it has been called. */
+  public void resumePolling() {
+    if (isEnding) {
+      isEnding = false;
+      for (Attempt attempt : activeAttempts) {
+        if (error == null && (attempt.isAnswered() || attempt.awaitsFinalReport())) {
+          attempt.sendNextPoll(eventLoop.getTimeNanos());
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@link #requestFinalReports} is in effect. */
   public boolean isEnding() {
     return isEnding;
   }

@@ -126,6 +126,11 @@ public final class CellAggregation implements ResultSource {
   }
 
   @Override
+  public void resumePolling() {
+    group.resumePolling();
+  }
+
+  @Override
   public boolean awaitsFinalReports() {
     return group.awaitsFinalReports();
   }
@@ -145,7 +150,10 @@ public final class CellAggregation implements ResultSource {
     }
     return new Progress(
         group.getRunning(),
-        group.getOverrunning(),
+        group
+            .getOverrunning()
+            .plus(
+                group.findPartitionsOfSilencedPeers().filterIndexes(this::lacksResponsiveReplica)),
         group.getContributing().minus(group.getFinished()),
         group.getFinished(),
         stalled.plus(findSilentPartitions()),
@@ -455,6 +463,15 @@ public final class CellAggregation implements ResultSource {
       }
     }
     return true;
+  }
+
+  private boolean lacksResponsiveReplica(int partitionIndex) {
+    return Arrays.stream(layout.replicaIndexes()[findPosition(partitionIndex)])
+        .mapToObj(members::get)
+        .allMatch(
+            member ->
+                group.getPeerStatus(member) != PeerStatus.RESPONSIVE
+                    || hasRefused(member, partitionIndex));
   }
 
   private boolean hasRefused(Address member, int partitionIndex) {

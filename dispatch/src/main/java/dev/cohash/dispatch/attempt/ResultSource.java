@@ -25,6 +25,9 @@ public interface ResultSource {
   /** Updates the progress for the last report, which is due after {@code timeout}. */
   default void requestFinalReports(Duration timeout) {}
 
+  /** Undoes {@link #requestFinalReports}, if it has been called. */
+  default void resumePolling() {}
+
   /** Returns whether the progress is still being updated after {@link #requestFinalReports}. */
   default boolean awaitsFinalReports() {
     return false;

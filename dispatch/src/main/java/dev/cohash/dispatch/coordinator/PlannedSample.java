@@ -116,6 +116,11 @@ final class PlannedSample {
     partitions = PartitionSet.fromBits(selected);
   }
 
+  /** Returns whether a partition that was never selected satisfies {@code isEligible}. */
+  boolean hasRemainder(IntPredicate isEligible) {
+    return Arrays.stream(permutation, prefixLength, permutation.length).anyMatch(isEligible);
+  }
+
   /** Replaces {@code missing} with the next partitions that satisfy {@code isEligible}, if any. */
   void replacePartitions(PartitionSet missing, IntPredicate isEligible) {
     if (prefixLength == permutation.length || !partitions.intersects(missing)) {

@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -43,6 +44,9 @@ final class TreeDispatch implements Dispatch {
   /** A backup sample asks this many times the missing partitions, so that some may be slow. */
   private static final int BACKUP_REDUNDANCY = 4;
 
+  /** A node stops a task that is not polled for three times as long. */
+  private static final long MAX_REFRESH_NANOS = Duration.ofMillis(500).toNanos();
+
   private final QueryContext query;
   private final PlannedSample sample;
   private final PrunedRequest pruning;
@@ -56,6 +60,7 @@ final class TreeDispatch implements Dispatch {
   private final Set<Address> probedCells = new HashSet<>();
 
   private final RoundBudget budget;
+  private final Duration refreshTimeout;
   private final boolean requiresExact;
   private final int minIncludedCount;
   private final int maxSampleSize;
@@ -69,6 +74,12 @@ final class TreeDispatch implements Dispatch {
 
   /** The partitions that were overrunning when the sample replaced them. */
   private PartitionSet interrupted = PartitionSet.EMPTY;
+
+  /**
+   * Present during a refresh, in which polling pauses for the final reports that precede a
+   * replacement of partitions.
+   */
+  private OptionalLong refreshDeadlineNanos = OptionalLong.empty();
 
   private @Nullable BackupSample backup;
   private boolean hasCheckedShortfall;
@@ -95,6 +106,8 @@ final class TreeDispatch implements Dispatch {
     pruning = new PrunedRequest(pruned, query.getPartitionCount(), demand.requiresExact());
     fragmentBytes = task.fragment().length;
     budget = new RoundBudget(query.getTimeNanos(), deadlineNanos);
+    refreshTimeout =
+        Duration.ofNanos(Math.min(MAX_REFRESH_NANOS, demand.budget().getFinalReportTimeoutNanos()));
     nextShortfallCheckNanos = budget.getProbeNanos();
     requiresExact = demand.requiresExact();
     detector = query.requester().getDetector();
@@ -141,7 +154,9 @@ final class TreeDispatch implements Dispatch {
     if (awaited.isEmpty() || pruning.isComplete(group.getResults())) {
       return true;
     }
-    if (requiresExact || getIncludedCount() < minIncludedCount) {
+    if (requiresExact
+        || getIncludedCount() < minIncludedCount
+        || refreshDeadlineNanos.isPresent()) {
       return false;
     }
     long nowNanos = query.getTimeNanos();
@@ -184,25 +199,24 @@ final class TreeDispatch implements Dispatch {
   @Override
   public Outcome closeDispatch() {
     PartitionSet skipped = PartitionSet.createRange(query.getPartitionCount()).minus(requested);
+    PartitionSet cutOff = group.getOverrunning().plus(interrupted);
     PartitionSet down =
         group
             .getPending()
             .intersectWith(unavailable.getPartitions())
             .plus(skipped.intersectWith(sample.getReplaced()))
-            .minus(interrupted);
-    PartitionSet overrunning = group.getOverrunning();
+            .minus(cutOff);
     List<PartialResult> results = new ArrayList<>(group.getResults());
     Usage usage = group.getUsage();
     group.closeGroup();
     if (backup != null) {
       if (results.addAll(backup.selectResults(group.getIncluded()))) {
-        overrunning = overrunning.plus(backup.getOverrunning());
+        cutOff = cutOff.plus(backup.getOverrunning().minus(down));
       }
       usage = usage.plus(backup.getUsage());
       backup.closeSample();
     }
     PartitionSet included = PartitionSet.collectUnion(results, PartialResult::partitions);
-    PartitionSet cutOff = overrunning.minus(down).plus(interrupted);
     Map<MissingReason, PartitionSet> missing =
         Map.of(
             MissingReason.SAMPLED,
@@ -232,11 +246,13 @@ final class TreeDispatch implements Dispatch {
         && !hasTooFewPartitions()
         && !getAwaited().isEmpty()
         && !pruning.isComplete(group.getResults())
-        && listGroups().stream().anyMatch(AttemptGroup::needsFinalReports);
+        && (awaitsFinalReports()
+            || listGroups().stream().anyMatch(AttemptGroup::needsFinalReports));
   }
 
   /** See {@link AttemptGroup#requestFinalReports}. */
   void requestFinalReports(Duration timeout) {
+    refreshDeadlineNanos = OptionalLong.empty();
     listGroups().forEach(ending -> ending.requestFinalReports(timeout));
   }
 
@@ -273,10 +289,19 @@ final class TreeDispatch implements Dispatch {
   }
 
   private void startAttempts() {
-    if (group.isEnding()) {
+    if (group.isEnding() && !isRefreshFinished()) {
       return;
     }
-    updateSample();
+    recordUnavailable();
+    boolean checksShortfall = !requiresExact && isShortfallCheckDue();
+    PartitionSet stalled = findReplaceableStalled();
+    if (!group.isEnding() && needsRefresh(stalled, checksShortfall)) {
+      startRefresh();
+      return;
+    }
+    updateSample(stalled, checksShortfall);
+    refreshDeadlineNanos = OptionalLong.empty();
+    group.resumePolling();
     List<Attempt> responsiveAttempts = new ArrayList<>(group.getActiveAttempts());
     responsiveAttempts.removeIf(
         attempt -> group.getPeerStatus(attempt.getPeer()) != PeerStatus.RESPONSIVE);
@@ -304,7 +329,38 @@ final class TreeDispatch implements Dispatch {
         : attempt.getPartitions().minus(attempt.getProgress().stalled());
   }
 
-  private void updateSample() {
+  /** Returns whether the sample is about to drop a partition that may have started unreported. */
+  private boolean needsRefresh(PartitionSet stalled, boolean checksShortfall) {
+    PartitionSet replaced =
+        checksShortfall && replacesLatePartitions() ? stalled.plus(getLate()) : stalled;
+    return !replaced.isEmpty()
+        && !group.getOverrunning().containsAll(replaced)
+        && sample.hasRemainder(this::isReachable)
+        && group.needsFinalReports();
+  }
+
+  private void startRefresh() {
+    group.requestFinalReports(refreshTimeout);
+    refreshDeadlineNanos = OptionalLong.of(query.getTimeNanos() + refreshTimeout.toNanos());
+  }
+
+  private boolean isRefreshFinished() {
+    return refreshDeadlineNanos.isPresent()
+        && (!group.awaitsFinalReports()
+            || query.getTimeNanos() - refreshDeadlineNanos.getAsLong() >= 0);
+  }
+
+  private PartitionSet findReplaceableStalled() {
+    return isOverdue()
+        ? getStalled().intersectWith(sample.getPartitions()).minus(group.getIncluded())
+        : PartitionSet.EMPTY;
+  }
+
+  private boolean isOverdue() {
+    return query.getTimeNanos() - budget.getStallDeadlineNanos() > 0;
+  }
+
+  private void recordUnavailable() {
     for (Attempt attempt : group.getAllAttempts()) {
       downNodeIds.addAll(attempt.getProgress().downNodeIds());
     }
@@ -314,7 +370,10 @@ final class TreeDispatch implements Dispatch {
     unavailable.addPartitions(
         disputed.confirmUnavailable(
             reported.plus(disputed.getPartitions()).intersectWith(getAwaited()), downNodeIds));
-    if (!requiresExact && isShortfallCheckDue()) {
+  }
+
+  private void updateSample(PartitionSet stalled, boolean checksShortfall) {
+    if (checksShortfall) {
       nextShortfallCheckNanos = query.getTimeNanos() + budget.getTimeoutNanos() / 4;
       hasCheckedShortfall = true;
       replaceAggregators();
@@ -327,6 +386,7 @@ final class TreeDispatch implements Dispatch {
       hasCheckedResults = true;
       requestBackup();
     }
+    sample.replacePartitions(stalled, this::isReachable);
     requestSample();
   }
 
@@ -383,8 +443,7 @@ final class TreeDispatch implements Dispatch {
    * Otherwise it continues beside a backup sample.
    */
   private void coverShortfall() {
-    int shortfallCount =
-        minIncludedCount - (hasSpareCells() ? getIncludedCount() : countContributing());
+    int shortfallCount = countShortfall();
     if (shortfallCount <= 0) {
       return;
     }
@@ -404,8 +463,8 @@ final class TreeDispatch implements Dispatch {
     int spareCount = maxSampleSize - sample.getSize();
     if (spareCount >= shortfallCount) {
       sample.addPartitions(Math.min(spareCount, 2 * shortfallCount), isEligible);
-    } else if (!query.scheduler().isSaturated()) {
-      PartitionSet late = group.getPending().minus(group.getContributing());
+    } else if (replacesLatePartitions()) {
+      PartitionSet late = getLate();
       sample.replacePartitions(
           late.filterIndexes(this::isOnRecoveringNode),
           isEligible.and(index -> !isOnRecoveringNode(index)));
@@ -415,6 +474,19 @@ final class TreeDispatch implements Dispatch {
         requestBackup();
       }
     }
+  }
+
+  private int countShortfall() {
+    return minIncludedCount - (hasSpareCells() ? getIncludedCount() : countContributing());
+  }
+
+  private boolean replacesLatePartitions() {
+    return countShortfall() > Math.max(0, maxSampleSize - sample.getSize())
+        && !query.scheduler().isSaturated();
+  }
+
+  private PartitionSet getLate() {
+    return group.getPending().minus(group.getContributing());
   }
 
   /** Asks more nodes if an earlier request has not sufficed either. */
@@ -439,20 +511,16 @@ final class TreeDispatch implements Dispatch {
     return query.state().placement().getReplicaNodeIds(partitionIndex).getFirst();
   }
 
-  /** Replaces missing partitions in the sample; returns whether it has new ones to request. */
+  /** Replaces unavailable partitions in the sample; returns whether it has new ones to request. */
   private boolean requestSample() {
-    PartitionSet missing = unavailable.getPartitions();
-    boolean isOverdue = query.getTimeNanos() - budget.getStallDeadlineNanos() > 0;
-    if (isOverdue) {
-      missing = missing.plus(getStalled());
-    }
-    sample.replacePartitions(missing.minus(group.getIncluded()), this::isReachable);
+    sample.replacePartitions(
+        unavailable.getPartitions().minus(group.getIncluded()), this::isReachable);
     PartitionSet selected =
         pruning.selectPartitions(
             sample.getPartitions(),
             group.getResults(),
             unavailable.getPartitions().plus(group.getIncluded()),
-            isOverdue);
+            isOverdue());
     if (requested.equals(selected)) {
       return false;
     }

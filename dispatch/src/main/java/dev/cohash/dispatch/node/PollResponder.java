@@ -110,6 +110,8 @@ final class PollResponder {
     source.limitDeadline(transport.getEventLoop().getTimeNanos() + next.timeoutNanos());
     if (next.isFinal()) {
       source.requestFinalReports(Duration.ofMillis(next.waitMillis()));
+    } else {
+      source.resumePolling();
     }
     source.setRequired(required);
     reportIfReady();

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequenceNumber increases with each poll of the attempt, except a retransmission
  * @param timeoutNanos the time until the deadline, which corrects a delayed {@link Assignment}
  * @param partitions a subset of the partitions of the preceding poll
- * @param isFinal whether the round is ending, so that the report is due as soon as its progress is
- *     current
+ * @param isFinal whether the requester is about to give up partitions, so that the report is due as
+ *     soon as its progress is current
  */
 public record Poll(
     long attemptId,
