@@ -1,6 +1,9 @@
 package dev.cohash.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.CountingInputStream;
+import com.google.common.primitives.Bytes;
 import dev.cohash.common.catalog.Column;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
@@ -11,6 +14,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** A CSV file, split by the same parser as the server's COPY. */
 final class CsvSource implements RowSource {
   private static final int GZIP_BUFFER_BYTES = 1 << 16;
+  private static final byte[] UTF_8_MARK = "\uFEFF".getBytes(UTF_8);
 
   private final CountingInputStream input;
   private final BufferedReader reader;
@@ -40,6 +45,7 @@ final class CsvSource implements RowSource {
     input = new CountingInputStream(Files.newInputStream(path));
     try {
       reader = CopyParser.openReader(gzipped ? openGzip(input) : input, options.encoding);
+      checkLeadingText(reader, options.encoding);
       match = findHeader(reader, table, options);
     } catch (IOException | RuntimeException e) {
       input.close();
@@ -123,6 +129,24 @@ final class CsvSource implements RowSource {
         .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
         .setDecompressConcatenated(true)
         .get();
+  }
+
+  /**
+   * Refuses text that starts with what another {@code encoding} makes of the byte order mark of
+   * UTF-8. Such an encoding usually accepts the whole file, and changes its non-ASCII characters.
+   */
+  private static void checkLeadingText(BufferedReader reader, Charset encoding) throws IOException {
+    char[] chars = new char[UTF_8_MARK.length];
+    reader.mark(chars.length);
+    String text = new String(chars, 0, Math.max(0, reader.read(chars)));
+    reader.reset();
+    if (!encoding.equals(UTF_8)
+        && encoding.canEncode()
+        && Bytes.indexOf(text.getBytes(encoding), UTF_8_MARK) == 0) {
+      throw BadRows.createFormatError(
+          "line 1 starts with the byte order mark of UTF-8, but --encoding is " + encoding,
+          "Load this file without --encoding.");
+    }
   }
 
   private static FileHeader.Match findHeader(

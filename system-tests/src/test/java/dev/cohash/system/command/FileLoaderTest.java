@@ -593,6 +593,25 @@ class FileLoaderTest {
     assertThat(listRows()).containsExactly(EXPECTED_ROW);
   }
 
+  static Stream<Arguments> listFilesWithByteOrderMark() {
+    return Stream.of(
+        arguments("Price list\n" + HEADER + ROW, "--encoding=windows-1252"),
+        arguments("Price list\n" + HEADER + ROW, "--encoding=GBK"),
+        arguments(HEADER + ROW, "--encoding=ISO-8859-1"),
+        arguments(ROW, "--encoding=windows-1252 --no-header"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFilesWithByteOrderMark")
+  void refusesAUtf8ByteOrderMarkUnderAnotherEncoding(String text, String options) throws Exception {
+    CommandResult result = loadText("\uFEFF" + text, options);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput())
+        .contains("prices.csv", "the byte order mark of UTF-8, but --encoding is");
+    assertThat(listRows()).isEmpty();
+  }
+
   @Test
   void readsGzipUnlessItIsTruncated() throws Exception {
     Path file = directory.resolve("prices.csv.gz");
