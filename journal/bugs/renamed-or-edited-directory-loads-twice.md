@@ -7,7 +7,7 @@
   with the name in that id. The ids are unchanged, so this works for the loads of 0.3.0 and 0.4.0. The ids of 0.2.0, which 0.4.0 ignored, now stop the load too.
 - **Equal days.** Two days may have equal files, and `--duplicates skip` must not omit the second. So a load whose directory is still beside the new one is no rename, and a load stands for only one directory.
 - **Cost.** A job that overwrites a directory, or deletes each loaded directory and then delivers an equal one, needs `--duplicates load`.
-- **What remains.** A directory that shares neither its path, nor a recorded file, nor most sampled rows with a load is new data: 256 characters cannot record every row. Ids of 0.4.0 record only the largest file.
+- **What remains.** A directory that shares neither its path, nor [its inode](moved-directory-with-changed-rows-loads-twice.md), nor a recorded file, nor most sampled rows with a load is new data: 256 characters cannot record every row. Ids of 0.4.0 record only the largest file.
 - **Tests.** `ResumePlannerTest`. Three of its cases expected replaced files to load without an option, and now expect the stop.
 - **The first fix** missed `month=1` becoming `month=01`, as a testing model showed in `renamed_partition_loads_twice.py`: an id has a hash of the values' text. The loader now also tries the values
   with and without leading zeros.

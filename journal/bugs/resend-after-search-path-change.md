@@ -8,4 +8,5 @@
 - **Cost.** About 13 more characters per batch id.
 - **What earlier releases did not store.** A batch of 0.4.0 has no such bits, and is compared as before. Of eight batches of 0.2.0, six of which have schema changes, one is refused:
   it loads a table and then renames it. That release stored only a hash of the typed rows, and the resend has no table to take the types from.
-  The error is `23505`, and its hint says that the batch may already be stored. Nothing is stored twice.
+  The error is `23505`, and its hint says that the batch may already be stored. Nothing is stored twice. This is open, and `format_2_resend_after_rename_is_refused.py` fails.
+  A fix would have to defer the write until a later `RENAME` names its table; that was not attempted.

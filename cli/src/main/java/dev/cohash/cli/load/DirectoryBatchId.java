@@ -23,9 +23,10 @@ import java.util.regex.Pattern;
  * load without state on the client.
  *
  * @param hints identify a directory that has changed: {@code s} and the hash of its partition
- *     values as the path spells them; {@code r} and the hashes of a {@link RowSample}; and for each
- *     next largest file, {@code h} and a hash like {@code anchor}. The text has those that fit
- *     after the name, and none before release 0.5.0.
+ *     values as the path spells them; {@code r} and the hashes of a {@link RowSample}; {@code i}
+ *     and the {@link OriginalDirectory#hashInode}; and for each next largest file, {@code h} and a
+ *     hash like {@code anchor}. The text has those that fit after the name, and none before release
+ *     0.5.0.
  * @param anchor a hash of the bytes of the largest file, which a directory retains when it is moved
  *     or gains files; empty in an id of release 0.3.0
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
@@ -47,14 +48,15 @@ record DirectoryBatchId(
 
   private static final String SPELLING_TAG = "s";
   private static final String ROWS_TAG = "r";
+  private static final String INODE_TAG = "i";
   private static final String FILE_TAG = "h";
-  private static final Splitter HINT_SPLITTER = Splitter.onPattern("(?=[hrs])").omitEmptyStrings();
+  private static final Splitter HINT_SPLITTER = Splitter.onPattern("(?=[hirs])").omitEmptyStrings();
   private static final int HASH_CHARS = 12;
   private static final int MAX_ID_CHARS = 256;
   private static final int MAX_TABLES_CHARS = 171;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?:@((?:[hrs]\\p{XDigit}{%d,})+)/)?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+          "(?:@((?:[hirs]\\p{XDigit}{%d,})+)/)?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
               .formatted(
                   ANCHOR_CHARS, ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
@@ -106,14 +108,17 @@ record DirectoryBatchId(
     return new DirectoryBatchId(hints, anchor, fingerprint, oidFingerprint, otherLocation, tables);
   }
 
-  /** Either argument may be empty. */
-  DirectoryBatchId addHints(String spellingHash, List<String> rowHashes) {
+  /** Each argument may be empty. */
+  DirectoryBatchId addHints(String spellingHash, List<String> rowHashes, String inodeHash) {
     List<String> allHints = new ArrayList<>();
     if (!spellingHash.isEmpty()) {
       allHints.add(SPELLING_TAG + spellingHash);
     }
     if (!rowHashes.isEmpty()) {
       allHints.add(ROWS_TAG + String.join("", rowHashes));
+    }
+    if (!inodeHash.isEmpty()) {
+      allHints.add(INODE_TAG + inodeHash);
     }
     allHints.addAll(hints);
     return new DirectoryBatchId(allHints, anchor, fingerprint, oidFingerprint, location, tables);
@@ -126,9 +131,12 @@ record DirectoryBatchId(
         .toList();
   }
 
-  /** A directory retains its largest file when it is moved and gains files. */
+  /**
+   * A directory retains its largest file, and often its inode, when it is moved and gains files.
+   */
   boolean mayBeLaterLoadOf(DirectoryBatchId earlier) {
     return location.equals(earlier.location)
+        || (findInodeHash().isPresent() && findInodeHash().equals(earlier.findInodeHash()))
         || anchor.equals(earlier.anchor)
         || listFileHashes().contains(earlier.anchor);
   }
@@ -141,6 +149,10 @@ record DirectoryBatchId(
 
   Optional<String> findSpellingHash() {
     return findHint(SPELLING_TAG);
+  }
+
+  Optional<String> findInodeHash() {
+    return findHint(INODE_TAG);
   }
 
   private Optional<String> findHint(String tag) {
@@ -174,6 +186,11 @@ record DirectoryBatchId(
    */
   String formatExclusion(long afterVersion, Collection<String> exemptLocations) {
     return afterVersion + " _" + oidFingerprint + "_ " + String.join(" ", exemptLocations);
+  }
+
+  /** Returns the part that the ids of this content, tables and path share, whatever their hints. */
+  String formatRepetitionPart() {
+    return "_" + oidFingerprint + "_" + location + "_";
   }
 
   /** Returns nothing if the id has only their hash. */

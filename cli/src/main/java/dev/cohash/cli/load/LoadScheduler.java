@@ -116,7 +116,7 @@ final class LoadScheduler {
               SqlState.UNIQUE_VIOLATION,
               "%s or a copy of it was loaded in a batch that is too old to be compared with its files"
                   .formatted(batch.directory()),
-              "Move it out of the command's paths, or pass --duplicates load if it is further data.");
+              "Move it out of the command's paths, or pass --duplicates load if it is further data from another path.");
         }
       }
     }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Distinguishes a renamed directory from a sibling that has equal files, as another day may. */
@@ -15,6 +16,21 @@ final class OriginalDirectory {
   }
 
   private OriginalDirectory() {}
+
+  /**
+   * Returns a hash that {@code directory} retains when it is moved within its file system, or an
+   * empty string if it has no inode. The creation time distinguishes a reused inode number. The
+   * device number is omitted, since it can change with each mount.
+   */
+  static String hashInode(Path directory) {
+    try {
+      Map<String, Object> attributes = Files.readAttributes(directory, "unix:ino,creationTime");
+      return DirectoryBatchId.hashText(
+          attributes.get("ino") + " " + attributes.get("creationTime"));
+    } catch (IOException | UnsupportedOperationException _) {
+      return "";
+    }
+  }
 
   /**
    * Returns whether the directory {@code name} that was loaded as {@code id} is still beside {@code

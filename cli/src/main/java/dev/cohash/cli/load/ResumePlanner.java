@@ -90,6 +90,10 @@ final class ResumePlanner {
       return rawPrefix.get().equals(partitionPrefix.get()) ? "" : rawPrefix.get().replace("#", "");
     }
 
+    String hashInode() {
+      return OriginalDirectory.hashInode(requireNonNull(batch.directory()));
+    }
+
     String formatName() {
       return partitionPrefix.get() + batch.name();
     }
@@ -119,6 +123,8 @@ final class ResumePlanner {
   private final SetMultimap<String, CommittedId> idsByFileHash = LinkedHashMultimap.create();
 
   private final SetMultimap<String, CommittedId> idsByRowHash = LinkedHashMultimap.create();
+
+  private final SetMultimap<String, CommittedId> idsByInodeHash = LinkedHashMultimap.create();
 
   private final SetMultimap<String, Directory> directoriesByLocation = LinkedHashMultimap.create();
 
@@ -215,15 +221,23 @@ final class ResumePlanner {
     }
     Supplier<LeadingRows> rows = Suppliers.memoize(() -> readLeadingRows(batch));
     Supplier<DirectoryBatchId> newId =
-        () -> id.addHints(directory.getSpellingHash(), rows.get().sampleHashes());
+        () ->
+            id.addHints(
+                directory.getSpellingHash(), rows.get().sampleHashes(), directory.hashInode());
     Plan plan =
         upsert && location.equals(id.location()) && isReverted(batch, id, relevantIds)
             ? new Plan(
                 newId.get().formatId(lastKnownVersion + VERSION_MARK + directory.formatName()),
                 batch)
             : planTables(directory, location, newId, relevantIds);
-    if (duplicateAction == DuplicateAction.LOAD || plan.remainingFiles().files().isEmpty()) {
+    if (plan.remainingFiles().files().isEmpty()) {
       return plan;
+    }
+    long afterVersion = mayHaveUnlistedLoad(batch) ? 0 : lastKnownVersion;
+    if (duplicateAction == DuplicateAction.LOAD) {
+      // The same files at the same path have another id on another machine.
+      return new Plan(
+          plan.batchId(), plan.remainingFiles(), afterVersion + " " + id.formatRepetitionPart());
     }
     boolean isUnchanged =
         relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
@@ -250,6 +264,7 @@ final class ResumePlanner {
       checkSharedFiles(directory, remainingFiles.files());
       if (loadedFiles.isEmpty()) {
         checkSharedRows(directory, rows.get().loadedHashes());
+        checkMovedInode(directory);
       }
       checkChangedDirectories(directory);
     }
@@ -259,15 +274,13 @@ final class ResumePlanner {
     return new Plan(
         plan.batchId(),
         remainingFiles,
-        id.formatExclusion(
-                mayHaveUnlistedLoad(batch) ? 0 : lastKnownVersion,
-                listDuplicateLocations(directory, _ -> true))
+        id.formatExclusion(afterVersion, listDuplicateLocations(directory, _ -> true))
             + formatLocationExclusion(directory));
   }
 
   /**
    * Returns whether only the server can tell if the directory was loaded. Its id need not be equal
-   * then, since the hints depend on the release and on the options.
+   * then, since the hints depend on the release, the options and the file system.
    */
   boolean mayHaveUnlistedLoad(BatchFiles batch) {
     Directory directory = directories.get(batch);
@@ -288,7 +301,7 @@ final class ResumePlanner {
             .filter(other -> !other.equals(directory))
             .toList();
     if (others.stream().anyMatch(other -> other.id().get().tables().startsWith(id.tables()))) {
-      return "";
+      return " +" + id.formatRepetitionPart();
     }
     return " +_" + id.location() + "_" + (others.isEmpty() ? "" : id.tables());
   }
@@ -543,6 +556,19 @@ final class ResumePlanner {
                 .formatted(batch.directory(), load.text()),
             "Move the new rows to another directory, or pass --duplicates load to load all.");
       }
+    }
+  }
+
+  /** Refuses a directory that was loaded from another path, whatever its files have become. */
+  private void checkMovedInode(Directory directory) {
+    CommittedId load =
+        findMovedLoad(directory, idsByInodeHash.get(directory.hashInode())).orElse(null);
+    if (load != null && !isAtOriginalPath(load.id())) {
+      throw new SqlException(
+          SqlState.UNIQUE_VIOLATION,
+          "%s was moved and changed after batch %s loaded it, and it is unknown which of its rows are new"
+              .formatted(directory.batch().directory(), load.text()),
+          "Move the new rows to another directory, or pass --duplicates load to load all.");
     }
   }
 
@@ -832,6 +858,9 @@ final class ResumePlanner {
       id.get()
           .listFileHashes()
           .forEach(hash -> idsByFileHash.put(hash, new CommittedId(text, id.get())));
+      id.get()
+          .findInodeHash()
+          .ifPresent(hash -> idsByInodeHash.put(hash, new CommittedId(text, id.get())));
       idsByLocation.put(id.get().location(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().fingerprint(), new CommittedId(text, id.get()));
       idsByFingerprint.put(id.get().oidFingerprint(), new CommittedId(text, id.get()));

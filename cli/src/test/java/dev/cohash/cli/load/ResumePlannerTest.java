@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.cohash.cli.load.ResumePlanner.DuplicateAction;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResumePlannerTest {
@@ -47,6 +50,49 @@ class ResumePlannerTest {
     assertThatThrownBy(
             () -> secondPlanner.withCommittedVersions(Map.of(firstId, 1L)).planBatch(second))
         .hasMessageContaining("loaded from another path");
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @EnumSource(DuplicateAction.class)
+  void excludesALoadOfTheSamePathWithAnotherInode(@Nullable DuplicateAction action)
+      throws IOException {
+    BatchFiles batch = writeBatch("first");
+    String firstId = createPlanner(batch).planBatch(batch).batchId();
+    Files.move(directory.resolve("first"), directory.resolve("old"));
+    writeBatch("first");
+    ResumePlanner planner = createPlanner(batch, action);
+    ResumePlanner.Plan plan = planner.planBatch(batch);
+
+    assertThat(plan.batchId()).isNotEqualTo(firstId);
+    assertThat(firstId)
+        .contains(
+            Splitter.on(CharMatcher.anyOf(" +"))
+                .splitToList(requireNonNull(plan.exclusion()))
+                .getLast());
+    assertThat(
+            planner
+                .withCommittedVersions(Map.of(firstId, 1L))
+                .planBatch(batch)
+                .remainingFiles()
+                .files())
+        .isEmpty();
+  }
+
+  @Test
+  void stopsAtAMovedDirectoryWhoseRowsAllChanged() throws IOException {
+    directory = rootDirectory.resolve("day");
+    writeNote("day/0.csv", "a\nb");
+    commitDirectory(null);
+    for (String name : List.of("corrected", "final")) {
+      directory = Files.move(directory, rootDirectory.resolve(name));
+      writeNote(name + "/0.csv", name);
+
+      assertThatThrownBy(() -> commitDirectory(null)).hasMessageContaining("moved and changed");
+      assertThatThrownBy(() -> commitDirectory(DuplicateAction.SKIP))
+          .hasMessageContaining("moved and changed");
+      assertThat(commitDirectory(DuplicateAction.LOAD)).containsExactly("0.csv");
+    }
   }
 
   @Test
@@ -715,10 +761,14 @@ class ResumePlannerTest {
   }
 
   private static ResumePlanner createPlanner(BatchFiles batch) {
+    return createPlanner(batch, null);
+  }
+
+  private static ResumePlanner createPlanner(BatchFiles batch, @Nullable DuplicateAction action) {
     return new ResumePlanner(
         createCatalog(Map.of()),
         List.of(batch),
-        null,
+        action,
         false,
         _ -> new PathValues(List.of(), List.of(), List.of()),
         ResumePlannerTest::hashRows);
