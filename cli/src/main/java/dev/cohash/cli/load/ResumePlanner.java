@@ -115,6 +115,7 @@ final class ResumePlanner {
   private final Map<Directory, List<CommittedId>> relevantIdsByDirectory =
       new ConcurrentHashMap<>();
   private final Map<BatchFiles.TableFile, String> contentHashes = new ConcurrentHashMap<>();
+  private final Map<BatchFiles.TableFile, Boolean> hasRowsByFile = new ConcurrentHashMap<>();
   private final Map<BatchFiles, Directory> directories = new HashMap<>();
   private final SetMultimap<String, CommittedId> idsByFingerprint = LinkedHashMultimap.create();
 
@@ -212,7 +213,7 @@ final class ResumePlanner {
           relevantIds.stream().map(committed -> committed.id().location()).distinct().toList();
       List<String> foreignLocations = subtractLocations(loadedLocations, ownLocations);
       int index = subtractLocations(ownLocations, loadedLocations).indexOf(location);
-      if (duplicateAction == null && !foreignLocations.isEmpty()) {
+      if (duplicateAction == null && !foreignLocations.isEmpty() && hasRows(batch.files())) {
         throw createDuplicateError(batch);
       }
       if (duplicateAction == DuplicateAction.SKIP && index < foreignLocations.size()) {
@@ -266,7 +267,7 @@ final class ResumePlanner {
         checkSharedRows(directory, rows.get().loadedHashes());
         checkMovedInode(directory);
       }
-      checkChangedDirectories(directory);
+      checkChangedDirectories(directory, loadedFiles);
     }
     if (checksOrder && loadedFiles.isEmpty()) {
       checkUpsertOrder(directory);
@@ -448,7 +449,8 @@ final class ResumePlanner {
                     !duplicateIds.contains(committed)
                         && committed.hasName(batch.name())
                         && sharesTable(committed.id(), directory.id().get())
-                        && directory.mayHaveValuesOf(committed))
+                        && directory.mayHaveValuesOf(committed)
+                        && mayHaveRowsOf(batch, committed))
             .map(CommittedId::id)
             .filter(id -> !isAtOriginalPath(id))
             .toList();
@@ -461,7 +463,36 @@ final class ResumePlanner {
         .anyMatch(id -> !id.anchor().isEmpty() && !subsets.containsKey(id.oidFingerprint()))) {
       throw createUnknownChangeError(batch);
     }
-    return subsets.values();
+    return subsets.values().stream().filter(this::hasRows).toList();
+  }
+
+  /**
+   * Returns false if {@code batch}, which has the largest file of {@code load}, has neither rows in
+   * that file nor all files of the load with some rows. Unrelated days often share an empty file.
+   */
+  private boolean mayHaveRowsOf(BatchFiles batch, CommittedId load) {
+    BatchFiles.TableFile anchorFile =
+        batch.files().stream()
+            .filter(file -> getAnchor(file).equals(load.id().anchor()))
+            .findFirst()
+            .orElse(null);
+    if (anchorFile == null || hasRows(List.of(anchorFile))) {
+      return hasRows(batch.files());
+    }
+    BatchFiles candidates =
+        new BatchFiles(
+                load.hasName(batch.name()) ? batch.name() : load.getName(),
+                batch.directory(),
+                batch.files())
+            .selectFiles(file -> file.byteCount() <= anchorFile.byteCount());
+    return hasRows(candidates.files())
+        && findSubsets(candidates, List.of(load.id())).values().stream().anyMatch(this::hasRows);
+  }
+
+  private boolean hasRows(Collection<BatchFiles.TableFile> files) {
+    return files.stream()
+        .anyMatch(
+            file -> hasRowsByFile.computeIfAbsent(file, _ -> !rowHasher.apply(file).isEmpty()));
   }
 
   /** Returns, by batch id, the files of each load that had another name, or recorded no path. */
@@ -478,7 +509,8 @@ final class ResumePlanner {
                         && sharesTable(committed.id(), id)
                         && !committed.hasName(batch.name())
                         && getBatchIdPrefix(committed.getName()).equals(batchIdPrefix)
-                        && directory.mayHaveValuesOf(committed))
+                        && directory.mayHaveValuesOf(committed)
+                        && mayHaveRowsOf(batch, committed))
             .toList();
     Map<String, Set<BatchFiles.TableFile>> loads = new HashMap<>();
     if (legacyNames.contains(batch.name())) {
@@ -524,7 +556,7 @@ final class ResumePlanner {
           && !(isAtOriginalPath(load.id()) && isAtOriginalPath(load.id(), hash))
           && !OriginalDirectory.isSibling(
               requireNonNull(batch.directory()), load.getName(), load.id(), file)
-          && !rowHasher.apply(file).isEmpty()) {
+          && hasRows(List.of(file))) {
         throw createSharedFileError(batch, "the file " + file.path().getFileName(), load.text());
       }
     }
@@ -595,13 +627,17 @@ final class ResumePlanner {
   /**
    * Refuses new files while another directory of this command may have lost files of their tables,
    * since an id does not record every file. The command would stop at that directory anyway. A load
-   * whose largest file has moved to {@code directory} was already compared with it.
+   * that has moved to {@code directory} whole is among its {@code loadedFiles}.
    */
-  private void checkChangedDirectories(Directory directory) {
-    Set<String> anchors = listAnchors(directory.batch());
+  private void checkChangedDirectories(Directory directory, Set<BatchFiles.TableFile> loadedFiles) {
+    Set<String> anchors = loadedFiles.stream().map(this::getAnchor).collect(toSet());
     for (Directory changed : changedDirectories.get()) {
       if (listLoadedIds(changed.batch(), changed.id().get()).stream()
-          .filter(load -> isAtOriginalPath(load.id()) || !anchors.contains(load.id().anchor()))
+          .filter(
+              load ->
+                  isAtOriginalPath(load.id())
+                      || !anchors.contains(load.id().anchor())
+                      || !directory.mayHaveValuesOf(load))
           .anyMatch(load -> sharesTable(load.id(), directory.id().get()))) {
         throw createUnknownChangeError(changed.batch());
       }
@@ -706,6 +742,7 @@ final class ResumePlanner {
     return !loadedId.anchor().isEmpty()
         && !isAtOriginalPath(loadedId)
         && directory.mayHaveValuesOf(committed)
+        && mayHaveRowsOf(directory.batch(), committed)
         && (committed.hasName(name)
             || (getBatchIdPrefix(committed.getName()).equals(getBatchIdPrefix(name))
                 && idsByAnchor.get(loadedId.anchor()).stream()

@@ -337,6 +337,36 @@ class ResumePlannerTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"02/01, false", "02/03, false", "02/01, true", "02/03, true"})
+  void ignoresALoadWithoutRows(String path, boolean upsert) throws IOException {
+    writeNote("01/01/east.csv", "");
+    commitDirectories("01/01", null, upsert);
+    writeNote("01/02/east.csv", "a");
+    commitDirectories("01/02", null, upsert);
+    writeNote(path + "/east.csv", "");
+    writeNote(path + "/west.csv", "b");
+    writeNote("03/01/east.csv", "");
+
+    assertThat(commitDirectories(path, null, upsert)).isEqualTo(2);
+    assertThat(commitDirectories("03/01", null, upsert)).isEqualTo(1);
+  }
+
+  @Test
+  void identifiesALoadWhoseLargestFileHasNoRowsByItsOtherFiles() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      selectDirectory("parent" + index);
+      writeFiles(index, index + 1);
+      Files.writeString(directory.resolve("empty.csv"), "the longest header\n");
+
+      assertThat(commitDirectory(null)).hasSize(2);
+    }
+    moveDirectory("archive");
+    writeFiles(2, 3);
+
+    assertThat(commitDirectory(DuplicateAction.SKIP)).containsExactly("2.csv");
+  }
+
   @Test
   void ignoresAFileThatSeveralDirectoriesHad() throws IOException {
     for (int index = 10; index < 13; index++) {
