@@ -94,6 +94,7 @@ public final class WriteJobs {
 
   private static final class Target {
     final Multiset<Integer> failedNodeIds = HashMultiset.create();
+    final Multiset<Integer> deferringNodeIds = HashMultiset.create();
     final Set<Integer> refusingNodeIds = new HashSet<>();
     int attemptIndex;
     int revocationCount;
@@ -310,8 +311,8 @@ public final class WriteJobs {
   }
 
   /**
-   * Gives each partition to the replica that has failed least, then is no straggler, and then has
-   * the fewest partitions.
+   * Gives each partition to the replica that has failed or deferred it least, then is no straggler,
+   * and then has the fewest partitions.
    */
   private List<Assignment> assignPartitions() {
     // A hedge runs a whole job, so its partitions must share even the replicas that are down.
@@ -326,7 +327,8 @@ public final class WriteJobs {
         int nodeId =
             Collections.min(
                 replicas,
-                Comparator.<Integer>comparingInt(target.failedNodeIds::count)
+                Comparator.<Integer>comparingInt(
+                        id -> target.failedNodeIds.count(id) + target.deferringNodeIds.count(id))
                     .thenComparing(id -> !context.nodes().isResponsive(id))
                     .thenComparingInt(assignedNodeIds::count));
         assignedNodeIds.add(nodeId);
@@ -427,7 +429,10 @@ public final class WriteJobs {
     }
   }
 
-  /** The node's memory is in use by others, which is no failure of the node and has no timeout. */
+  /**
+   * The node's memory is in use by others, which is no failure of the node and has no timeout. The
+   * replicas take turns, since a job that is blocked by a hanging disk never frees its memory.
+   */
   private void deferPartitions(Assignment assignment, SqlException cause) {
     for (Target target : listTargets(assignment)) {
       // Only a revoked job has run.
@@ -439,6 +444,7 @@ public final class WriteJobs {
       }
       target.nextAttemptNanos =
           System.nanoTime() + MAX_RETRY_DELAY_NANOS * Math.max(1, target.revocationCount);
+      target.deferringNodeIds.add(assignment.nodeId());
       target.isExclusive = true;
     }
   }
