@@ -89,6 +89,15 @@ final class ExpressionBinder {
     return findKeyTags() == null ? arguments : GroupingKeyTags.tagFormattedValues(name, arguments);
   }
 
+  /** Returns the {@code operands} of the operator {@code symbol}, tagged if necessary. */
+  List<Expression> tagOperands(String symbol, List<Expression> operands) {
+    return findKeyTags() == null || operands.size() != 2
+        ? operands
+        : List.of(
+            GroupingKeyTags.tagCrossTypeOperand(symbol, operands.getFirst(), operands.getLast()),
+            GroupingKeyTags.tagCrossTypeOperand(symbol, operands.getLast(), operands.getFirst()));
+  }
+
   Operators getOperators() {
     return new Operators(context.getFunctionContext(scope));
   }

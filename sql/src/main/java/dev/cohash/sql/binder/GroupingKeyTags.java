@@ -2,6 +2,8 @@ package dev.cohash.sql.binder;
 
 import dev.cohash.common.plan.Expression;
 import dev.cohash.common.plan.Expressions;
+import dev.cohash.common.type.TypeKind;
+import dev.cohash.sql.function.Operators;
 import dev.cohash.sql.syntax.ParsedExpression;
 import dev.cohash.sql.syntax.ParsedExpression.Operation;
 import dev.cohash.sql.syntax.ParsedExpression.Predicate;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * literal. So each use of a key's outermost operator carries a tag, which the planner folds.
  */
 final class GroupingKeyTags {
+  private static final Set<String> ARITHMETIC_SYMBOLS = Set.of("+", "-", "*", "/");
+  private static final Set<TypeKind> DATE_TIME_KINDS =
+      Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
   private final Map<Object, Integer> tagsByOperator = new HashMap<>();
 
   /** Includes the select items that a key may name. */
@@ -62,6 +68,28 @@ final class GroupingKeyTags {
             .map(value -> Expressions.getVariables(value).isEmpty() ? value : addTag(value, 0))
             .toList()
         : arguments;
+  }
+
+  /**
+   * Keeps the conversion of {@code operand} from matching a cast that is a key, if PostgreSQL has
+   * an operator {@code symbol} for its type and that of {@code other}, and so converts nothing.
+   */
+  static Expression tagCrossTypeOperand(String symbol, Expression operand, Expression other) {
+    TypeKind kind = operand.type().kind();
+    TypeKind otherKind = other.type().kind();
+    boolean isComparison = Operators.findComparison(symbol).isPresent();
+    boolean hasOperator =
+        kind.isNumber()
+            ? (isComparison || ARITHMETIC_SYMBOLS.contains(symbol))
+                && (kind.isInteger()
+                    ? otherKind.isInteger()
+                    : kind == TypeKind.REAL && otherKind.isNumber())
+            : isComparison
+                ? DATE_TIME_KINDS.containsAll(List.of(kind, otherKind))
+                : kind == TypeKind.DATE && !DATE_TIME_KINDS.contains(otherKind);
+    return hasOperator && kind != otherKind && !Expressions.getVariables(operand).isEmpty()
+        ? addTag(operand, 0)
+        : operand;
   }
 
   /** {@code value} is the result of binding {@code parsed}. */

@@ -56,8 +56,11 @@ final class PredicateBinder {
       return binder.bindExpression(
           compareRows(operation.symbol(), left, operation.operands().getLast()));
     }
-    return operators.applyOperator(
-        operation.symbol(), binder.bindExpressions(operation.operands()));
+    return applyOperator(operation.symbol(), binder.bindExpressions(operation.operands()));
+  }
+
+  private Expression applyOperator(String symbol, List<Expression> operands) {
+    return operators.applyOperator(symbol, binder.tagOperands(symbol, operands));
   }
 
   Expression bindPredicate(Predicate predicate) {
@@ -171,11 +174,13 @@ final class PredicateBinder {
         IntStream.range(0, leftValues.size())
             .mapToObj(
                 index ->
+                    binder.tagOperands("=", List.of(leftValues.get(index), rightValues.get(index))))
+            .map(
+                pair ->
                     new Call(
                         DataType.BOOLEAN,
                         ScalarFunction.IS_NOT_DISTINCT,
-                        operators.convertForComparison(
-                            "=", leftValues.get(index), rightValues.get(index))))
+                        operators.convertForComparison("=", pair.getFirst(), pair.getLast())))
             .toList());
   }
 
@@ -209,7 +214,7 @@ final class PredicateBinder {
   private Expression createInList(
       Expression value, List<Expression> candidates, boolean byOperator) {
     if (candidates.size() == 1) {
-      return operators.applyOperator("=", List.of(value, candidates.getFirst()));
+      return applyOperator("=", List.of(value, candidates.getFirst()));
     }
     List<Expression> operands = new ArrayList<>(List.of(value));
     operands.addAll(candidates);
@@ -248,7 +253,7 @@ final class PredicateBinder {
             .map(
                 element ->
                     coercer.convertArgument(
-                        operators.applyOperator(symbol, List.of(value, element)),
+                        applyOperator(symbol, List.of(value, element)),
                         DataType.BOOLEAN,
                         "ANY/ALL"))
             .toList();
@@ -301,13 +306,16 @@ final class PredicateBinder {
               .mapToObj(index -> compareField.apply(symbol, index))
               .toList());
     }
-    ParsedExpression result = compareField.apply(symbol, rightFields.size() - 1);
+    // PostgreSQL does not expand an ordering, so its comparisons match no grouping key.
+    BiFunction<String, Integer, ParsedExpression> compareImplied =
+        compareField.andThen(ParsedExpression.Implied::new);
+    ParsedExpression result = compareImplied.apply(symbol, rightFields.size() - 1);
     for (int index = rightFields.size() - 2; index >= 0; index--) {
       ParsedExpression tie =
-          new Predicate(PredicateKind.AND, List.of(compareField.apply("=", index), result));
+          new Predicate(PredicateKind.AND, List.of(compareImplied.apply("=", index), result));
       result =
           new Predicate(
-              PredicateKind.OR, List.of(compareField.apply(symbol.substring(0, 1), index), tie));
+              PredicateKind.OR, List.of(compareImplied.apply(symbol.substring(0, 1), index), tie));
     }
     return result;
   }
