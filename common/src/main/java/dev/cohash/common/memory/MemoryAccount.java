@@ -3,6 +3,8 @@ package dev.cohash.common.memory;
 import static dev.cohash.common.memory.MemoryPool.createLimitError;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,14 +39,18 @@ public final class MemoryAccount implements AutoCloseable {
   /** Claims may exceed it further, since the accounts that they revoke soon close. */
   private static final int CLAIM_EXCESS_DIVISOR = 4;
 
+  /** The pool is contended if the other roots hold at least the capacity divided by this. */
+  private static final int CONTENTION_DIVISOR = 4;
+
   private final MemoryPool pool;
   private final @Nullable MemoryAccount parent;
   private final MemoryAccount root;
   private final @Nullable String roleName;
   private final Runnable revocationListener;
 
-  // Written under the pool's lock. The first two are used only in a root.
+  // Written under the pool's lock. The first three are used only in a root.
   private volatile boolean isRevoked;
+  private boolean wasContendedAtRevocation;
   private boolean isClosing;
   private volatile boolean isClosed;
   private volatile long heldBytes;
@@ -174,7 +180,7 @@ public final class MemoryAccount implements AutoCloseable {
     if (byteCount <= pool.getCapacityBytes() / MAX_WAITING_SHARE_DIVISOR) {
       reserveBytes(byteCount, checkpoint);
     } else if (!tryClaimBytes(byteCount)) {
-      throw createLimitError(
+      throw createExhaustionError(
           "a result of %d bytes does not fit into the %d free bytes of query memory of a process"
               .formatted(byteCount, Math.max(0, pool.getAvailableBytes())));
     }
@@ -195,11 +201,23 @@ public final class MemoryAccount implements AutoCloseable {
   /** Fails with SQLSTATE 54000 if the pool has revoked the root. */
   public void checkRevocation() {
     if (root.isRevoked) {
-      throw createLimitError(
+      throw createExhaustionError(
           "the %d bytes of query memory of a process are exhausted, and this query used the most%s"
               .formatted(
                   pool.getCapacityBytes(),
                   roleName == null ? "" : " among those of role \"%s\"".formatted(roleName)));
+    }
+  }
+
+  /**
+   * Returns the error, with SQLSTATE 54000, for a revocation or a refused claim. Its hint is {@link
+   * MemoryPool#CONTENTION_HINT} if other roots held a large part of the pool at that time.
+   */
+  public SqlException createExhaustionError(String message) {
+    synchronized (pool.lock) {
+      return (root.isRevoked ? root.wasContendedAtRevocation : isContended())
+          ? new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message, MemoryPool.CONTENTION_HINT)
+          : createLimitError(message);
     }
   }
 
@@ -252,6 +270,12 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
+  /** Requires the pool's lock. */
+  private boolean isContended() {
+    long otherBytes = pool.getCapacityBytes() - pool.getAvailableBytes() - root.heldBytes;
+    return otherBytes >= pool.getCapacityBytes() / CONTENTION_DIVISOR;
+  }
+
   private boolean isOpen() {
     return !isClosed && (parent == null || parent.isOpen());
   }
@@ -302,9 +326,12 @@ public final class MemoryAccount implements AutoCloseable {
   /** Returns the listener to run. */
   private Runnable markRevoked() {
     synchronized (pool.lock) {
-      boolean wasRevoked = root.isRevoked;
+      if (root.isRevoked) {
+        return () -> {};
+      }
+      root.wasContendedAtRevocation = isContended();
       root.isRevoked = true;
-      return wasRevoked ? () -> {} : revocationListener;
+      return revocationListener;
     }
   }
 }

@@ -24,6 +24,10 @@ public final class MemoryPool {
   public static final String LIMIT_HINT =
       "Add a filter or a LIMIT, or group by fewer distinct values.";
 
+  /** The hint of an error that would probably not occur without the pool's other accounts. */
+  public static final String CONTENTION_HINT =
+      "Run fewer large statements at once, add a filter or a LIMIT, or group by fewer distinct values.";
+
   /** The other half holds garbage, the copy of a growing array, and small unaccounted objects. */
   private static final MemoryPool PROCESS_POOL =
       new MemoryPool(Runtime.getRuntime().maxMemory() / 2);

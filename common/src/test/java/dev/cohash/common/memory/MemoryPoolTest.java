@@ -33,6 +33,27 @@ class MemoryPoolTest {
   }
 
   @Test
+  void revocationErrorDescribesThePoolAtTheRevocation() {
+    first.reserveBytes(70, () -> {});
+    second.reserveBytes(25, () -> {});
+    assertThat(second.tryClaimBytes(10)).isTrue();
+    second.close();
+    assertThatThrownBy(first::checkRevocation)
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getHint()).isEqualTo(MemoryPool.CONTENTION_HINT));
+  }
+
+  @Test
+  void holderOfMostOfThePoolGetsNoContentionError() {
+    first.reserveBytes(76, () -> {});
+    second.reserveBytes(24, () -> {});
+    assertThat(first.createExhaustionError("full").getHint()).isEqualTo(MemoryPool.LIMIT_HINT);
+    assertThat(second.createExhaustionError("full").getHint())
+        .isEqualTo(MemoryPool.CONTENTION_HINT);
+  }
+
+  @Test
   void checkpointEndsTheWait() {
     first.reserveBytes(60, () -> {});
     assertThatThrownBy(

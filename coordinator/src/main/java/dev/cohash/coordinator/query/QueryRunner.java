@@ -86,6 +86,7 @@ public final class QueryRunner {
   private final MetadataService metadata;
   private final QueryDispatcher dispatcher;
   private final RetentionCheck retentionCheck;
+  private final MemoryRetryQueue memoryRetryQueue;
   private final Monitoring monitoring;
   private final SessionSettings settings;
   private final Role loginRole;
@@ -117,6 +118,7 @@ public final class QueryRunner {
       MetadataService metadata,
       QueryDispatcher dispatcher,
       RetentionCheck retentionCheck,
+      MemoryRetryQueue memoryRetryQueue,
       Monitoring monitoring,
       SessionSettings settings,
       Role loginRole,
@@ -132,6 +134,7 @@ public final class QueryRunner {
     this.metadata = metadata;
     this.dispatcher = dispatcher;
     this.retentionCheck = retentionCheck;
+    this.memoryRetryQueue = memoryRetryQueue;
     this.monitoring = monitoring;
     this.settings = settings;
     this.loginRole = loginRole;
@@ -219,6 +222,11 @@ public final class QueryRunner {
             query.read().state(),
             progress ->
                 new DisclosureGuard(query.plan()).runQuery(() -> write.applyAsLong(progress)));
+  }
+
+  /** Runs {@code jobs}, the part of a write that holds memory on the nodes outside any query. */
+  public long runWriteJobs(Supplier<Long> jobs) {
+    return memoryRetryQueue.runWrite(user, jobs);
   }
 
   /**
@@ -599,6 +607,20 @@ public final class QueryRunner {
   }
 
   private Answer dispatchPlan(
+      QueryPlan plan,
+      StateRead read,
+      AnswerMode mode,
+      double samplePercent,
+      long deadlineNanos,
+      Consumer<String> timelineListener) {
+    Supplier<Answer> attempt =
+        () -> runWaves(plan, read, mode, samplePercent, deadlineNanos, timelineListener);
+    return plan.readsUserTable()
+        ? memoryRetryQueue.runQuery(user, deadlineNanos, this::checkCancellation, attempt)
+        : attempt.get();
+  }
+
+  private Answer runWaves(
       QueryPlan plan,
       StateRead read,
       AnswerMode mode,

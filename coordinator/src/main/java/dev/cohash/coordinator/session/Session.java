@@ -120,6 +120,7 @@ public final class Session implements ClientSession {
             services.metadata(),
             services.dispatcher(),
             services.retentionCheck(),
+            services.memoryRetryQueue(),
             services.monitoring(),
             settings,
             loginRole,

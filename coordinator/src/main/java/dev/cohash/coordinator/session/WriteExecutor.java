@@ -168,10 +168,12 @@ record WriteExecutor(
                     transaction.getStatus() != TransactionStatus.IDLE
                         || execution.inStatementList(),
                     readsPinnedVersion);
-            return batch.writeOnNodes(
-                write,
-                query.read().state().manifest(),
-                progressListener.andThen(rowCount -> checkDeadline(query, rowCount)));
+            return queryRunner.runWriteJobs(
+                () ->
+                    batch.writeOnNodes(
+                        write,
+                        query.read().state().manifest(),
+                        progressListener.andThen(rowCount -> checkDeadline(query, rowCount))));
           });
     }
   }

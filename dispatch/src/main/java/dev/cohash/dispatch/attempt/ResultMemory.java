@@ -68,7 +68,7 @@ public final class ResultMemory {
 
   private RemoteError createError(long byteCount) {
     return RemoteError.fromThrowable(
-        MemoryPool.createLimitError(
+        account.createExhaustionError(
             "%s of %d bytes do not fit into the %d bytes of query memory of a process"
                 .formatted(description, byteCount, account.getPool().getCapacityBytes())));
   }

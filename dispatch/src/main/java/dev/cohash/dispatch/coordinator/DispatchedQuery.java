@@ -245,7 +245,7 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
   private static void claimRows(MemoryAccount memory, List<byte[]> encodedRows) {
     long byteCount = encodedRows.stream().mapToLong(rows -> rows.length).sum();
     if (!memory.tryClaimBytes(Math.max(0, byteCount - UNCHARGED_FRAGMENT_BYTES))) {
-      throw MemoryPool.createLimitError(
+      throw memory.createExhaustionError(
           "partial results of %d bytes do not fit into the %d bytes of query memory of a process"
               .formatted(byteCount, memory.getPool().getCapacityBytes()));
     }

@@ -2,7 +2,6 @@ package dev.cohash.dispatch.exchange;
 
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryAccount;
-import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
 import java.util.LinkedHashMap;
@@ -107,7 +106,7 @@ final class GenerationContext {
   void reserveBytes(long byteCount) {
     if (byteCount > 0 && !hasFailed() && !account.tryClaimBytes(byteCount)) {
       failGeneration(
-          MemoryPool.createLimitError(
+          account.createExhaustionError(
               "an exchange needs at least %d bytes of memory on node %d, and only %d are available"
                   .formatted(
                       account.getReservedBytes() + byteCount,

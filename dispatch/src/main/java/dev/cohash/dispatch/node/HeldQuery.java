@@ -51,7 +51,7 @@ final class HeldQuery {
   private void failForMemory() {
     RemoteError limitError =
         RemoteError.fromThrowable(
-            MemoryPool.createLimitError(
+            memory.createExhaustionError(
                 "a node holds %d bytes of this query's groups, and its %d bytes of query memory are exhausted"
                     .formatted(memory.getReservedBytes(), memory.getPool().getCapacityBytes())));
     error = limitError;
