@@ -318,5 +318,5 @@ Models that made none of these changes read their diffs, except where the table 
 |---|---|---|
 | The first wave has 3 partitions, or 2 for the broadcast, and 197 are not sampled. | `FirstWaveSizeTest` requires those counts in simulated time, for fast and for slow steps. On the cluster, no last wave may end or start twice, and the first wave's duration in the timeline decides the required counts: 3 and 197 within a quarter of a round, 2 or 3 and 197 within half, and otherwise at most the 16 partitions that further requests and a backup sample can reach. A requested sample of 1.5% must have 3 partitions. | As strict for a wave that ends within a sixth of the time of its rounds, and stricter within a twelfth. A slower one may have the further partitions that are documented for it. |
 | The broadcast join has a factor of 100 generated rows. | It has 4, and its condition is an `md5`. One partition of the last wave hashes 1.3 billion rows. With the earlier arithmetic condition, the last wave ended with a result after 12 s in two of three runs, which could have replaced the first wave's. | As strict for the fallback; it no longer requires 14 million joined rows in 5.8 s. |
-| Each query is the first of its cluster, and of its JVM unless that has run another test. | In the Java test, a query without a short deadline precedes it. `first_query_gets_first_wave.py` sends each join as the first query of new processes, with 15 s, on unshared cores in CI. `FirstWaveSizeTest` checks the first query of a simulated cluster, for steps of 1 ms to 2 s. | As strict for the answer of cold code; the script allows up to 7 partitions. It needs a first wave within about 9 s, which took 1.2 s on four cores. |
+| Each query is the first of its cluster, and of its JVM unless that has run another test. | In the Java test, a query without a short deadline precedes it. `first_query_gets_first_wave.py` sends each join as the first query of new processes, with 15 s, on unshared cores in CI. `FirstWaveSizeTest` checks the first query of a simulated cluster, for steps of 1 ms to 2 s. | As strict for the answer of cold code; the script allows up to 7 partitions. It needs a first wave within about 9 s, which took 1.9 s on four cores. |
 | The endless final plan has 5 s. | It has 15 s, like the others, since its rounds must end for the expected message. | As strict |
