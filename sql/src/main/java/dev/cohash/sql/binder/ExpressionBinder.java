@@ -98,6 +98,33 @@ final class ExpressionBinder {
             GroupingKeyTags.tagCrossTypeOperand(symbol, operands.getLast(), operands.getFirst()));
   }
 
+  /**
+   * Returns whether PostgreSQL gives an item of an IN list the list's common type: if it reads no
+   * column of this query, as an outer column or {@code count(*)} does. {@code item} is the result
+   * of binding {@code parsed}.
+   */
+  boolean isListConstant(ParsedExpression parsed, Expression item) {
+    Set<Variable> variables = Expressions.getVariables(item);
+    return variables.isEmpty()
+        || Coercer.isUnknown(item)
+        || (context.getFunctionContext(scope).resolvesOverloads()
+            && (hasOnlyLiterals(parsed) || variables.stream().allMatch(scope::isOuterVariable)));
+  }
+
+  private static boolean hasOnlyLiterals(ParsedExpression expression) {
+    return switch (expression) {
+      case NumberLiteral _, UntypedLiteral _, Star _ -> true;
+      case Cast cast -> hasOnlyLiterals(cast.operand());
+      case Operation operation ->
+          operation.operands().stream().allMatch(ExpressionBinder::hasOnlyLiterals);
+      case FunctionCall call ->
+          call.filter() == null
+              && call.orderBy().isEmpty()
+              && call.arguments().stream().allMatch(ExpressionBinder::hasOnlyLiterals);
+      default -> false;
+    };
+  }
+
   Operators getOperators() {
     return new Operators(context.getFunctionContext(scope));
   }

@@ -3,7 +3,9 @@ package dev.cohash.sql.binder;
 import static dev.cohash.common.plan.Call.createCall;
 import static dev.cohash.sql.syntax.Errors.createError;
 import static dev.cohash.sql.syntax.Errors.createUnsupportedError;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.plan.Call;
 import dev.cohash.common.plan.Expression;
@@ -30,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Binds operators, logical predicates, and comparisons with rows, lists, arrays and subqueries. */
@@ -192,10 +193,11 @@ final class PredicateBinder {
               .toList());
     }
     Map<Boolean, List<Expression>> byConstancy =
-        binder.bindExpressions(candidates).stream()
-            .collect(
-                Collectors.partitioningBy(
-                    item -> Expressions.getVariables(item).isEmpty() || Coercer.isUnknown(item)));
+        ImmutableMap.of(false, new ArrayList<>(), true, new ArrayList<>());
+    for (ParsedExpression candidate : candidates) {
+      Expression item = binder.bindExpression(candidate);
+      requireNonNull(byConstancy.get(binder.isListConstant(candidate, item))).add(item);
+    }
     List<Expression> tests = new ArrayList<>();
     byConstancy.forEach(
         (areConstants, items) -> {

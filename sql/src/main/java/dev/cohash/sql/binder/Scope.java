@@ -135,6 +135,12 @@ record Scope(
     return this;
   }
 
+  /** Returns whether an enclosing query defines {@code variable}. */
+  @SuppressWarnings("ReferenceEquality") // Scopes of different queries can be equal.
+  boolean isOuterVariable(Variable variable) {
+    return findDefiningScope(Set.of(variable)) != this;
+  }
+
   /** Returns whether one of {@code variables} is an aggregate or GROUPING call of this query. */
   boolean computesAny(Set<Variable> variables) {
     return calls != null
