@@ -230,7 +230,7 @@ public final class PlanBounder {
     Map<Expression, BoundedValue> values = new LinkedHashMap<>(input.values());
     for (Assignment item : computed) {
       if (input.isUncertain(item.expression())) {
-        values.put(item.output(), bounder.boundExpression(item.expression()));
+        values.put(item.output(), bounder.boundProjection(item.expression()));
       } else {
         columns.assignVariable(
             item.output(),

@@ -240,6 +240,21 @@ final class FunctionEstimator {
     return maxBias < Math.abs(bias) ? maxBias / Math.abs(bias) : 1;
   }
 
+  /** Returns the support that its exponentials and high powers give the last evaluated result. */
+  private double computeExponentialSupport(int group) {
+    double support = 1;
+    for (int step : function.getExponentialSteps()) {
+      linearizeStep(group, step);
+      double variance = weights.ratio() * (1 + weights.ratio()) * residualSquares;
+      double maxVariance =
+          SupportThresholds.MAX_LOG_VARIANCE * Math.pow(function.getValue(step), 2);
+      if (variance > maxVariance) {
+        support = Math.min(support, maxVariance / variance);
+      }
+    }
+    return support;
+  }
+
   private boolean hasSignedFactors(SmoothFunction.Product product) {
     function.computeGradient(product.left(), coefficients);
     if (!mayHaveEitherSign(product.left())) {
@@ -320,7 +335,7 @@ final class FunctionEstimator {
    * {@link #computeEstimate}. The square that a variance subtracts is only a small part of it.
    */
   double computeOperandSupport(int group) {
-    double support = computeProductSupport(group);
+    double support = Math.min(computeProductSupport(group), computeExponentialSupport(group));
     List<Integer> bases =
         function.containsDifference(function.getResultStep()) ? List.of() : function.getBaseSteps();
     for (int operand : Iterables.concat(function.getDivisorSteps(), bases)) {
@@ -337,20 +352,18 @@ final class FunctionEstimator {
   /**
    * Returns the support that missing outliers leave each group. A lone one is not scaled, so it
    * biases the group that has it by its contribution, and all others by its part of the covariate.
-   *
-   * @param groupCount the number of groups, of which as many may be biased as may be unseen
+   * The sample does not show which group has it.
    */
-  IntToDoubleFunction createOutlierSupports(int groupCount) {
+  IntToDoubleFunction createOutlierSupports() {
     if (sample.getMissingOutliers().isEmpty() || weights.sum() <= 0) {
       return _ -> 1;
     }
-    int toleratedCount = (int) (GroupSupportEstimator.MAX_UNSEEN_SHARE * groupCount);
     Range[] amounts = new Range[coefficients.length];
     for (int index = 0; index < point.length; index++) {
-      amounts[index] = totals.get(index).getBounds().findMissingOutlier(toleratedCount);
+      amounts[index] = totals.get(index).getBounds().getLargestMissingOutlier();
     }
     amounts[point.length] =
-        TotalBounds.getBounds(totals.getFirst().getCovariate(), sample).findMissingOutlier(0);
+        TotalBounds.getBounds(totals.getFirst().getCovariate(), sample).getLargestMissingOutlier();
     return group -> {
       double maxBias =
           SupportThresholds.MAX_SELECTION_BIAS * Math.abs(computeStratifiedEstimate(group));

@@ -133,8 +133,7 @@ public final class GroupEstimator {
         new ContributorCounts(sample).computeSupports(unitCounts, findProvenContributors(call));
     Total total = totals.get(call.output());
     if (total != null) {
-      IntToDoubleFunction outlierSupports =
-          total.estimator().createOutlierSupports(countSharingGroups());
+      IntToDoubleFunction outlierSupports = total.estimator().createOutlierSupports();
       Arrays.setAll(
           values,
           group ->
@@ -144,12 +143,6 @@ public final class GroupEstimator {
     }
     localGroups.stream().forEach(group -> values[group] = 1);
     return columns.addSupport(values);
-  }
-
-  private int countSharingGroups() {
-    return interval == null
-        ? groups.getGroupCount()
-        : interval.countSharingGroups(groups.getGroupCount());
   }
 
   /** The estimators of percentiles and of other distinct counts check their own row counts. */
@@ -479,7 +472,7 @@ public final class GroupEstimator {
     double[] estimates = new double[groups.getGroupCount()];
     boolean[] areNull = new boolean[estimates.length];
     double[] operandSupports = new double[estimates.length];
-    IntToDoubleFunction outlierSupports = estimator.createOutlierSupports(countSharingGroups());
+    IntToDoubleFunction outlierSupports = estimator.createOutlierSupports();
     for (int group = 0; group < estimates.length; group++) {
       double estimate =
           isRecorded

@@ -12,6 +12,7 @@ import dev.cohash.common.plan.Plans;
 import dev.cohash.common.plan.ScalarFunction;
 import dev.cohash.common.plan.Variable;
 import dev.cohash.estimation.bounds.value.SignChanges;
+import dev.cohash.estimation.bounds.value.SupportThresholds;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ public final class SmoothFunction {
   private final List<Step> steps = new ArrayList<>();
   private final List<Integer> divisorSteps = new ArrayList<>();
   private final List<Integer> baseSteps = new ArrayList<>();
+  private final List<Integer> exponentialSteps = new ArrayList<>();
   private final Set<Integer> differenceSteps = new HashSet<>();
   private final Set<Integer> signedSteps = new HashSet<>();
   private final double[] values;
@@ -163,6 +165,13 @@ public final class SmoothFunction {
   /** Returns the steps that are squared or raised to another power. */
   List<Integer> getBaseSteps() {
     return baseSteps;
+  }
+
+  /**
+   * Returns the steps that compute an exponential, or a power with a high or estimated exponent.
+   */
+  List<Integer> getExponentialSteps() {
+    return exponentialSteps;
   }
 
   /**
@@ -346,6 +355,13 @@ public final class SmoothFunction {
     }
   }
 
+  private static boolean isLowExponent(Step exponent) {
+    return exponent.function() == null
+        && exponent.inputIndex() < 0
+        && exponent.constant() >= SupportThresholds.LOW_EXPONENTS.low()
+        && exponent.constant() <= SupportThresholds.LOW_EXPONENTS.high();
+  }
+
   private int addSteps(Expression operand) {
     Expression core = stripWrappers(operand);
     if (core instanceof Call call) {
@@ -357,6 +373,10 @@ public final class SmoothFunction {
           || (call.function() == ScalarFunction.MULTIPLY
               && call.arguments().getFirst().equals(call.arguments().getLast()))) {
         baseSteps.add(left);
+      }
+      if (call.function() == ScalarFunction.EXP
+          || (call.function() == ScalarFunction.POWER && !isLowExponent(steps.get(right)))) {
+        exponentialSteps.add(steps.size());
       }
       addProduct(call, left, right);
       if (subtractsSquare(call)) {

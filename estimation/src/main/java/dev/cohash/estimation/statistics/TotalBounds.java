@@ -126,12 +126,10 @@ final class TotalBounds {
         .reduce(unrepresentedRange, Range::addRange);
   }
 
-  /**
-   * Returns the contribution of the missing lone outlier with {@code index} larger ones, or zero.
-   */
-  Range findMissingOutlier(int index) {
+  /** Returns the contribution of the largest missing lone outlier, or zero. */
+  Range getLargestMissingOutlier() {
     List<Range> amounts = missingOutliers.get();
-    return index < amounts.size() ? amounts.get(index) : Range.ZERO;
+    return amounts.isEmpty() ? Range.ZERO : amounts.getFirst();
   }
 
   /** Returns the sum of the largest contributions of all missing partitions of the stratum. */

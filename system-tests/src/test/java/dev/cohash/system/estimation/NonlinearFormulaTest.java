@@ -121,6 +121,16 @@ final class NonlinearFormulaTest {
           60 | SELECT regr_slope(amount, extract(epoch FROM created)) FROM sales WHERE amount > 10
           60 | SELECT stddev(extract(epoch FROM created)) FROM sales WHERE amount > 10
           60 | SELECT stddev(extract(epoch FROM created)) FROM sales JOIN products USING (product_id)
+          30 | SELECT abs(avg(change + 1)) FROM products WHERE region = 0
+          30 | SELECT greatest(avg(change + 1), 0) FROM products WHERE region = 0
+          30 | SELECT exp(avg(change)) FROM products WHERE region = 0
+          30 | SELECT 100 * exp(avg(change)::float8) FROM products WHERE region = 0
+          30 | SELECT power(2, avg(change)) FROM products WHERE region = 0
+          30 | SELECT power(1 + avg(change) / 100, 52) FROM products WHERE region = 0
+          30 | SELECT 100 * power(1 + avg(change)::float8 / 100, -52) FROM products WHERE region = 0
+          30 | SELECT (SELECT avg(change) FROM prices WHERE region < 3) * (SELECT avg(change) FROM prices WHERE region < 2)
+          30 | SELECT sum(change) * sum(sum(change)) OVER () FROM prices WHERE region < 2 GROUP BY region ORDER BY region
+          30 | SELECT avg(change) * percentile_cont(0.5) WITHIN GROUP (ORDER BY change) FROM products WHERE region = 0
           """)
   void showsNoBiasedEstimate(double percent, String sql) {
     DoubleSummaryStatistics ratios = summarizeRatios(percent, sql);
@@ -138,6 +148,12 @@ final class NonlinearFormulaTest {
           50 | SELECT avg(change + 20) * sum(change + 20) FROM products WHERE region = 0
           50 | SELECT avg(change + 20) * avg(change + 20) FROM sales JOIN products USING (product_id)
           50 | SELECT var_samp(change) FROM products WHERE region = 0
+          30 | SELECT abs(avg(change + 20)) FROM products WHERE region = 0
+          30 | SELECT sum(amount)::float8 / greatest(count(*), 1) FROM sales WHERE store = 0
+          30 | SELECT exp(avg(ln(amount))) FROM sales WHERE amount > 10
+          30 | SELECT power(1 + avg(change) / 1000, 52) FROM products WHERE region = 0
+          30 | SELECT 100 * exp(avg(change)::float8 / 20) FROM products WHERE region = 0
+          30 | SELECT (SELECT avg(amount) FROM sales WHERE store < 8) * (SELECT sum(amount) FROM sales WHERE store < 5)
           50 | SELECT stddev(change) FROM sales JOIN products USING (product_id)
           30 | SELECT avg(amount / mean) FROM (SELECT amount, avg(amount) OVER (PARTITION BY store) AS mean FROM sales) s
           70 | SELECT sum(n), max(n) FROM (SELECT sum(amount) AS n FROM sales JOIN products USING (product_id) GROUP BY product_id, day) d

@@ -93,6 +93,8 @@ final class UnevenColumnTest {
         "SELECT sum(amount) FROM sales GROUP BY store % 10",
         "SELECT avg(amount) FROM sales GROUP BY store % 10",
         "SELECT sum(amount) FROM sales WHERE store < 10",
+        "SELECT sum(amount) FROM sales GROUP BY store",
+        "SELECT avg(amount) FROM sales GROUP BY store",
         "SELECT sum(fee) FROM sales GROUP BY store"
       })
   void hidesAValueThatAMissingOutlierMayBias(String sql) {

@@ -39,6 +39,7 @@ import dev.cohash.common.type.TypeKind;
 import dev.cohash.estimation.bounds.value.BoundedValue;
 import dev.cohash.estimation.bounds.value.FunctionBounder;
 import dev.cohash.estimation.bounds.value.MonthIntervals;
+import dev.cohash.estimation.bounds.value.Range;
 import dev.cohash.estimation.bounds.value.RoundingErrors;
 import dev.cohash.estimation.bounds.value.SignChanges;
 import dev.cohash.estimation.bounds.value.SupportThresholds;
@@ -46,8 +47,10 @@ import dev.cohash.estimation.bounds.value.Truth;
 import dev.cohash.estimation.bounds.value.ValueEncoding;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -59,7 +62,10 @@ public final class ExpressionBounder {
   /** For each call that selects a branch, the rows in which the bounds allow several. */
   private final Map<Expression, Expression> undecidedSteps = new HashMap<>();
 
-  /** For each quotient or power, its support: 0 where the divisor or the base may be near 0. */
+  /** The products of estimates that {@link #boundProjection} checks for a bias. */
+  private final Set<Expression> checkedProducts = new HashSet<>();
+
+  /** For each nonlinear call, its support: 0 where the errors of its operands may bias it. */
   private final Map<Expression, Expression> operandSupports = new HashMap<>();
 
   /** Holds in the rows that may evaluate the current CASE branch, which may fail in any other. */
@@ -108,6 +114,29 @@ public final class ExpressionBounder {
     value = value.replaceUnvalidated(isUnvalidated(call)).replaceSupport(findSupport(call));
     return bindValue(
         MonthIntervals.hasMonthLiteral(call) ? openBounds(bindValue(value), Literal.TRUE) : value);
+  }
+
+  /**
+   * As {@link #boundExpression}, for a value that is not summed at once. A product of two factors
+   * near 0 has no support in it, since their unknown covariance may be most of that product.
+   */
+  public BoundedValue boundProjection(Expression expression) {
+    collectProducts(expression);
+    return boundExpression(expression);
+  }
+
+  /** Skips a difference of estimates, such as a covariance, of which a product is a small part. */
+  private void collectProducts(Expression expression) {
+    if (expression instanceof Call call) {
+      boolean combinesEstimates =
+          call.type().kind().isNumber() && call.arguments().stream().allMatch(this::isUncertain);
+      if (combinesEstimates && call.function() == ScalarFunction.MULTIPLY) {
+        checkedProducts.add(call);
+      }
+      if (!combinesEstimates || call.function() != ScalarFunction.SUBTRACT) {
+        call.arguments().forEach(this::collectProducts);
+      }
+    }
   }
 
   /** As {@link #boundExpression}, given the rows with {@link #hasPreciseOperands}. */
@@ -305,20 +334,18 @@ public final class ExpressionBounder {
     switch (call.function()) {
       case ABS ->
           undecidedSteps.put(
-              call, mayOverlap(List.of(arguments.getFirst(), BoundedValue.createCertain(ZERO))));
-      case GREATEST, LEAST -> undecidedSteps.put(call, mayOverlap(arguments));
+              call, isNearStep(List.of(arguments.getFirst(), BoundedValue.createCertain(ZERO))));
+      case GREATEST, LEAST -> undecidedSteps.put(call, isNearStep(arguments));
       case DIVIDE -> {
         if (isUncertain(call.arguments().getLast())) {
           arguments = List.of(arguments.getFirst(), boundDivisor(call, arguments.getLast()));
         }
       }
-      case POWER -> {
-        if (isUncertain(call.arguments().getFirst())) {
+      case MULTIPLY -> {
+        if (checkedProducts.contains(call)) {
           recordOperandSupport(
               call,
-              createAnd(
-                  negatePredicate(hasPreciseOperands),
-                  isPowerBiased(arguments.getFirst(), arguments.getLast())));
+              createAnd(arguments.stream().map(ExpressionBounder::isWithinTwoMargins).toList()));
         }
       }
       default -> {}
@@ -335,9 +362,36 @@ public final class ExpressionBounder {
         createAnd(isEvaluated, createAnd(arguments.stream().map(BoundedValue::isCertain).toList()));
     Expression estimate =
         bindGuarded(suppressErrors(new Call(call.type(), call.function(), estimates), isExact));
-    return openForMonths(
-        new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction(),
-        arguments);
+    BoundedValue result =
+        new FunctionBounder(call, arguments, estimate, this::bindGuarded).boundFunction();
+    if (call.function() == ScalarFunction.EXP) {
+      result = bindValue(result);
+      recordOperandSupport(call, exceedsLogVariance(result));
+    } else if (call.function() == ScalarFunction.POWER) {
+      result = bindValue(result);
+      recordOperandSupport(call, isPowerBiased(arguments.getFirst(), arguments.getLast(), result));
+    }
+    return openForMonths(result, arguments);
+  }
+
+  /**
+   * Returns whether {@code operands} are within two margins of each other. Nearly equal values are
+   * one margin apart only in the samples that overestimate their distance.
+   */
+  private static Expression isNearStep(List<BoundedValue> operands) {
+    return mayOverlap(operands.stream().map(ExpressionBounder::doubleMargins).toList());
+  }
+
+  private static BoundedValue doubleMargins(BoundedValue value) {
+    if (!value.estimate().type().kind().isNumber()) {
+      return value;
+    }
+    Expression estimate = ValueEncoding.encodeExpression(value.estimate());
+    UnaryOperator<Expression> extend =
+        end -> suppressErrors(createSum(end, createDifference(end, estimate)), Literal.FALSE);
+    return value.replaceBounds(
+        createLeast(value.low(), extend.apply(value.low())),
+        createGreatest(value.high(), extend.apply(value.high())));
   }
 
   /**
@@ -439,13 +493,43 @@ public final class ExpressionBounder {
   }
 
   /** The square of a base that is within two margins of 0 may be mostly that of its error. */
-  private static Expression isPowerBiased(BoundedValue base, BoundedValue exponent) {
+  private Expression isPowerBiased(BoundedValue base, BoundedValue exponent, BoundedValue result) {
+    Range lowExponents = SupportThresholds.LOW_EXPONENTS;
+    Expression isExponential =
+        createOr(
+            negatePredicate(exponent.isPoint()),
+            isLess(exponent.low(), createDouble(lowExponents.low())),
+            isLess(createDouble(lowExponents.high()), exponent.high()));
+    return isTrue(
+        createOr(
+            createAnd(
+                negatePredicate(hasPreciseOperands),
+                isLess(ONE, exponent.high()),
+                isWithinTwoMargins(base)),
+            createAnd(isExponential, exceedsLogVariance(result))));
+  }
+
+  /** Returns whether {@code value} is within two of its margins of 0. */
+  private static Expression isWithinTwoMargins(BoundedValue value) {
     Expression half =
-        createProduct(ValueEncoding.encodeExpression(base.estimate()), createDouble(0.5));
-    Expression isBiased =
+        createProduct(ValueEncoding.encodeExpression(value.estimate()), createDouble(0.5));
+    return isTrue(createAnd(isLess(value.low(), half), isLess(half, value.high())));
+  }
+
+  /**
+   * Returns whether the bounds are too far apart for {@link SupportThresholds#MAX_LOG_VARIANCE}.
+   */
+  private static Expression exceedsLogVariance(BoundedValue value) {
+    Expression minRatio =
+        createDouble(
+            Math.exp(
+                -2
+                    * BoundingContext.NORMAL_QUANTILE
+                    * Math.sqrt(SupportThresholds.MAX_LOG_VARIANCE)));
+    return isTrue(
         createAnd(
-            isLess(ONE, exponent.high()), isLess(base.low(), half), isLess(half, base.high()));
-    return isTrue(isBiased);
+            isLess(value.low(), createProduct(minRatio, value.high())),
+            isLess(createProduct(minRatio, value.low()), value.high())));
   }
 
   /** The estimate of a row count is scaled, so only its lower bound can show a second row. */

@@ -18,6 +18,15 @@ public record SupportThresholds(double missingShare) {
    */
   public static final double MAX_RELATIVE_ERROR = MAX_SELECTION_BIAS / Math.sqrt(2 / Math.PI);
 
+  /**
+   * The largest variance of the logarithm of an exponential or a high power that is shown. Such a
+   * value is too high by half of that variance.
+   */
+  public static final double MAX_LOG_VARIANCE = 2 * MAX_RELATIVE_BIAS;
+
+  /** Outside this range of exponents, a power is more convex than a square or a reciprocal. */
+  public static final Range LOW_EXPONENTS = new Range(-1, 2);
+
   /** {@code ratio} is the missing size per counted size. */
   public static SupportThresholds fromRatio(double ratio) {
     return new SupportThresholds(1 - 1 / (1 + ratio));
