@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -147,6 +148,9 @@ final class ResumePlanner {
   private final Supplier<List<Directory>> changedDirectories =
       Suppliers.memoize(this::findChangedDirectories);
 
+  private final Supplier<Map<Directory, SqlException>> movedFileErrors =
+      Suppliers.memoize(this::findMovedFileErrors);
+
   /**
    * @param pathValueReader returns the column values that the path of a file supplies
    * @param rowHasher returns the hashes of the leading rows of a file
@@ -185,10 +189,10 @@ final class ResumePlanner {
 
   /** Only a fingerprint proves the content, so the server compares the rows of any other id. */
   Plan planBatch(BatchFiles batch) {
-    return planBatch(batch, upsert);
+    return planBatch(batch, true);
   }
 
-  private Plan planBatch(BatchFiles batch, boolean checksOrder) {
+  private Plan planBatch(BatchFiles batch, boolean checksOtherBatches) {
     Directory directory = directories.get(batch);
     if (directory == null) {
       return new Plan(batch.name(), batch);
@@ -267,9 +271,12 @@ final class ResumePlanner {
         checkSharedRows(directory, rows.get().loadedHashes());
         checkMovedInode(directory);
       }
-      checkChangedDirectories(directory, loadedFiles);
+      if (checksOtherBatches) {
+        checkChangedDirectories(directory, loadedFiles);
+        checkMovedFiles(directory);
+      }
     }
-    if (checksOrder && loadedFiles.isEmpty()) {
+    if (checksOtherBatches && upsert && loadedFiles.isEmpty()) {
       checkUpsertOrder(directory);
     }
     return new Plan(
@@ -642,6 +649,48 @@ final class ResumePlanner {
         throw createUnknownChangeError(changed.batch());
       }
     }
+  }
+
+  /**
+   * Refuses new files if the command would stop at a file of their tables that has left a loaded
+   * directory. Its unrecorded files may have moved to {@code directory}.
+   */
+  private void checkMovedFiles(Directory directory) {
+    movedFileErrors
+        .get()
+        .forEach(
+            (other, error) -> {
+              if (sharesTable(other.id().get(), directory.id().get())) {
+                throw error;
+              }
+            });
+  }
+
+  /** Reads every directory, but only if the command lacks the original path of some load. */
+  private Map<Directory, SqlException> findMovedFileErrors() {
+    Set<String> fileHashes = new HashSet<>();
+    for (CommittedId load : idsByLocation.values()) {
+      if (!directoriesByLocation.containsKey(load.id().location())) {
+        fileHashes.add(load.id().anchor());
+        fileHashes.addAll(load.id().listFileHashes());
+      }
+    }
+    Map<Directory, SqlException> errors = new LinkedHashMap<>();
+    for (BatchFiles batch : fileHashes.isEmpty() ? List.<BatchFiles>of() : batches) {
+      Directory directory = requireNonNull(directories.get(batch));
+      try {
+        if (batch.files().stream().map(this::getAnchor).anyMatch(fileHashes::contains)
+            && !changedDirectories.get().contains(directory)) {
+          Plan _ = planBatch(batch, false);
+        }
+      } catch (SqlException e) {
+        // The batch reports any other error in its turn.
+        if (e.getSqlState() == SqlState.UNIQUE_VIOLATION) {
+          errors.put(directory, e);
+        }
+      }
+    }
+    return errors;
   }
 
   /** Returns the loaded directories of this command that have changed other than by added files. */

@@ -435,6 +435,23 @@ class ResumePlannerTest {
     assertThat(versionsByBatchId).isEqualTo(expectedVersions);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "all"})
+  void commitsNoFileOfASubdividedDirectory(String path) throws IOException {
+    directory = Files.createDirectories(rootDirectory.resolve(path));
+    writeFiles(0, 30);
+    commitDirectories("", null, false);
+    Map<String, Long> expectedVersions = Map.copyOf(versionsByBatchId);
+    for (int index = 0; index < 30; index++) {
+      Path target = Files.createDirectory(rootDirectory.resolve("day-" + index));
+      Files.move(directory.resolve(index + ".csv"), target.resolve("notes.csv"));
+    }
+
+    assertThatThrownBy(() -> commitDirectories("", null, false))
+        .hasMessageContaining("unknown which");
+    assertThat(versionsByBatchId).isEqualTo(expectedVersions);
+  }
+
   @Test
   void loadsACopyOfAFileThatAnotherDirectoryOfTheCommandRetains() throws IOException {
     directory = Files.createDirectory(rootDirectory.resolve("inbox"));
