@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the data of a file starts, and how it is delimited.
  *
- * @param lineCount the lines to skip, up to and including the header
+ * @param lineCount the line at which the header starts; each record that starts up to there is
+ *     skipped
  * @param isPadded whether spaces around a field, outside its quotes, belong to the delimiters
  */
 public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
@@ -53,7 +54,7 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
     List<String> expected = columnNames.stream().map(FileHeader::normalizeName).toList();
     Match best = null;
     long bestCount = 0;
-    for (Match candidate : listCandidates(reader, COMMON_DELIMITERS)) {
+    for (Match candidate : listCandidates(reader, COMMON_DELIMITERS, true)) {
       long matchCount =
           candidate.fields().stream()
               .map(FileHeader::normalizeName)
@@ -137,7 +138,11 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
             ? FileHeader::normalizeName
             : name -> CharMatcher.anyOf("\"\\" + options.quote()).removeFrom(name).strip();
     List<String> expected = columnNames.stream().map(normalizer).toList();
-    List<Match> candidates = listCandidates(reader, options.delimiter() + COMMON_DELIMITERS);
+    List<Match> candidates =
+        listCandidates(
+            reader,
+            options.delimiter() + COMMON_DELIMITERS,
+            options.format() == CopyOptions.Format.CSV && options.quote() == '"');
     for (Match candidate : candidates) {
       List<String> names = candidate.fields().stream().map(normalizer).toList();
       if (!HashMultiset.create(names).equals(HashMultiset.create(expected))
@@ -264,20 +269,46 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
         match.titleLines());
   }
 
-  private static List<Match> listCandidates(BufferedReader reader, String delimiters)
+  /** If {@code isCsv}, a candidate continues past the line breaks inside its quoted fields. */
+  private static List<Match> listCandidates(BufferedReader reader, String delimiters, boolean isCsv)
       throws IOException {
-    List<String> lines = peekText(reader).lines().limit(MAX_TITLE_LINES + 1).toList();
+    List<String> lines = peekText(reader).lines().toList();
     List<Match> candidates = new ArrayList<>();
-    for (int lineIndex = 0; lineIndex < lines.size(); lineIndex++) {
+    for (int lineIndex = 0; lineIndex < Math.min(lines.size(), MAX_TITLE_LINES + 1); lineIndex++) {
       for (char delimiter : Lists.charactersOf(delimiters)) {
         candidates.add(
             new Match(
                 new FileHeader(lineIndex + 1, delimiter),
-                splitLine(lines.get(lineIndex), delimiter),
+                splitLine(
+                    isCsv ? readRecord(lines, lineIndex, delimiter) : lines.get(lineIndex),
+                    delimiter),
                 lines.subList(0, lineIndex)));
       }
     }
     return candidates;
+  }
+
+  /** Returns only the first line, unless it opens a quoted field that a later line closes. */
+  private static String readRecord(List<String> lines, int firstIndex, char delimiter) {
+    String firstLine = lines.get(firstIndex);
+    boolean isQuoted = false;
+    String lastField = "";
+    for (String part : Splitter.on(delimiter).split(firstLine)) {
+      lastField = isQuoted ? lastField : part;
+      isQuoted ^= hasOddQuoteCount(part);
+    }
+    if (isQuoted && lastField.stripLeading().startsWith("\"")) {
+      for (int index = firstIndex + 1; index < lines.size(); index++) {
+        if (hasOddQuoteCount(lines.get(index))) {
+          return String.join("\n", lines.subList(firstIndex, index + 1));
+        }
+      }
+    }
+    return firstLine;
+  }
+
+  private static boolean hasOddQuoteCount(String text) {
+    return CharMatcher.is('"').countIn(text) % 2 == 1;
   }
 
   /** Splits at each delimiter that is outside double quotes, and removes the quotes. */
@@ -286,7 +317,7 @@ public record FileHeader(int lineCount, char delimiter, boolean isPadded) {
     boolean quoted = false;
     for (String part : Splitter.on(delimiter).split(line)) {
       fields.add((quoted ? fields.removeLast() + delimiter : "") + part.replace("\"", ""));
-      quoted ^= CharMatcher.is('"').countIn(part) % 2 == 1;
+      quoted ^= hasOddQuoteCount(part);
     }
     return fields;
   }

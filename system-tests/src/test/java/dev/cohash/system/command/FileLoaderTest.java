@@ -92,6 +92,8 @@ class FileLoaderTest {
             "--round --time-zone=Europe/Paris"),
         arguments("\"a,b\"," + HEADER + "x," + ROW, "--ignore-column=a,b"),
         arguments("Exported in,,2024,,,\n" + HEADER + ROW, ""),
+        arguments(HEADER.replace("changed_at", "\"Changed\nAt\"") + ROW, ""),
+        arguments("Prices\n\"I\nD\",name,price,\"wei\n\nght\",day,\"Changed\nAt\"\n" + ROW, ""),
         arguments(ROW, "--no-header"));
   }
 
