@@ -382,19 +382,42 @@ final class CatalogFunctions {
     Expression radix = createInteger(1 << Short.SIZE);
     Expression modifiers =
         Expressions.createCase(
-            Expressions.createComparison(
-                ScalarFunction.EQUAL, oid, createInteger(PgType.NUMERIC.getOid())),
+            Expressions.createOr(
+                List.of(
+                    matchOid(oid, PgType.NUMERIC.getOid()),
+                    matchOid(oid, PgType.NUMERIC.getArrayOid()))),
             concatenateParts(
                 Expressions.createArithmetic(ScalarFunction.DIVIDE, modifier, radix),
                 createText(","),
                 Expressions.createArithmetic(ScalarFunction.MODULO, modifier, radix)),
             concatenateParts(modifier));
-    return concatenateParts(
-        context.coercer().convertValue(Expressions.createCast(oid, PseudoTypes.REGTYPE), TEXT),
+    Expression name =
+        context.coercer().convertValue(Expressions.createCast(oid, PseudoTypes.REGTYPE), TEXT);
+    Expression suffix = concatenateParts(createText("("), modifiers, createText(")"));
+    Expression modifiedName = concatenateParts(name, suffix);
+    for (PgType element : List.of(PgType.NUMERIC, PgType.VARCHAR, PgType.BPCHAR)) {
+      String elementName = PgType.findDataType(element.getOid()).orElseThrow().toString();
+      modifiedName =
+          Expressions.createCase(
+              matchOid(oid, element.getArrayOid()),
+              concatenateParts(createText(elementName), suffix, createText("[]")),
+              modifiedName);
+    }
+    // As a declaration, "character" means char(1). It is the name only if the modifier is NULL.
+    Expression unlimitedName =
         Expressions.createCase(
-            Expressions.createComparison(ScalarFunction.GREATER, modifier, createInteger(0)),
-            concatenateParts(createText("("), modifiers, createText(")")),
-            createText("")));
+            matchOid(oid, PgType.BPCHAR.getOid()),
+            createText("bpchar"),
+            Expressions.createCase(
+                matchOid(oid, PgType.BPCHAR.getArrayOid()), createText("bpchar[]"), name));
+    return Expressions.createCase(
+        Expressions.createComparison(ScalarFunction.GREATER, modifier, createInteger(0)),
+        modifiedName,
+        Expressions.createCase(Expressions.createIsNull(modifier), name, unlimitedName));
+  }
+
+  private static Expression matchOid(Expression oid, int expectedOid) {
+    return Expressions.createComparison(ScalarFunction.EQUAL, oid, createInteger(expectedOid));
   }
 
   static Expression concatenateParts(Expression... parts) {

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +131,9 @@ final class PgCatalogRows {
                   .setValue("attnum", index + 1)
                   .setValue("attacl", formatAcl(relation, index))
                   .setValue("atttypid", PgType.getTypeOid(type))
-                  .setValue("atttypmod", PgType.getTypeModifier(type))
+                  .setValue(
+                      "atttypmod",
+                      PgType.getTypeModifier(Objects.requireNonNullElse(type.elementType(), type)))
                   .setValue("attlen", array ? -1 : PgType.fromDataType(type).getByteLength())
                   .setValue("atthasdef", relation.findDefaultSql(index) != null)
                   .setValue("attnotnull", !column.nullable());
