@@ -22,11 +22,11 @@ import java.util.regex.Pattern;
  * NAME[@HINT.../]@ANCHOR-FINGERPRINT_OIDFINGERPRINT_LOCATION_TABLES}. It records enough to resume a
  * load without state on the client.
  *
- * @param hints identify a directory that has changed: {@code s} and the hash of its partition
- *     values as the path spells them; {@code r} and the hashes of a {@link RowSample}; {@code i}
- *     and the {@link OriginalDirectory#hashInode}; and for each next largest file, {@code h} and a
- *     hash like {@code anchor}. The text has those that fit after the name, and none before release
- *     0.5.0.
+ * @param hints start with {@code w} if the batch upserted every file. The others identify a
+ *     directory that has changed: {@code s} and the hash of its partition values as the path spells
+ *     them; {@code r} and the hashes of a {@link RowSample}; {@code i} and the {@link
+ *     OriginalDirectory#hashInode}; and for each next largest file, {@code h} and a hash like
+ *     {@code anchor}. The text has those that fit after the name, and none before release 0.5.0.
  * @param anchor a hash of the bytes of the largest file, which a directory retains when it is moved
  *     or gains files; empty in an id of release 0.3.0
  * @param fingerprint a hash of the directory's name, and of the table name and bytes of each file
@@ -46,17 +46,19 @@ record DirectoryBatchId(
   static final int FINGERPRINT_CHARS = 24;
   static final int ANCHOR_CHARS = 8;
 
+  private static final String WHOLE_UPSERT_TAG = "w";
   private static final String SPELLING_TAG = "s";
   private static final String ROWS_TAG = "r";
   private static final String INODE_TAG = "i";
   private static final String FILE_TAG = "h";
-  private static final Splitter HINT_SPLITTER = Splitter.onPattern("(?=[hirs])").omitEmptyStrings();
+  private static final Splitter HINT_SPLITTER =
+      Splitter.onPattern("(?=[hirsw])").omitEmptyStrings();
   private static final int HASH_CHARS = 12;
   private static final int MAX_ID_CHARS = 256;
   private static final int MAX_TABLES_CHARS = 171;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "(?:@((?:[hirs]\\p{XDigit}{%d,})+)/)?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
+          "(?:@((?:w|[hirs]\\p{XDigit}{%d,})+)/)?@(?:(\\p{XDigit}{%d})-)?(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(\\p{XDigit}{%d})_(_\\p{XDigit}+|[0-9a-z]{1,5}(?:_[0-9a-z]{1,5})*+)$"
               .formatted(
                   ANCHOR_CHARS, ANCHOR_CHARS, FINGERPRINT_CHARS, FINGERPRINT_CHARS, HASH_CHARS));
 
@@ -122,6 +124,17 @@ record DirectoryBatchId(
     }
     allHints.addAll(hints);
     return new DirectoryBatchId(allHints, anchor, fingerprint, oidFingerprint, location, tables);
+  }
+
+  DirectoryBatchId markWholeUpsert() {
+    List<String> allHints = new ArrayList<>(hints);
+    allHints.addFirst(WHOLE_UPSERT_TAG);
+    return new DirectoryBatchId(allHints, anchor, fingerprint, oidFingerprint, location, tables);
+  }
+
+  /** If false, the batch may have omitted files that an earlier one had loaded. */
+  boolean isWholeUpsert() {
+    return hints.contains(WHOLE_UPSERT_TAG);
   }
 
   List<String> listFileHashes() {

@@ -229,12 +229,22 @@ final class ResumePlanner {
         () ->
             id.addHints(
                 directory.getSpellingHash(), rows.get().sampleHashes(), directory.hashInode());
+    boolean isUnchanged =
+        relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
+    boolean isWholeUpsert = upsert && !isUnchanged && duplicateAction != DuplicateAction.SKIP;
     Plan plan =
         upsert && location.equals(id.location()) && isReverted(batch, id, relevantIds)
             ? new Plan(
-                newId.get().formatId(lastKnownVersion + VERSION_MARK + directory.formatName()),
+                newId
+                    .get()
+                    .markWholeUpsert()
+                    .formatId(lastKnownVersion + VERSION_MARK + directory.formatName()),
                 batch)
-            : planTables(directory, location, newId, relevantIds);
+            : planTables(
+                directory,
+                location,
+                () -> isWholeUpsert ? newId.get().markWholeUpsert() : newId.get(),
+                relevantIds);
     if (plan.remainingFiles().files().isEmpty()) {
       return plan;
     }
@@ -244,8 +254,6 @@ final class ResumePlanner {
       return new Plan(
           plan.batchId(), plan.remainingFiles(), afterVersion + " " + id.formatRepetitionPart());
     }
-    boolean isUnchanged =
-        relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
     Map<String, Set<BatchFiles.TableFile>> renamedLoads =
         isUnchanged || !listLoadedIds(batch, id).isEmpty() ? Map.of() : findRenamedLoads(directory);
     for (Map.Entry<String, Set<BatchFiles.TableFile>> load : renamedLoads.entrySet()) {
@@ -801,7 +809,7 @@ final class ResumePlanner {
 
   /**
    * Returns whether this command has the directory of {@code load} either after {@code directory},
-   * or before it as in both the first and the last of {@code repeatedIds}.
+   * or before it as in both the first of {@code repeatedIds} and a later one that had every file.
    */
   private boolean isOrderedByCommand(
       CommittedId load, Directory directory, List<CommittedId> repeatedIds) {
@@ -814,8 +822,9 @@ final class ResumePlanner {
                         && repeatedIds.stream()
                             .anyMatch(
                                 own ->
-                                    getCommittedVersion(own.text())
-                                        > getCommittedVersion(load.text()))));
+                                    own.id().isWholeUpsert()
+                                        && getCommittedVersion(own.text())
+                                            > getCommittedVersion(load.text()))));
   }
 
   /** Returns {@code Long.MAX_VALUE} if {@code ids} is empty. */

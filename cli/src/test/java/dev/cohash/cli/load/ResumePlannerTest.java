@@ -519,6 +519,26 @@ class ResumePlannerTest {
     assertThatThrownBy(() -> upsertDirectories(argument)).hasMessageContaining("rows of day-2");
   }
 
+  @ParameterizedTest
+  @EnumSource(DuplicateAction.class)
+  void repeatsADirectoryAfterACorrectionOnlyIfItWasUpsertedWholeSince(DuplicateAction action)
+      throws IOException {
+    writeNote("corrections/0.csv", "first");
+    writeNote("day-1/0.csv", "the largest file");
+    upsertDirectories("");
+    writeNote("corrections/0.csv", "second");
+    upsertDirectories("corrections");
+    writeNote("day-1/1.csv", "x");
+    commitDirectories("", action, true);
+    writeNote("day-1/2.csv", "y");
+
+    if (action == DuplicateAction.LOAD) {
+      assertThat(upsertDirectories("")).isEqualTo(3);
+    } else {
+      assertThatThrownBy(() -> upsertDirectories("")).hasMessageContaining("rows of corrections");
+    }
+  }
+
   @Test
   void upsertsChangedDirectoriesIfNoLaterOneIsSkipped() throws IOException {
     writeNote("day-1/0.csv", "first");
