@@ -2,16 +2,20 @@ package dev.cohash.metadata.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
+import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
 import dev.cohash.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the coordinators connected while they restart in turn with a changed {@code
  * --coordinators}. A restarted one finds the others at the addresses that it has stored, and
- * announces its new one. A listed address has priority whenever it responds. Thread-safe.
+ * announces its new one. A listed address has priority whenever it responds. The coordinators also
+ * share the ids of their directories, by which nodes recognize them at any address. Thread-safe.
  */
 final class CoordinatorLocator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLocator.class);
@@ -37,7 +42,7 @@ final class CoordinatorLocator implements AutoCloseable {
   private static final Duration ANNOUNCEMENT_TIMEOUT = PROBE_TIMEOUT.multipliedBy(3);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
-  private record StoredAddresses(List<Address> addresses) {}
+  private record StoredAddresses(List<Address> addresses, Set<Long> directoryIds) {}
 
   private record Identity(int coordinatorIndex, long clusterId) {}
 
@@ -45,6 +50,12 @@ final class CoordinatorLocator implements AutoCloseable {
 
   /** Returns the receiver's identity, once it sends its messages for {@code sender} there. */
   private record AnnounceAddress(Identity sender, Address address) implements Request<Identity> {}
+
+  private record DirectoryIds(Set<Long> ids) {}
+
+  /** Fails unless the receiver lists {@code sender}, which a copy of the cluster does not. */
+  private record ExchangeDirectoryIds(Address sender, Set<Long> ids)
+      implements Request<DirectoryIds> {}
 
   private final Transport transport;
   private final LongSupplier clusterId;
@@ -60,7 +71,8 @@ final class CoordinatorLocator implements AutoCloseable {
   /** The coordinators that may not know this one's address. */
   private final Set<Integer> uninformedIndexes = new HashSet<>();
 
-  private List<Address> storedAddresses;
+  private StoredAddresses storedAddresses;
+  private volatile Set<Long> directoryIds;
   private volatile boolean isClosed;
 
   /** {@code clusterId} returns 0 while the log has not created a cluster. */
@@ -72,10 +84,16 @@ final class CoordinatorLocator implements AutoCloseable {
     listedAddresses = config.coordinatorAddresses();
     currentAddresses = new CopyOnWriteArrayList<>(listedAddresses);
     knownAddresses = new CopyOnWriteArrayList<>(listedAddresses);
-    previousAddresses = readAddresses();
-    storedAddresses = previousAddresses;
-    for (int index = 0; index < Math.min(storedAddresses.size(), listedAddresses.size()); index++) {
-      knownAddresses.set(index, storedAddresses.get(index));
+    storedAddresses = readAddresses();
+    previousAddresses = storedAddresses.addresses();
+    directoryIds =
+        storedAddresses.directoryIds().isEmpty()
+            ? Set.of(new SecureRandom().nextLong())
+            : storedAddresses.directoryIds();
+    for (int index = 0;
+        index < Math.min(previousAddresses.size(), listedAddresses.size());
+        index++) {
+      knownAddresses.set(index, previousAddresses.get(index));
     }
   }
 
@@ -88,10 +106,15 @@ final class CoordinatorLocator implements AutoCloseable {
     return previousAddresses;
   }
 
+  Set<Long> getDirectoryIds() {
+    return directoryIds;
+  }
+
   /** Call it once the data directory exists, and is known to be this coordinator's. */
   synchronized void start() {
     transport.registerBlockingHandler(ReadIdentity.class, _ -> getIdentity());
     transport.registerBlockingHandler(AnnounceAddress.class, this::acceptAnnouncement);
+    transport.registerBlockingHandler(ExchangeDirectoryIds.class, this::acceptDirectoryIds);
     if (hasMoved(ownIndex)) {
       IntStream.range(0, listedAddresses.size()).forEach(uninformedIndexes::add);
       uninformedIndexes.remove(ownIndex);
@@ -104,6 +127,7 @@ final class CoordinatorLocator implements AutoCloseable {
       int peerIndex = index;
       if (peerIndex != ownIndex) {
         Thread.startVirtualThread(() -> trackCoordinator(peerIndex));
+        Thread.startVirtualThread(() -> exchangeDirectoryIds(peerIndex));
       }
     }
   }
@@ -129,6 +153,39 @@ final class CoordinatorLocator implements AutoCloseable {
     }
   }
 
+  /** One exchange suffices, since a coordinator with a new directory starts its own. */
+  private void exchangeDirectoryIds(int index) {
+    for (; !isClosed; Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL)) {
+      DirectoryIds reply =
+          transport
+              .sendRequest(
+                  currentAddresses.get(index),
+                  new ExchangeDirectoryIds(listedAddresses.get(ownIndex), directoryIds),
+                  ANNOUNCEMENT_TIMEOUT)
+              .exceptionally(_ -> null)
+              .join();
+      if (reply != null) {
+        addDirectoryIds(reply.ids());
+        return;
+      }
+    }
+  }
+
+  private DirectoryIds acceptDirectoryIds(ExchangeDirectoryIds request) {
+    if (!currentAddresses.contains(request.sender())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "coordinator %d does not list %s".formatted(ownIndex, request.sender()));
+    }
+    addDirectoryIds(request.ids());
+    return new DirectoryIds(directoryIds);
+  }
+
+  private synchronized void addDirectoryIds(Set<Long> ids) {
+    directoryIds = ImmutableSortedSet.copyOf(Sets.union(directoryIds, ids));
+    storeAddresses();
+  }
+
   private synchronized boolean isSettled(int index) {
     return !hasMoved(index) && !uninformedIndexes.contains(index);
   }
@@ -137,7 +194,7 @@ final class CoordinatorLocator implements AutoCloseable {
     return !knownAddresses.get(index).equals(listedAddresses.get(index));
   }
 
-  /** Two indexes never share an address, since one process would count twice toward a quorum. */
+  /** Omits a previous address that the list now has for another index. */
   private List<Address> listCandidates(int index) {
     List<Address> candidates = new ArrayList<>(List.of(listedAddresses.get(index)));
     Address knownAddress = knownAddresses.get(index);
@@ -206,21 +263,23 @@ final class CoordinatorLocator implements AutoCloseable {
     storeAddresses();
   }
 
-  private List<Address> readAddresses() {
+  private StoredAddresses readAddresses() {
     try {
-      return Files.exists(file) ? FORMAT.readRecord(file).addresses() : List.of();
+      if (Files.exists(file)) {
+        return FORMAT.readRecord(file);
+      }
     } catch (IOException | SqlException exception) {
       LOGGER.warn("Cannot read {}; using only --coordinators", file, exception);
-      return List.of();
     }
+    return new StoredAddresses(List.of(), Set.of());
   }
 
   private synchronized void storeAddresses() {
-    List<Address> addresses = List.copyOf(knownAddresses);
+    StoredAddresses addresses = new StoredAddresses(List.copyOf(knownAddresses), directoryIds);
     if (!isClosed && !addresses.equals(storedAddresses)) {
       storedAddresses = addresses;
       try {
-        FORMAT.writeRecord(file, new StoredAddresses(addresses));
+        FORMAT.writeRecord(file, addresses);
       } catch (IOException exception) {
         LOGGER.warn("Cannot write {}", file, exception);
       }

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class QuorumReader {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
-  record ReadPosition() implements Request<Position> {}
+  /** Only coordinator {@code coordinatorIndex} replies, so no process counts for two indexes. */
+  record ReadPosition(int coordinatorIndex) implements Request<Position> {}
 
   /**
    * The end of one coordinator's log.
@@ -183,7 +184,7 @@ final class QuorumReader {
         return;
       }
       transport
-          .sendRequest(addresses.get(index), new ReadPosition(), timeout)
+          .sendRequest(addresses.get(index), new ReadPosition(index), timeout)
           .whenComplete(
               (position, failure) -> {
                 if (failure == null) {

@@ -88,7 +88,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
 
     locator.start();
-    transport.registerBlockingHandler(QuorumReader.ReadPosition.class, _ -> readPosition());
+    transport.registerBlockingHandler(QuorumReader.ReadPosition.class, this::readPosition);
     transport.registerBlockingHandler(
         AppendEntry.class, request -> log.appendEntry(request.entry()));
     transport.registerBlockingHandler(
@@ -223,6 +223,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         .toList();
   }
 
+  @Override
+  public Set<Long> getDirectoryIds() {
+    return locator.getDirectoryIds();
+  }
+
   /** Returns the members as of the local state. */
   public CoordinatorSet getMembers() {
     return store.findCoordinators().orElseGet(log::getMembers);
@@ -259,7 +264,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  private QuorumReader.Position readPosition() {
+  private QuorumReader.Position readPosition(QuorumReader.ReadPosition request) {
+    if (request.coordinatorIndex() != config.coordinatorIndex()) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "this is coordinator %d, not coordinator %d"
+              .formatted(config.coordinatorIndex(), request.coordinatorIndex()));
+    }
     return log.readPosition(isVerified.getAsBoolean(), store.getState().rollback());
   }
 
@@ -269,7 +280,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     return Futures.collectSuccesses(
         IntStream.range(0, addresses.size()).boxed().toList(),
         index ->
-            transport.sendRequest(addresses.get(index), new QuorumReader.ReadPosition(), timeout));
+            transport.sendRequest(
+                addresses.get(index), new QuorumReader.ReadPosition(index), timeout));
   }
 
   private void probeCoordinators(int attemptCount) {

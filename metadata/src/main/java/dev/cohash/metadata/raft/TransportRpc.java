@@ -169,7 +169,7 @@ record TransportRpc(
     return switch (call.operation()) {
       case REQUEST_VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.protobuf());
-        checkSender(request.getServerRequest());
+        checkHeader(request.getServerRequest());
         checkCandidate(request);
         historyGuard.checkCandidate(getDivision(), request, call.sender());
         // Ratis ignores the vote of an empty log, unless the reply omits the log's position. The
@@ -180,7 +180,7 @@ record TransportRpc(
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(call.protobuf());
-        checkSender(request.getServerRequest());
+        checkHeader(request.getServerRequest());
         guard.checkLeader(request.getLeaderTerm());
         historyGuard.checkEntries(getDivision(), request, call.sender());
         yield candidacyGuard.runCall(
@@ -190,7 +190,7 @@ record TransportRpc(
       }
       case INSTALL_SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(call.protobuf());
-        checkSender(request.getServerRequest());
+        checkHeader(request.getServerRequest());
         guard.checkLeader(request.getLeaderTerm());
         historyGuard.checkLeader(getDivision(), request.getLeaderTerm(), call.sender());
         yield candidacyGuard.runCall(server, true, () -> server.installSnapshot(request));
@@ -202,7 +202,7 @@ record TransportRpc(
     historyGuard.checkCluster(getDivision(), call.sender());
     var request = StartLeaderElectionRequestProto.parseFrom(call.protobuf());
     long leaderTerm = request.getLeaderLastEntry().getTerm();
-    checkSender(request.getServerRequest());
+    checkHeader(request.getServerRequest());
     guard.checkLeader(leaderTerm);
     historyGuard.checkLeader(getDivision(), leaderTerm, call.sender());
     return candidacyGuard.runCall(server, false, () -> server.startLeaderElection(request));
@@ -212,8 +212,16 @@ record TransportRpc(
     return server.getDivision(RatisLog.GROUP_ID);
   }
 
-  /** The {@link RecoveryGuard}'s floor does not cover a group with members that are not listed. */
-  private void checkSender(RaftRpcRequestProto header) throws IOException {
+  /**
+   * Ratis counts a reply for the addressed peer, whichever process has sent it. The {@link
+   * RecoveryGuard}'s floor does not cover a group with members that are not listed.
+   */
+  private void checkHeader(RaftRpcRequestProto header) throws IOException {
+    RaftPeerId recipientId = RaftPeerId.valueOf(header.getReplyId());
+    if (!recipientId.equals(server.getId())) {
+      throw new IOException(
+          "this is coordinator %s, not coordinator %s".formatted(server.getId(), recipientId));
+    }
     int senderIndex = getCoordinatorIndex(RaftPeerId.valueOf(header.getRequestorId()));
     if (senderIndex >= addresses.size()) {
       throw new IOException(

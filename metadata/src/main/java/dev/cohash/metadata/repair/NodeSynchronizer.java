@@ -254,7 +254,8 @@ public final class NodeSynchronizer {
             state.getClusterId(),
             List.copyOf(consensus.getAddresses()),
             consensus.getPreviousAddresses(),
-            consensus.listNonMemberAddresses());
+            consensus.listNonMemberAddresses(),
+            consensus.getDirectoryIds());
     return transport
         .sendRequest(node.getAddress(), request, timeout)
         .thenCompose(
@@ -358,7 +359,9 @@ public final class NodeSynchronizer {
   private CompletableFuture<ListCoordinators.Members> listCoordinators() {
     return CompletableFuture.completedFuture(
         new ListCoordinators.Members(
-            consensus.getLocalState().getClusterId(), List.copyOf(consensus.getAddresses())));
+            consensus.getLocalState().getClusterId(),
+            List.copyOf(consensus.getAddresses()),
+            consensus.getDirectoryIds()));
   }
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {

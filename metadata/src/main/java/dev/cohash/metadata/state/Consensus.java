@@ -3,6 +3,7 @@ package dev.cohash.metadata.state;
 import dev.cohash.rpc.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Replicates a {@link MetadataStore}. Methods do not block; futures complete on the event loop. */
@@ -39,6 +40,9 @@ public interface Consensus {
 
   /** Returns the addresses of the listed coordinators that the local state has as no members. */
   List<Address> listNonMemberAddresses();
+
+  /** Returns the ids by which nodes tell this group from one that runs on a copy of its log. */
+  Set<Long> getDirectoryIds();
 
   /** Returns whether this coordinator believes that it leads. Only efficiency depends on it. */
   boolean isLeader();

@@ -271,7 +271,8 @@ class RepairScenarioTest {
               state.getClusterId(),
               List.of(),
               List.of(),
-              List.of());
+              List.of(),
+              Set.of(1L));
       CompletableFuture<NodeReport> report =
           transport.sendRequest(node.getAddress(), request, TIMEOUT);
       cluster.runUntil(report::isDone, TIMEOUT);

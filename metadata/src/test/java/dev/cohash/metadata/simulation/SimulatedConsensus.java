@@ -158,6 +158,11 @@ final class SimulatedConsensus implements Consensus {
   }
 
   @Override
+  public Set<Long> getDirectoryIds() {
+    return Set.of(1L);
+  }
+
+  @Override
   public boolean isLeader() {
     return isLeader.getAsBoolean();
   }

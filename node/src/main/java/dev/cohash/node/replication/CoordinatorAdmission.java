@@ -1,6 +1,8 @@
 package dev.cohash.node.replication;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Address;
@@ -33,6 +35,12 @@ final class CoordinatorAdmission {
   private final List<Address> knownAddresses;
   private final CoalescedTask<Map<Address, ListCoordinators.Members>> memberLookup;
   private final Set<Address> refusedAddresses = new HashSet<>();
+  private final Supplier<KnownCoordinators> storedCoordinators;
+
+  /** The addresses whose process has passed {@link #checkRecipient}, until its connection ends. */
+  private final Set<Address> recognizedAddresses = new HashSet<>();
+
+  private Set<Long> directoryIds;
 
   // As of the admitted poll with the highest revision.
   private long revision;
@@ -50,6 +58,9 @@ final class CoordinatorAdmission {
     this.transport = transport;
     nonMemberAddresses = storedCoordinators.get().nonMemberAddresses();
     this.knownAddresses = knownAddresses;
+    this.storedCoordinators = storedCoordinators;
+    directoryIds = storedCoordinators.get().directoryIds();
+    transport.addDisconnectListener(recognizedAddresses::remove);
     memberLookup =
         new CoalescedTask<>(
             () ->
@@ -62,6 +73,10 @@ final class CoordinatorAdmission {
 
   /** Fails with 55000 unless the sender belongs to the group of the known coordinators. */
   CompletableFuture<Void> admitSender(SyncRequest request) {
+    if (!isKnownGroup(request.directoryIds(), request.memberAddresses())) {
+      recognizedAddresses.remove(request.coordinator());
+      return CompletableFuture.failedFuture(reportRefusal(request.coordinator()));
+    }
     List<Address> trustedAddresses = listTrustedAddresses();
     if (namesSender(trustedAddresses, request)) {
       recordPoll(request);
@@ -90,21 +105,41 @@ final class CoordinatorAdmission {
   }
 
   /**
-   * Fails with a {@link TransportException} if {@code address} is that of a non-member, unless the
-   * process there lists a member, as one that has been added since does.
+   * Fails with a {@link TransportException} if the process at {@code address} is of another group.
+   * At the address of a non-member it must also list a member, as one that has been added since
+   * does.
    */
   CompletableFuture<Void> checkRecipient(Address address) {
-    if (!nonMemberAddresses.contains(address)) {
+    boolean isNonMember = nonMemberAddresses.contains(address);
+    if (!isNonMember && (directoryIds.isEmpty() || recognizedAddresses.contains(address))) {
       return CompletableFuture.completedFuture(null);
     }
     return transport
         .sendRequest(address, new ListCoordinators(), REQUEST_TIMEOUT)
         .thenAccept(
             members -> {
-              if (Collections.disjoint(listTrustedAddresses(), members.addresses())) {
-                throw new TransportException(address, "a coordinator of another group is there");
+              if (!isKnownGroup(members.directoryIds(), members.addresses())
+                  || (isNonMember
+                      && Collections.disjoint(listTrustedAddresses(), members.addresses()))) {
+                throw new TransportException(address, reportRefusal(address).getMessage());
               }
+              recognizedAddresses.add(address);
             });
+  }
+
+  Set<Long> getDirectoryIds() {
+    return directoryIds;
+  }
+
+  /**
+   * An address may have passed to a copy since this node last heard of it, so it proves nothing by
+   * itself. A group without a known id must have the node's whole list: it has lost its files, or
+   * the node is part of the copy.
+   */
+  private boolean isKnownGroup(Set<Long> ids, List<Address> listedAddresses) {
+    return directoryIds.isEmpty()
+        || !Collections.disjoint(directoryIds, ids)
+        || storedCoordinators.get().areAllMembersIn(listedAddresses);
   }
 
   List<Address> getNonMemberAddresses() {
@@ -132,6 +167,9 @@ final class CoordinatorAdmission {
 
   /** A sender that is no member itself may not list any member, so its view is ignored. */
   private void recordPoll(SyncRequest request) {
+    if (!directoryIds.containsAll(request.directoryIds())) {
+      directoryIds = ImmutableSortedSet.copyOf(Sets.union(directoryIds, request.directoryIds()));
+    }
     if (!knownAddresses.contains(request.coordinator())) {
       knownAddresses.add(request.coordinator());
     }
@@ -148,7 +186,8 @@ final class CoordinatorAdmission {
         "the coordinator at %s is not in the group of this node's coordinators %s; it may run on a copy of the cluster's directories"
             .formatted(address, listTrustedAddresses());
     if (refusedAddresses.add(address)) {
-      LoggerFactory.getLogger(CoordinatorAdmission.class).warn("Refused a poll: {}", message);
+      LoggerFactory.getLogger(CoordinatorAdmission.class)
+          .warn("Refused a poll or an assignment: {}", message);
     }
     return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
   }

@@ -3,6 +3,7 @@ package dev.cohash.node.replication;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.replication.SyncRequest;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -13,16 +14,20 @@ import java.util.stream.Stream;
  *     polls. The node does not register there by itself, since it may run on a copy of a directory
  *     and those coordinators belong to the original.
  * @param nonMemberAddresses those of coordinators that were dropped or have not been added yet
+ * @param directoryIds those of all admitted polls
  */
 record KnownCoordinators(
-    List<Address> addresses, List<Address> previousAddresses, List<Address> nonMemberAddresses) {
+    List<Address> addresses,
+    List<Address> previousAddresses,
+    List<Address> nonMemberAddresses,
+    Set<Long> directoryIds) {
   static KnownCoordinators createFromList(List<Address> listedAddresses) {
-    return new KnownCoordinators(List.copyOf(listedAddresses), List.of(), List.of());
+    return new KnownCoordinators(List.copyOf(listedAddresses), List.of(), List.of(), Set.of());
   }
 
   KnownCoordinators replaceList(List<Address> listedAddresses) {
     return new KnownCoordinators(
-        listedAddresses, mergeAddresses(previousAddresses, addresses), List.of());
+        listedAddresses, mergeAddresses(previousAddresses, addresses), List.of(), directoryIds);
   }
 
   /** Ignores {@code request} unless its sender is in {@code addresses}. */
@@ -31,8 +36,19 @@ record KnownCoordinators(
         ? new KnownCoordinators(
             mergeAddresses(addresses, request.memberAddresses()),
             List.of(),
-            currentNonMemberAddresses)
+            currentNonMemberAddresses,
+            directoryIds)
         : this;
+  }
+
+  KnownCoordinators replaceDirectoryIds(Set<Long> ids) {
+    return new KnownCoordinators(addresses, previousAddresses, nonMemberAddresses, ids);
+  }
+
+  /** Returns whether {@code list} has each of {@code addresses} that may be a member's. */
+  boolean areAllMembersIn(List<Address> list) {
+    return addresses.stream()
+        .allMatch(address -> list.contains(address) || nonMemberAddresses.contains(address));
   }
 
   static List<Address> mergeAddresses(List<Address> first, List<Address> second) {

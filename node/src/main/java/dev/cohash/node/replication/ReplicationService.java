@@ -362,7 +362,9 @@ public final class ReplicationService implements AutoCloseable {
   /** The next poll repeats a failed write. */
   private void storeMemberAddresses(SyncRequest request) {
     KnownCoordinators coordinators =
-        storedCoordinators.applyPoll(request, admission.getNonMemberAddresses());
+        storedCoordinators
+            .applyPoll(request, admission.getNonMemberAddresses())
+            .replaceDirectoryIds(admission.getDirectoryIds());
     if (!coordinators.equals(storedCoordinators) && addressWrite.isDone()) {
       addressWrite =
           context

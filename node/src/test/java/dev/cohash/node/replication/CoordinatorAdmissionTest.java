@@ -17,6 +17,7 @@ import dev.cohash.storage.ReplicaStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,7 +65,7 @@ class CoordinatorAdmissionTest {
         ListCoordinators.class,
         _ ->
             new ListCoordinators.Members(
-                CLUSTER_ID, List.of(createAddress(requireNonNull(ownHost)))));
+                CLUSTER_ID, List.of(createAddress(requireNonNull(ownHost))), Set.of()));
     Transport sender = simulation.startProcess(SENDER_ADDRESS);
     AtomicInteger senderRequestCount = new AtomicInteger();
     sender.registerBlockingHandler(
@@ -90,7 +91,8 @@ class CoordinatorAdmissionTest {
               CLUSTER_ID,
               List.of(createAddress(memberHost), SENDER_ADDRESS),
               previousHost == null ? List.of() : List.of(createAddress(previousHost)),
-              List.of());
+              List.of(),
+              Set.of());
       CompletableFuture<NodeReport> report =
           sender.sendRequest(node.getLocalAddress(), poll, OBSERVATION_DURATION);
       simulation.runFor(OBSERVATION_DURATION);

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,7 +77,7 @@ class CoordinatorListChangeTest {
         .startProcess(address)
         .registerBlockingHandler(
             ListCoordinators.class,
-            _ -> new ListCoordinators.Members(CLUSTER_ID, List.of(address)));
+            _ -> new ListCoordinators.Members(CLUSTER_ID, List.of(address), Set.of()));
   }
 
   private boolean isAdmitted(KnownCoordinators coordinators, Address sender) {
@@ -90,6 +91,7 @@ class CoordinatorListChangeTest {
   }
 
   private static SyncRequest createPoll(Address sender) {
-    return new SyncRequest(0, 1, sender, 1_000, CLUSTER_ID, List.of(sender), List.of(), List.of());
+    return new SyncRequest(
+        0, 1, sender, 1_000, CLUSTER_ID, List.of(sender), List.of(), List.of(), Set.of());
   }
 }

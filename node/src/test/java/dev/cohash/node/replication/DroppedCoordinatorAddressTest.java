@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -111,7 +112,8 @@ class DroppedCoordinatorAddressTest {
   private Transport startCoordinator(Address address, List<Address> listedAddresses) {
     Transport transport = simulation.startProcess(address);
     transport.registerBlockingHandler(
-        ListCoordinators.class, _ -> new ListCoordinators.Members(CLUSTER_ID, listedAddresses));
+        ListCoordinators.class,
+        _ -> new ListCoordinators.Members(CLUSTER_ID, listedAddresses, Set.of()));
     transport.registerBlockingHandler(
         AssignmentRequest.class,
         _ -> {
@@ -134,6 +136,14 @@ class DroppedCoordinatorAddressTest {
       List<Address> listedAddresses,
       List<Address> nonMemberAddresses) {
     return new SyncRequest(
-        0, revision, sender, 1_000, CLUSTER_ID, listedAddresses, List.of(), nonMemberAddresses);
+        0,
+        revision,
+        sender,
+        1_000,
+        CLUSTER_ID,
+        listedAddresses,
+        List.of(),
+        nonMemberAddresses,
+        Set.of());
   }
 }

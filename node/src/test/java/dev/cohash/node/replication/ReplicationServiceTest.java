@@ -295,7 +295,8 @@ class ReplicationServiceTest {
             1,
             List.of(),
             List.of(),
-            List.of()));
+            List.of(),
+            Set.of()));
   }
 
   private void assertReplicaVersion(int nodeId, long expected) {

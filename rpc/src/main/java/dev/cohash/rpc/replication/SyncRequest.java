@@ -3,6 +3,7 @@ package dev.cohash.rpc.replication;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.Request;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Tells a node the revision that {@code coordinator} has. The node fetches and applies its
@@ -16,6 +17,7 @@ import java.util.List;
  *     has the sender's address on its disk or in its list
  * @param previousAddresses the coordinators' addresses before the sender's process started
  * @param nonMemberAddresses those of {@code memberAddresses} that are outside the Raft group
+ * @param directoryIds see {@link ListCoordinators.Members}
  */
 public record SyncRequest(
     int nodeId,
@@ -25,5 +27,6 @@ public record SyncRequest(
     long clusterId,
     List<Address> memberAddresses,
     List<Address> previousAddresses,
-    List<Address> nonMemberAddresses)
+    List<Address> nonMemberAddresses,
+    Set<Long> directoryIds)
     implements Request<NodeReport> {}
