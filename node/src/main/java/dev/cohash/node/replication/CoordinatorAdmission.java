@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -39,6 +40,9 @@ final class CoordinatorAdmission {
 
   /** The addresses whose process has passed {@link #checkRecipient}, until its connection ends. */
   private final Set<Address> recognizedAddresses = new HashSet<>();
+
+  /** The lists of the processes at the stored addresses, in their own spelling. */
+  private final Set<Address> reportedAddresses = new HashSet<>();
 
   private Set<Long> directoryIds;
 
@@ -86,6 +90,7 @@ final class CoordinatorAdmission {
         .requestRun()
         .thenAccept(
             replies -> {
+              replies.forEach(this::recordReply);
               List<Address> memberAddresses =
                   listMembers(
                       Maps.filterKeys(replies, trustedAddresses::contains).values(),
@@ -124,11 +129,30 @@ final class CoordinatorAdmission {
                 throw new TransportException(address, reportRefusal(address).getMessage());
               }
               recognizedAddresses.add(address);
+              recordReply(address, members);
             });
   }
 
-  Set<Long> getDirectoryIds() {
-    return directoryIds;
+  /**
+   * Returns what to store after the admitted {@code request}. That omits the addresses of a sender
+   * which only previous addresses link to this node, since either of them may belong to a copy.
+   */
+  KnownCoordinators computeStoredCoordinators(SyncRequest request) {
+    KnownCoordinators stored = storedCoordinators.get().replaceDirectoryIds(directoryIds);
+    List<Address> memberAddresses =
+        Stream.concat(stored.addresses().stream(), reportedAddresses.stream())
+            .filter(address -> !request.nonMemberAddresses().contains(address))
+            .toList();
+    return namesSender(memberAddresses, request)
+        ? stored.applyPoll(request, nonMemberAddresses)
+        : stored;
+  }
+
+  private void recordReply(Address address, ListCoordinators.Members members) {
+    if (storedCoordinators.get().addresses().contains(address)
+        && isKnownGroup(members.directoryIds(), members.addresses())) {
+      reportedAddresses.addAll(members.addresses());
+    }
   }
 
   /**
@@ -140,10 +164,6 @@ final class CoordinatorAdmission {
     return directoryIds.isEmpty()
         || !Collections.disjoint(directoryIds, ids)
         || storedCoordinators.get().areAllMembersIn(listedAddresses);
-  }
-
-  List<Address> getNonMemberAddresses() {
-    return nonMemberAddresses;
   }
 
   private List<Address> listTrustedAddresses() {

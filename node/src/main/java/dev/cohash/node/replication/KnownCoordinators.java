@@ -30,15 +30,15 @@ record KnownCoordinators(
         listedAddresses, mergeAddresses(previousAddresses, addresses), List.of(), directoryIds);
   }
 
-  /** Ignores {@code request} unless its sender is in {@code addresses}. */
+  /**
+   * The sender of {@code request} must be in the group of the coordinators at {@code addresses}.
+   */
   KnownCoordinators applyPoll(SyncRequest request, List<Address> currentNonMemberAddresses) {
-    return addresses.contains(request.coordinator())
-        ? new KnownCoordinators(
-            mergeAddresses(addresses, request.memberAddresses()),
-            List.of(),
-            currentNonMemberAddresses,
-            directoryIds)
-        : this;
+    return new KnownCoordinators(
+        mergeAddresses(addresses, request.memberAddresses()),
+        List.of(),
+        currentNonMemberAddresses,
+        directoryIds);
   }
 
   KnownCoordinators replaceDirectoryIds(Set<Long> ids) {

@@ -335,13 +335,15 @@ public final class ReplicationService implements AutoCloseable {
   private CompletableFuture<NodeReport> handleSyncRequest(SyncRequest request) {
     checkRecipient(request.nodeId());
     return request.clusterId() == reconciler.getAssignment().version().clusterId()
-        ? admission.admitSender(request).thenCompose(_ -> syncAndReport(request))
+        ? admission
+            .admitSender(request)
+            .thenRun(() -> storeMemberAddresses(request))
+            .thenCompose(_ -> syncAndReport(request))
         : syncAndReport(request);
   }
 
   private CompletableFuture<NodeReport> syncAndReport(SyncRequest request) {
     wasPolled = true;
-    storeMemberAddresses(request);
     CompletableFuture<Void> synced;
     if (request.revision() == reconciler.getAssignment().revision()
         && !reconciler.hasLostDeltas()) {
@@ -361,10 +363,7 @@ public final class ReplicationService implements AutoCloseable {
 
   /** The next poll repeats a failed write. */
   private void storeMemberAddresses(SyncRequest request) {
-    KnownCoordinators coordinators =
-        storedCoordinators
-            .applyPoll(request, admission.getNonMemberAddresses())
-            .replaceDirectoryIds(admission.getDirectoryIds());
+    KnownCoordinators coordinators = admission.computeStoredCoordinators(request);
     if (!coordinators.equals(storedCoordinators) && addressWrite.isDone()) {
       addressWrite =
           context

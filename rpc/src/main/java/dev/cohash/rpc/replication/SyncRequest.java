@@ -13,8 +13,8 @@ import java.util.Set;
  * @param maxWaitMillis after this time the node reports even if it is still applying
  * @param clusterId a node of this cluster also uses a {@code coordinator} that it does not list, if
  *     that one is in the group of those that it knows, and otherwise refuses it with 55000
- * @param memberAddresses all coordinators that the sender knows, which a node stores if it already
- *     has the sender's address on its disk or in its list
+ * @param memberAddresses all coordinators that the sender knows, which a node stores if they are
+ *     the group of those on its disk or in its list
  * @param previousAddresses the coordinators' addresses before the sender's process started
  * @param nonMemberAddresses those of {@code memberAddresses} that are outside the Raft group
  * @param directoryIds see {@link ListCoordinators.Members}
