@@ -16,4 +16,4 @@
   failure would also move replicas.
 - **Cost.** A sync per 8 MiB of a backup, whose effect on its duration was not measured. A hedged job may leave an unused file in the directory.
   The blocked thread stays on the node until the disk responds. `JobStatus` has a new ignorable component; no stored format changed.
-- **Not covered.** The coordinator's own access to the backup directory has no timeout.
+- **Related.** [The coordinator's own access](hanging-directory-blocks-coordinator.md) to the backup directory.

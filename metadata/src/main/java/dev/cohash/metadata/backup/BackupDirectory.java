@@ -2,6 +2,7 @@ package dev.cohash.metadata.backup;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.cohash.common.codec.RecordFile;
 import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
@@ -90,8 +91,10 @@ record BackupDirectory(Path path) {
     }
   }
 
-  void releaseTime(Instant time) throws IOException {
-    Files.deleteIfExists(getReservationFile(time));
+  /** Returns whether the reservation existed. */
+  @CanIgnoreReturnValue
+  boolean releaseTime(Instant time) throws IOException {
+    return Files.deleteIfExists(getReservationFile(time));
   }
 
   private Path getReservationFile(Instant time) {

@@ -51,6 +51,7 @@ public final class BackupRunner {
 
   private final MaintenanceContext context;
   private final BackupDirectory directory;
+  private final DirectoryAccess access;
   private final Map<Integer, PartitionBackup> storedPartitions = new HashMap<>();
 
   /**
@@ -70,17 +71,22 @@ public final class BackupRunner {
   public BackupRunner(MaintenanceContext context, String directory) {
     this.context = context;
     this.directory = new BackupDirectory(BackupDirectory.parsePath(directory));
+    access = new DirectoryAccess(this.directory.path(), context);
   }
 
   /** Returns a summary for the user. */
   public String writeBackup() {
     try {
-      directory.createDirectories();
-      Instant startTime = directory.reserveTime(Instant.now());
+      Instant startTime =
+          access.callOperation(
+              () -> {
+                directory.createDirectories();
+                return directory.reserveTime(Instant.now());
+              });
       try {
         return writeReservedBackup(startTime);
       } finally {
-        directory.releaseTime(startTime);
+        access.runCleanup(() -> directory.releaseTime(startTime));
       }
     } catch (IOException exception) {
       throw BackupDirectory.translateException(directory.path(), exception);
@@ -91,7 +97,7 @@ public final class BackupRunner {
     readLatestBackup();
     for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
       // Listed before the state is read, so a backup of this history has no later version.
-      Optional<BackupName> latest = directory.findLatestName();
+      Optional<BackupName> latest = access.callOperation(directory::findLatestName);
       ReplicaInventory inventory = awaitAvailability();
       MetadataStore.EncodedSnapshot snapshot = context.store().encodeSnapshot();
       long loadVersion = snapshot.state().getLoadVersion();
@@ -109,10 +115,13 @@ public final class BackupRunner {
   }
 
   private void readLatestBackup() throws IOException {
-    Optional<Path> indexFile = directory.findLatestIndexFile();
+    Optional<Path> indexFile = access.callOperation(directory::findLatestIndexFile);
     if (indexFile.isPresent()) {
       try {
-        earlierPartitions.putAll(BackupIndex.FORMAT.readRecord(indexFile.get()).partitions());
+        earlierPartitions.putAll(
+            access
+                .callOperation(() -> BackupIndex.FORMAT.readRecord(indexFile.get()))
+                .partitions());
       } catch (SqlException exception) {
         // With a damaged index, this backup reuses nothing.
         if (exception.getSqlState() != SqlState.DATA_CORRUPTED) {
@@ -303,17 +312,21 @@ public final class BackupRunner {
       MetadataStore.EncodedSnapshot snapshot,
       Map<Integer, PartitionBackup> partitions)
       throws IOException {
-    List<PartitionBackup> incomplete = directory.findIncompletePartitions(partitions.values());
+    List<PartitionBackup> incomplete =
+        access.callOperation(() -> directory.findIncompletePartitions(partitions.values()));
     if (!incomplete.isEmpty()) {
       throw new IOException(
           "the file that node %d wrote is not there".formatted(incomplete.getFirst().nodeId()));
     }
     MetadataState state = snapshot.state();
     Path indexFile =
-        directory.writeBackup(
-            name,
-            new BackupIndex(state.getClusterId(), state.getLoadVersion(), partitions),
-            new BackupDirectory.Metadata(state.catalog().partitionCount(), snapshot.bytes()));
+        access.callOperation(
+            () ->
+                directory.writeBackup(
+                    name,
+                    new BackupIndex(state.getClusterId(), state.getLoadVersion(), partitions),
+                    new BackupDirectory.Metadata(
+                        state.catalog().partitionCount(), snapshot.bytes())));
     Set<String> earlierFileNames =
         streamPieces(earlierPartitions.values())
             .map(PartitionBackup.Piece::fileName)

@@ -80,10 +80,14 @@ public record MaintenanceContext(
     Futures.awaitResult(consensus.submitCommand(command, REQUEST_TIMEOUT));
   }
 
-  void pauseFor(Duration duration) {
+  static void checkCancellation(BooleanSupplier isCancelled) {
     if (isCancelled.getAsBoolean()) {
       throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
     }
+  }
+
+  void pauseFor(Duration duration) {
+    checkCancellation(isCancelled);
     Futures.awaitResult(Futures.createDelay(transport.getEventLoop(), duration));
   }
 }

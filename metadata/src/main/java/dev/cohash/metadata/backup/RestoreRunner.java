@@ -39,15 +39,18 @@ public record RestoreRunner(MaintenanceContext context) {
     Path path = BackupDirectory.parsePath(source);
     try {
       Path indexFile =
-          Files.isDirectory(path)
-              ? new BackupDirectory(path)
-                  .findLatestIndexFile()
-                  .orElseThrow(() -> new IOException("it has no index file"))
-              : path;
-      BackupIndex index = BackupIndex.FORMAT.readRecord(indexFile);
+          accessFiles(
+              path,
+              () ->
+                  Files.isDirectory(path)
+                      ? new BackupDirectory(path)
+                          .findLatestIndexFile()
+                          .orElseThrow(() -> new IOException("it has no index file"))
+                      : path);
+      BackupIndex index = accessFiles(path, () -> BackupIndex.FORMAT.readRecord(indexFile));
       ReplicaInventory inventory = context.inventorySupplier().get();
       if (!isRestored(inventory.state(), index, indexFile)) {
-        BackupDirectory.Metadata metadata = BackupDirectory.readMetadata(indexFile);
+        BackupDirectory.Metadata metadata = readMetadata(indexFile);
         inventory.state().checkRestorable(metadata.partitionCount(), StorageFormat.VERSION);
         checkFiles(inventory, index, indexFile);
         commitMetadata(metadata.snapshot(), indexFile);
@@ -70,6 +73,14 @@ public record RestoreRunner(MaintenanceContext context) {
     }
   }
 
+  private <T> T accessFiles(Path path, DirectoryAccess.Operation<T> operation) throws IOException {
+    return new DirectoryAccess(path, context).callOperation(operation);
+  }
+
+  private BackupDirectory.Metadata readMetadata(Path indexFile) throws IOException {
+    return accessFiles(indexFile, () -> BackupDirectory.readMetadata(indexFile));
+  }
+
   private static boolean isReadingOtherFile(MetadataState state, Path indexFile) {
     return state.restoreSource() != null && !state.restoreSource().equals(indexFile.toString());
   }
@@ -77,8 +88,11 @@ public record RestoreRunner(MaintenanceContext context) {
   private void checkFiles(ReplicaInventory inventory, BackupIndex index, Path indexFile)
       throws IOException {
     List<PartitionBackup> incomplete =
-        new BackupDirectory(indexFile.resolveSibling(""))
-            .findIncompletePartitions(index.partitions().values());
+        accessFiles(
+            indexFile,
+            () ->
+                new BackupDirectory(indexFile.resolveSibling(""))
+                    .findIncompletePartitions(index.partitions().values()));
     if (!incomplete.isEmpty()) {
       throw new IOException(
           "the data files of %d partitions are absent or truncated".formatted(incomplete.size()));
@@ -96,8 +110,7 @@ public record RestoreRunner(MaintenanceContext context) {
         && state.getLoadVersion() == index.loadVersion()
         && context
             .store()
-            .hasRestoredContent(
-                BackupDirectory.readMetadata(indexFile).snapshot(), indexFile.toString());
+            .hasRestoredContent(readMetadata(indexFile).snapshot(), indexFile.toString());
   }
 
   private static Map<Integer, String> describeColumns(Table table) {

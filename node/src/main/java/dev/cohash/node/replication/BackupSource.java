@@ -8,6 +8,7 @@ import dev.cohash.rpc.Acknowledgement;
 import dev.cohash.rpc.backup.BackupIndex;
 import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.PartitionBackup;
+import dev.cohash.rpc.backup.StallDetector;
 import dev.cohash.storage.file.Disk;
 import java.io.IOException;
 import java.nio.file.Path;

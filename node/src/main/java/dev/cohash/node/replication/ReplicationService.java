@@ -13,6 +13,7 @@ import dev.cohash.rpc.TransportException;
 import dev.cohash.rpc.backup.CheckBackup;
 import dev.cohash.rpc.backup.CheckRestoreEnded;
 import dev.cohash.rpc.backup.MeasureStall;
+import dev.cohash.rpc.backup.StallDetector;
 import dev.cohash.rpc.cluster.Location;
 import dev.cohash.rpc.cluster.NodeInfo;
 import dev.cohash.rpc.replication.AssignmentRequest;

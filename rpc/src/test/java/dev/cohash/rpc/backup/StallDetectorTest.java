@@ -1,4 +1,4 @@
-package dev.cohash.node.replication;
+package dev.cohash.rpc.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

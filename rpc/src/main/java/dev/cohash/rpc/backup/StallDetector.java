@@ -1,4 +1,4 @@
-package dev.cohash.node.replication;
+package dev.cohash.rpc.backup;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
@@ -40,8 +40,8 @@ public final class StallDetector {
   private final LongUnaryOperator cpuNanosReader;
   private final Set<Task> tasks = new HashSet<>();
 
-  /** {@code diskDelayReader} is a {@link DiskProbe}. */
-  StallDetector(Supplier<Duration> diskDelayReader) {
+  /** {@code diskDelayReader} returns for how long a small write to the disk has been pending. */
+  public StallDetector(Supplier<Duration> diskDelayReader) {
     this(
         diskDelayReader,
         Ticker.systemTicker(),
@@ -72,7 +72,7 @@ public final class StallDetector {
     return runTask(new Task(false), action);
   }
 
-  void runWithShortWaits(Runnable action) {
+  public void runWithShortWaits(Runnable action) {
     var _ =
         callWithShortWaits(
             () -> {
