@@ -86,6 +86,7 @@ public final class MetadataService implements AutoCloseable {
   private final VersionPublisher publisher;
   private final VersionLeaseSender leaseSender;
   private final QuorumMonitor quorumMonitor;
+  private final RevocationReader revocationReader;
   private final MembershipCommands membershipCommands;
   private volatile boolean isClosed;
 
@@ -96,6 +97,9 @@ public final class MetadataService implements AutoCloseable {
     consensus = new RatisConsensus(config, transport, store);
     coordinatorAddresses = consensus.getAddresses();
     synchronizer = new NodeSynchronizer(consensus, transport);
+    revocationReader =
+        new RevocationReader(
+            transport, store::getState, state -> synchronizer.resolveNodes(state).values());
     // A log with a rollback marker is verified too: a reader must learn of the marker.
     consensus.setVerification(
         () -> synchronizer.isLogTrusted() || store.getState().rollback() != null);
@@ -109,7 +113,7 @@ public final class MetadataService implements AutoCloseable {
                 config.dataDirectory().resolve("last-quorum"),
                 InstantSource.system(),
                 Thread::startVirtualThread),
-            consensus::readLatestState);
+            timeout -> revocationReader.pollIfLate(consensus.readLatestState(timeout), timeout));
     membershipCommands =
         new MembershipCommands(
             consensus, this::confirmState, this::pollInventory, synchronizer::getUnconfirmedTime);
@@ -149,10 +153,7 @@ public final class MetadataService implements AutoCloseable {
     boolean isLinearizable = confirmState(timeout);
     MetadataState state = store.getState();
     state.checkPlaced();
-    return new StateRead(
-        createClusterState(state, state.catalog(), state.manifest()),
-        isLinearizable,
-        state.countIncompletePartitions());
+    return createRead(state, state.catalog(), state.manifest(), isLinearizable);
   }
 
   /**
@@ -180,10 +181,7 @@ public final class MetadataService implements AutoCloseable {
                       .submitCommand(new Command.PublishVersion(state.getLoadVersion()), remaining)
                       .handle((_, failure) -> failure == null));
     }
-    return new StateRead(
-        createClusterState(state, catalog, manifest),
-        isLinearizable,
-        state.countIncompletePartitions());
+    return createRead(state, catalog, manifest, isLinearizable);
   }
 
   /** Returns once queries see {@code loadVersion}, which has committed. Else fails with 08007. */
@@ -211,7 +209,8 @@ public final class MetadataService implements AutoCloseable {
   /** Returns the last known state without blocking. Its placement may be unassigned. */
   public ClusterState getLastKnownState() {
     MetadataState state = store.getState();
-    return createClusterState(state, state.catalog(), state.manifest());
+    return createClusterState(
+        state, revocationReader.restrictCatalog(state, state.catalog()), state.manifest());
   }
 
   /**
@@ -610,6 +609,17 @@ public final class MetadataService implements AutoCloseable {
     Futures.awaitCommit(publisher.getWitnessConfirmer().confirmLatestVersion());
   }
 
+  private StateRead createRead(
+      MetadataState state, Catalog catalog, Manifest manifest, boolean isLinearizable) {
+    return new StateRead(
+        createClusterState(
+            state,
+            isLinearizable ? catalog : revocationReader.restrictCatalog(state, catalog),
+            manifest),
+        isLinearizable,
+        state.countIncompletePartitions());
+  }
+
   private ClusterState createClusterState(MetadataState state, Catalog catalog, Manifest manifest) {
     return new ClusterState(catalog, manifest, state.placement(), synchronizer.resolveNodes(state));
   }
@@ -620,7 +630,10 @@ public final class MetadataService implements AutoCloseable {
 
   /** Returns whether the local state now includes everything that was acknowledged. */
   private boolean confirmState(Duration timeout) {
-    return Futures.awaitResult(readVerifiedState(timeout).handle((_, failure) -> failure == null))
+    return Futures.awaitResult(
+            revocationReader
+                .pollIfLate(readVerifiedState(timeout), timeout)
+                .handle((_, failure) -> failure == null))
         && synchronizer.isLogTrusted();
   }
 

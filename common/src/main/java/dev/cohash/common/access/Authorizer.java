@@ -34,7 +34,7 @@ public final class Authorizer {
   private final Catalog catalog;
   private final RoleGraph roles;
   private final Supplier<Map<Securable, Acl>> aclsByObject;
-  private final Supplier<Map<Long, RelationName>> namesById = Suppliers.memoize(this::indexNames);
+  private final Supplier<Map<Long, RelationName>> namesById;
   private final Map<Long, Set<Long>> granteeIdsByRole = new HashMap<>();
 
   public Authorizer(Catalog catalog) {
@@ -45,6 +45,7 @@ public final class Authorizer {
   public Authorizer(Catalog catalog, List<Acl> temporaryAcls) {
     this.catalog = catalog;
     roles = catalog.createRoleGraph();
+    namesById = Suppliers.memoize(catalog::indexRelationNames);
     aclsByObject =
         Suppliers.memoize(
             () -> Maps.uniqueIndex(Iterables.concat(catalog.acls(), temporaryAcls), Acl::object));
@@ -159,14 +160,6 @@ public final class Authorizer {
         && (!read.needsUsage()
             || name.schemaName().equals(read.name().schemaName())
             || isSatisfied(role, Requirement.createUsage(name.schemaName())));
-  }
-
-  /** The id of a view is a random or hashed long, and so differs from those of tables. */
-  private Map<Long, RelationName> indexNames() {
-    Map<Long, RelationName> names = new HashMap<>();
-    catalog.tables().forEach(table -> names.put((long) table.id(), table.name()));
-    catalog.views().forEach(view -> names.put(view.id(), view.name()));
-    return names;
   }
 
   private boolean isOwner(Role role, Securable object) {

@@ -2,6 +2,7 @@ package dev.cohash.common.catalog;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -66,6 +67,14 @@ public record Catalog(
   /** Indexes {@code roles} and the built-in ones, in time linear in their count. */
   public RoleGraph createRoleGraph() {
     return new RoleGraph(roles);
+  }
+
+  /** The id of a view is a random or hashed long, and so differs from those of tables. */
+  public Map<Long, RelationName> indexRelationNames() {
+    Map<Long, RelationName> names = new HashMap<>();
+    tables.forEach(table -> names.put((long) table.id(), table.name()));
+    views.forEach(view -> names.put(view.id(), view.name()));
+    return names;
   }
 
   /** Returns {@code table}, its parent, and so on to the root. */

@@ -2,6 +2,7 @@ package dev.cohash.metadata.raft;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.cohash.common.access.Revocation;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.metadata.state.Command;
@@ -226,6 +227,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public Set<Long> getDirectoryIds() {
     return locator.getDirectoryIds();
+  }
+
+  @Override
+  public List<Revocation> listRevocationsAfter(long catalogVersion) {
+    return store.listRevocationsAfter(catalogVersion);
   }
 
   /** Returns the members as of the local state. */

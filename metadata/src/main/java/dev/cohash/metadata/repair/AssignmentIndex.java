@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
+import dev.cohash.common.access.Revocation;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.metadata.cluster.PartitionLoss;
@@ -94,7 +95,8 @@ final class AssignmentIndex {
         && state.staging().backlogs() == backlogs;
   }
 
-  NodeAssignment createAssignment(MetadataState state, AssignmentRequest request) {
+  NodeAssignment createAssignment(
+      MetadataState state, AssignmentRequest request, List<Revocation> revocations) {
     int nodeId = request.node().id();
     List<Integer> cell = cellsByNode.getOrDefault(nodeId, List.of());
     List<Integer> partitionIndexes = new ArrayList<>(partitionsByNode.get(nodeId));
@@ -154,7 +156,8 @@ final class AssignmentIndex {
         state.lastTableId(),
         state.staging().lastStagingId(),
         retainedIds,
-        state.restoreSource());
+        state.restoreSource(),
+        revocations);
   }
 
   /** Lists the deltas after {@code storedContentId}, or from the oldest if none follows it. */

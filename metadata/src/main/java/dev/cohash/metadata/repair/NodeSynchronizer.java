@@ -365,19 +365,20 @@ public final class NodeSynchronizer {
   }
 
   private CompletableFuture<NodeAssignment> handleAssignmentRequest(AssignmentRequest request) {
+    // A node keeps revocations only in memory.
+    long knownVersion =
+        isRegistered(request, consensus.getLocalState()) ? request.version().catalogVersion() : 0;
     return checkVersion(
             request.node(), request.processId(), request.version(), request.verification())
         .thenCompose(state -> updateState(request, state))
         .thenCompose(state -> rollbackDetector.verifyAssignedState(request.version(), state))
-        .thenApply(state -> createAssignment(request, state));
+        .thenApply(state -> createAssignment(request, state, knownVersion));
   }
 
   private CompletableFuture<MetadataState> updateState(
       AssignmentRequest request, MetadataState state) {
-    int nodeId = request.node().id();
     // No replica is refilled before the open batches have stopped counting on the old process.
-    if (!request.node().equals(state.membership().nodes().get(nodeId))
-        || request.processId() != state.membership().getIncarnation(nodeId).processId()) {
+    if (!isRegistered(request, state)) {
       return consensus
           .submitCommand(
               new Command.RegisterNode(request.node(), request.processId()), CONSENSUS_TIMEOUT)
@@ -396,11 +397,19 @@ public final class NodeSynchronizer {
     return CompletableFuture.completedFuture(state);
   }
 
-  private NodeAssignment createAssignment(AssignmentRequest request, MetadataState state) {
+  private static boolean isRegistered(AssignmentRequest request, MetadataState state) {
+    int nodeId = request.node().id();
+    return request.node().equals(state.membership().nodes().get(nodeId))
+        && request.processId() == state.membership().getIncarnation(nodeId).processId();
+  }
+
+  private NodeAssignment createAssignment(
+      AssignmentRequest request, MetadataState state, long knownVersion) {
     state.checkNoRollback();
     if (assignmentIndex == null || !assignmentIndex.isValidFor(state)) {
       assignmentIndex = new AssignmentIndex(state);
     }
-    return assignmentIndex.createAssignment(state, request);
+    return assignmentIndex.createAssignment(
+        state, request, consensus.listRevocationsAfter(knownVersion));
   }
 }

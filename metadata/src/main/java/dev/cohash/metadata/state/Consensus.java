@@ -1,5 +1,6 @@
 package dev.cohash.metadata.state;
 
+import dev.cohash.common.access.Revocation;
 import dev.cohash.rpc.Address;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,9 @@ public interface Consensus {
 
   /** Returns the ids by which nodes tell this group from one that runs on a copy of its log. */
   Set<Long> getDirectoryIds();
+
+  /** Returns the recent revocations that this process has applied after {@code catalogVersion}. */
+  List<Revocation> listRevocationsAfter(long catalogVersion);
 
   /** Returns whether this coordinator believes that it leads. Only efficiency depends on it. */
   boolean isLeader();

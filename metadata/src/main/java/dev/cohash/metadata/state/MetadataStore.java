@@ -1,6 +1,9 @@
 package dev.cohash.metadata.state;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.access.Revocation;
+import dev.cohash.common.access.RevocationLog;
+import dev.cohash.common.access.Revocations;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
 import dev.cohash.common.catalog.RelationName;
@@ -46,6 +49,7 @@ public final class MetadataStore {
   private volatile RecentManifests recentManifests = new RecentManifests();
   private ReplacedNames replacedNames = new ReplacedNames();
   private final List<StatisticsTracker> statisticsTrackers = new CopyOnWriteArrayList<>();
+  private final RevocationLog revocations = new RevocationLog();
   private volatile MetadataState state = MetadataState.INITIAL_STATE;
   private volatile @Nullable CoordinatorSet coordinators;
   private volatile @Nullable Long fingerprint;
@@ -68,6 +72,11 @@ public final class MetadataStore {
 
   public void setCoordinators(CoordinatorSet coordinators) {
     this.coordinators = coordinators;
+  }
+
+  /** Has at least those of every state read so far, since this process loaded its first one. */
+  public List<Revocation> listRevocationsAfter(long catalogVersion) {
+    return revocations.listRevocationsAfter(catalogVersion);
   }
 
   /** Returns the manifest of a recent load version, or fails with 22023. */
@@ -270,6 +279,11 @@ public final class MetadataStore {
     recentManifests.addManifest(
         nextState.manifest(), nextState.catalog(), nextState.countIncompletePartitions());
     replacedNames.recordChange(state.catalog(), nextState.catalog(), state.getLoadVersion());
+    if (nextState.catalogVersion() != state.catalogVersion()) {
+      revocations.addRevocations(
+          Revocations.findRevocations(
+              state.catalog(), nextState.catalog(), nextState.catalogVersion()));
+    }
     state = nextState;
   }
 

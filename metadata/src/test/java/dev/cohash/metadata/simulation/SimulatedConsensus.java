@@ -1,5 +1,6 @@
 package dev.cohash.metadata.simulation;
 
+import dev.cohash.common.access.Revocation;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.common.codec.StorageFormat;
 import dev.cohash.common.error.SqlException;
@@ -160,6 +161,11 @@ final class SimulatedConsensus implements Consensus {
   @Override
   public Set<Long> getDirectoryIds() {
     return Set.of(1L);
+  }
+
+  @Override
+  public List<Revocation> listRevocationsAfter(long catalogVersion) {
+    return log.store.listRevocationsAfter(catalogVersion);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.cohash.node.replication;
 
 import com.google.common.collect.Comparators;
+import dev.cohash.common.access.RevocationLog;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.rpc.Acknowledgement;
@@ -21,6 +22,7 @@ import dev.cohash.rpc.replication.AuditReplica;
 import dev.cohash.rpc.replication.DescribeReplica;
 import dev.cohash.rpc.replication.FindBacklogDelta;
 import dev.cohash.rpc.replication.FindDeltas;
+import dev.cohash.rpc.replication.ListRevocations;
 import dev.cohash.rpc.replication.MeasureFamilies;
 import dev.cohash.rpc.replication.NodeAssignment;
 import dev.cohash.rpc.replication.NodeReport;
@@ -77,6 +79,7 @@ public final class ReplicationService implements AutoCloseable {
   private final Reconciler reconciler;
   private final ReplicaSource source;
   private final CoalescedTask<Void> refresh = new CoalescedTask<>(this::fetchAssignment);
+  private final RevocationLog revocations = new RevocationLog();
   private final Runnable diskCloser;
   private final Supplier<Duration> diskDelayReader;
   private final long processId;
@@ -132,6 +135,7 @@ public final class ReplicationService implements AutoCloseable {
     Transport transport = context.transport();
     transport.registerRequestHandler(SyncRequest.class, this::handleSyncRequest);
     transport.registerRequestHandler(VerifyProcess.class, this::handleVerifyProcess);
+    transport.registerRequestHandler(ListRevocations.class, this::handleListRevocations);
     transport.registerRequestHandler(FindDeltas.class, this::handleFindDeltas);
     transport.registerRequestHandler(
         ReadDeltas.class, request -> context.disk().runRead(() -> source.readDeltas(request)));
@@ -305,6 +309,15 @@ public final class ReplicationService implements AutoCloseable {
     return CompletableFuture.completedFuture(new Acknowledgement());
   }
 
+  private CompletableFuture<ListRevocations.Response> handleListRevocations(
+      ListRevocations request) {
+    return CompletableFuture.completedFuture(
+        new ListRevocations.Response(
+            request.clusterId() == reconciler.getAssignment().version().clusterId()
+                ? revocations.listRevocationsAfter(request.catalogVersion())
+                : List.of()));
+  }
+
   private VerificationStatus getVerificationStatus() {
     return verification.updateStatus(reconciler.getAssignment().version());
   }
@@ -453,6 +466,7 @@ public final class ReplicationService implements AutoCloseable {
     }
     retryDelay = MIN_RETRY_DELAY;
     isRegistered = true;
+    revocations.addRevocations(reply.assignment().revocations());
     reconciler.offerAssignment(reply.assignment(), deltaLossCount, request.contentIds());
   }
 

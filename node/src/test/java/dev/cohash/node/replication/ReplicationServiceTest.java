@@ -275,7 +275,8 @@ class ReplicationServiceTest {
         TABLE_ID,
         loadVersion,
         deltas.stream().map(PendingDelta::stagingId).collect(Collectors.toSet()),
-        restoreSource);
+        restoreSource,
+        List.of());
   }
 
   private long getRevision() {

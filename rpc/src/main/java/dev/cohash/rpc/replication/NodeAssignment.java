@@ -1,5 +1,6 @@
 package dev.cohash.rpc.replication;
 
+import dev.cohash.common.access.Revocation;
 import dev.cohash.common.catalog.DistributionKeys;
 import dev.cohash.rpc.cluster.NodeInfo;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastStagingId the highest staging id ever assigned
  * @param retainedStagingIds batches that are open, or committed and possibly still needed
  * @param restoreSource the index file of the backup that is being restored, or null
+ * @param revocations those after the version of the request, or all recent ones for a new process.
+ *     The node keeps them for {@link ListRevocations}.
  */
 public record NodeAssignment(
     MetadataVersion version,
@@ -31,7 +34,8 @@ public record NodeAssignment(
     int lastTableId,
     long lastStagingId,
     Set<Long> retainedStagingIds,
-    @Nullable String restoreSource) {
+    @Nullable String restoreSource,
+    List<Revocation> revocations) {
 
   /** Returns the assignment, at revision 0, of a node that has yet to hear from a coordinator. */
   public static NodeAssignment createEmpty(MetadataVersion version) {
@@ -46,7 +50,8 @@ public record NodeAssignment(
         0,
         0,
         Set.of(),
-        null);
+        null,
+        List.of());
   }
 
   public Optional<NodeInfo> findNode(int nodeId) {
