@@ -8,6 +8,8 @@ import java.util.Set;
 /** Asks a coordinator for the addresses at which it reaches itself and the others. */
 public record ListCoordinators() implements Request<ListCoordinators.Members> {
   /**
+   * Describes the group of one coordinator.
+   *
    * @param directoryIds the random ids of the data directories of this coordinator and of all that
    *     have been in its group. A copy without the file {@code coordinators} has none of them.
    */
