@@ -1,6 +1,7 @@
 package dev.cohash.node;
 
 import com.google.common.io.Closer;
+import dev.cohash.common.error.SqlException;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.dispatch.exchange.ExchangeEndpoint;
 import dev.cohash.dispatch.fault.PauseInjection;
@@ -13,6 +14,7 @@ import dev.cohash.node.query.EngineBackend;
 import dev.cohash.node.query.NodeWarmUp;
 import dev.cohash.node.query.RangeService;
 import dev.cohash.node.replication.ReplicationService;
+import dev.cohash.rpc.Address;
 import dev.cohash.rpc.NettyTransport;
 import dev.cohash.rpc.Transport;
 import dev.cohash.storage.ReplicaStore;
@@ -20,10 +22,12 @@ import dev.cohash.storage.spill.SpillStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.slf4j.LoggerFactory;
 
 /** The services of a data node process. All of its threads are daemon threads. */
 public final class DataNode implements AutoCloseable {
@@ -49,7 +53,7 @@ public final class DataNode implements AutoCloseable {
   private static void startServices(NodeConfig config, Closer resources) {
     ReplicaStore store = ReplicaStore.open(config.dataDirectory());
     resources.register(store::close);
-    Transport transport = new NettyTransport(config.address(), config.security());
+    Transport transport = openTransport(config);
     CompletableFuture<Void> readiness = new CompletableFuture<>();
     ReplicationService replication =
         ReplicationService.start(
@@ -103,6 +107,25 @@ public final class DataNode implements AutoCloseable {
             config.dataDirectory().resolve("warm-up"));
     resources.register(warmUp::close);
     var _ = warmUp.getCompletion().thenAccept(readiness::complete);
+  }
+
+  private static Transport openTransport(NodeConfig config) {
+    OptionalInt previousPort =
+        config.address().port() == 0
+            ? ReplicationService.findPreviousPort(config.dataDirectory(), config.coordinators())
+            : OptionalInt.empty();
+    if (previousPort.isPresent()) {
+      try {
+        return new NettyTransport(
+            new Address(config.address().host(), previousPort.getAsInt()), config.security());
+      } catch (SqlException exception) {
+        LoggerFactory.getLogger(DataNode.class)
+            .warn(
+                "Only coordinators at their new addresses can reach this node: {}",
+                exception.getMessage());
+      }
+    }
+    return new NettyTransport(config.address(), config.security());
   }
 
   @Override

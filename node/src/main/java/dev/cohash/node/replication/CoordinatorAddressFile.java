@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,27 +18,43 @@ import org.slf4j.LoggerFactory;
  * Stores a node's {@link KnownCoordinators}. Methods block.
  *
  * @param listedAddresses the node's {@code --coordinators}
+ * @param port that on which the node listens
  */
-record CoordinatorAddressFile(Path file, List<Address> listedAddresses) {
+record CoordinatorAddressFile(Path file, List<Address> listedAddresses, int port) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorAddressFile.class);
   private static final RecordFile<StoredAddresses> FORMAT =
       new RecordFile<>(0x43484341, StorageFormat.VERSION, StoredAddresses.class);
 
-  private record StoredAddresses(List<Address> listedAddresses, KnownCoordinators coordinators) {}
+  private record StoredAddresses(
+      List<Address> listedAddresses, KnownCoordinators coordinators, int port) {}
 
-  /** Also stores a new {@code listedAddresses}, which a start with another list needs. */
+  /**
+   * Returns the node's last port if no coordinator of {@code listedAddresses} has polled it yet.
+   */
+  static OptionalInt findPreviousPort(Path file, List<Address> listedAddresses) {
+    return readFile(file).stream()
+        .filter(
+            stored ->
+                !stored.listedAddresses().equals(listedAddresses)
+                    || !stored.coordinators().previousAddresses().isEmpty())
+        .mapToInt(StoredAddresses::port)
+        .findFirst();
+  }
+
+  /**
+   * Also stores a new {@code listedAddresses} or {@code port}, which a start with another list
+   * needs.
+   */
   KnownCoordinators loadAddresses() {
     KnownCoordinators coordinators = KnownCoordinators.createFromList(listedAddresses);
-    try {
-      if (Files.exists(file)) {
-        StoredAddresses stored = FORMAT.readRecord(file);
-        if (stored.listedAddresses().equals(listedAddresses)) {
-          return stored.coordinators();
-        }
-        coordinators = stored.coordinators().replaceList(listedAddresses);
+    StoredAddresses stored = readFile(file).orElse(null);
+    if (stored != null) {
+      boolean hasSameList = stored.listedAddresses().equals(listedAddresses);
+      coordinators =
+          hasSameList ? stored.coordinators() : stored.coordinators().replaceList(listedAddresses);
+      if (hasSameList && stored.port() == port) {
+        return coordinators;
       }
-    } catch (IOException | SqlException exception) {
-      LOGGER.warn("Cannot read {}; using only --coordinators", file, exception);
     }
     try {
       writeAddresses(coordinators);
@@ -48,9 +66,18 @@ record CoordinatorAddressFile(Path file, List<Address> listedAddresses) {
 
   void writeAddresses(KnownCoordinators coordinators) {
     try {
-      FORMAT.writeRecord(file, new StoredAddresses(listedAddresses, coordinators));
+      FORMAT.writeRecord(file, new StoredAddresses(listedAddresses, coordinators, port));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static Optional<StoredAddresses> readFile(Path file) {
+    try {
+      return Files.exists(file) ? Optional.of(FORMAT.readRecord(file)) : Optional.empty();
+    } catch (IOException | SqlException exception) {
+      LOGGER.warn("Cannot read {}; using only --coordinators", file, exception);
+      return Optional.empty();
     }
   }
 }

@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -55,6 +56,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Refreshes and passes never fail.
 public final class ReplicationService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationService.class);
+  private static final String ADDRESS_FILE_NAME = "coordinators";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_VERSION_WAIT = Duration.ofMinutes(1);
@@ -201,7 +203,10 @@ public final class ReplicationService implements AutoCloseable {
         new ReplicationContext(
             nodeId, location, transport, storage, diskExecutor, new SplittableRandom());
     CoordinatorAddressFile addressFile =
-        new CoordinatorAddressFile(dataDirectory.resolve("coordinators"), coordinatorAddresses);
+        new CoordinatorAddressFile(
+            dataDirectory.resolve(ADDRESS_FILE_NAME),
+            coordinatorAddresses,
+            transport.getLocalAddress().port());
     return new ReplicationService(
         context,
         addressFile.loadAddresses(),
@@ -209,6 +214,16 @@ public final class ReplicationService implements AutoCloseable {
         readiness,
         new DiskProbe(dataDirectory.resolve("disk-probe"), new Disk(), diskExecutor)::measureDelay,
         diskExecutor::close);
+  }
+
+  /**
+   * Returns the node's last port after a change of {@code coordinatorAddresses}. The node does not
+   * register at the previous addresses, so the coordinators that are still there poll that port.
+   */
+  public static OptionalInt findPreviousPort(
+      Path dataDirectory, List<Address> coordinatorAddresses) {
+    return CoordinatorAddressFile.findPreviousPort(
+        dataDirectory.resolve(ADDRESS_FILE_NAME), coordinatorAddresses);
   }
 
   /** Starts replicating in an environment that the caller owns. */

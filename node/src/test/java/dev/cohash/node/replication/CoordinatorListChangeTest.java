@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A node restarts with a new list, while a coordinator runs at the address of the previous one. */
 class CoordinatorListChangeTest {
   private static final long CLUSTER_ID = 1;
+  private static final int NODE_PORT = 1;
   private static final Address PREVIOUS_ADDRESS = new Address("previous", 1);
   private static final Address NEW_ADDRESS = new Address("new", 1);
   private static final Address OTHER_ADDRESS = new Address("other", 1);
@@ -68,8 +69,27 @@ class CoordinatorListChangeTest {
     assertThat(isAdmitted(file.loadAddresses(), PREVIOUS_ADDRESS)).isFalse();
   }
 
+  @Test
+  void keepsItsPortFromAChangeOfTheListUntilAListedCoordinatorHasPolled() {
+    Path path = openFile(PREVIOUS_ADDRESS).file();
+    List<Address> previousList = List.of(PREVIOUS_ADDRESS);
+    List<Address> newList = List.of(NEW_ADDRESS);
+    int port = NODE_PORT + 1;
+    var _ = new CoordinatorAddressFile(path, previousList, port).loadAddresses();
+    assertThat(CoordinatorAddressFile.findPreviousPort(path, previousList)).isEmpty();
+    assertThat(CoordinatorAddressFile.findPreviousPort(path, newList)).hasValue(port);
+
+    CoordinatorAddressFile file = new CoordinatorAddressFile(path, newList, port);
+    KnownCoordinators coordinators = file.loadAddresses();
+    assertThat(CoordinatorAddressFile.findPreviousPort(path, newList)).hasValue(port);
+
+    file.writeAddresses(coordinators.applyPoll(createPoll(NEW_ADDRESS), List.of()));
+    assertThat(CoordinatorAddressFile.findPreviousPort(path, newList)).isEmpty();
+  }
+
   private CoordinatorAddressFile openFile(Address listedAddress) {
-    return new CoordinatorAddressFile(directory.resolve("coordinators"), List.of(listedAddress));
+    return new CoordinatorAddressFile(
+        directory.resolve("coordinators"), List.of(listedAddress), NODE_PORT);
   }
 
   private void startCoordinator(Address address) {

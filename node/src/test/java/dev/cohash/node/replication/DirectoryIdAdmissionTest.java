@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A node does not know that a coordinator was dropped, and no other one responds. */
 class DirectoryIdAdmissionTest {
   private static final long CLUSTER_ID = 1;
+  private static final int NODE_PORT = 1;
   private static final long ORIGINAL_ID = 1;
   private static final long COPY_ID = 2;
 
@@ -97,7 +98,8 @@ class DirectoryIdAdmissionTest {
   }
 
   private CoordinatorAddressFile openFile(List<Address> listedAddresses) {
-    return new CoordinatorAddressFile(directory.resolve("coordinators"), listedAddresses);
+    return new CoordinatorAddressFile(
+        directory.resolve("coordinators"), listedAddresses, NODE_PORT);
   }
 
   private Transport startCoordinator(

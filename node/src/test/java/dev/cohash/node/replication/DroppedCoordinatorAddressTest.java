@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A process with the node's cluster id starts at the listed address of a dropped coordinator. */
 class DroppedCoordinatorAddressTest {
   private static final long CLUSTER_ID = 1;
+  private static final int NODE_PORT = 1;
   private static final Address MEMBER_ADDRESS = new Address("member", 1);
   private static final Address DROPPED_ADDRESS = new Address("dropped", 1);
   private static final Address NODE_ADDRESS = new Address("node", 1);
@@ -90,7 +91,7 @@ class DroppedCoordinatorAddressTest {
   @Test
   void restartedNodeRefusesCopy() {
     CoordinatorAddressFile file =
-        new CoordinatorAddressFile(directory.resolve("coordinators"), LISTED_ADDRESSES);
+        new CoordinatorAddressFile(directory.resolve("coordinators"), LISTED_ADDRESSES, NODE_PORT);
     file.writeAddresses(file.loadAddresses().applyPoll(DROP_POLL, List.of(DROPPED_ADDRESS)));
     var _ = startCoordinator(MEMBER_ADDRESS, LISTED_ADDRESSES);
     var _ = startCoordinator(DROPPED_ADDRESS, List.of(DROPPED_ADDRESS));
