@@ -2,6 +2,7 @@ package dev.cohash.dispatch.attempt;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.CellLayout;
@@ -143,8 +144,9 @@ public final class CellAggregation implements ResultSource {
   @Override
   public Progress getProgress() {
     List<Integer> downNodeIds = new ArrayList<>();
+    Duration downTimeout = chooseDownTimeout();
     for (int memberIndex = 0; memberIndex < members.size(); memberIndex++) {
-      if (detector.isDown(members.get(memberIndex), group.getDownTimeout())) {
+      if (detector.isDown(members.get(memberIndex), downTimeout)) {
         downNodeIds.add(layout.members().get(memberIndex).id());
       }
     }
@@ -455,10 +457,27 @@ public final class CellAggregation implements ResultSource {
     };
   }
 
+  /**
+   * An avoided member refuses partitions if the query's exchanges omit it. Those end when a node is
+   * silent for {@link FailureDetector#DOWN_TIMEOUT}, so after a longer silence only the link to
+   * this aggregator has failed, and the coordinator must poll that node directly.
+   */
+  private Duration chooseDownTimeout() {
+    boolean hasAvoidedRefusal =
+        group.getAllAttempts().stream()
+            .filter(attempt -> !attempt.getProgress().unavailable().isEmpty())
+            .map(attempt -> members.indexOf(attempt.getPeer()))
+            .anyMatch(layout.avoidedMemberIndexes()::contains);
+    return hasAvoidedRefusal
+        ? Comparators.min(group.getDownTimeout(), FailureDetector.DOWN_TIMEOUT)
+        : group.getDownTimeout();
+  }
+
   private boolean isUnreachable(int partitionIndex) {
+    Duration downTimeout = chooseDownTimeout();
     for (int memberIndex : layout.replicaIndexes()[findPosition(partitionIndex)]) {
       Address member = members.get(memberIndex);
-      if (!detector.isDown(member, group.getDownTimeout()) && !hasRefused(member, partitionIndex)) {
+      if (!detector.isDown(member, downTimeout) && !hasRefused(member, partitionIndex)) {
         return false;
       }
     }

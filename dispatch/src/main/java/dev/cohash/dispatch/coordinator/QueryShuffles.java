@@ -52,6 +52,7 @@ final class QueryShuffles implements ShuffleRunner {
   private final List<ShuffleDispatch> dispatches = new ArrayList<>();
   private final SequencedSet<Integer> lostNodeIds = new LinkedHashSet<>();
   private final SequencedSet<Integer> failedDiskNodeIds = new LinkedHashSet<>();
+  private FailedLinks failedLinks = new FailedLinks();
   private @Nullable SqlException failure;
 
   /**
@@ -148,10 +149,20 @@ final class QueryShuffles implements ShuffleRunner {
     return dispatch;
   }
 
+  /**
+   * The next shuffle omits a cover of the failed links of all earlier ones. If there is none, the
+   * query can succeed only if a link has recovered, so it retains just the newest, {@code links}.
+   */
   private void recordFailedLinks(FailedLinks links) {
     Set<Integer> downNodeIds =
-        state.nodes().keySet().stream().filter(nodeId -> !health.isUp(nodeId)).collect(toSet());
-    links
+        state.nodes().keySet().stream()
+            .filter(nodeId -> !health.isUp(nodeId) || failedDiskNodeIds.contains(nodeId))
+            .collect(toSet());
+    failedLinks.addAllLinks(links);
+    if (!failedLinks.hasCompleteCover(state.placement(), downNodeIds)) {
+      failedLinks = links;
+    }
+    failedLinks
         .chooseOmittedNodes(state.placement(), downNodeIds)
         .reversed()
         .forEach(lostNodeIds::addFirst);

@@ -101,6 +101,50 @@ final class ShuffleSimulationTest {
     }
   }
 
+  /**
+   * Node {@code i} shares partitions with nodes {@code i + 1} and {@code i + 2}, modulo 7. The link
+   * between nodes 0 and 1 is cut first. Omitting node 2 or 6 for the second link requires both.
+   */
+  @ParameterizedTest
+  @CsvSource({"4, 6, 0", "4, 6, 7", "2, 4, 0", "2, 4, 7", "3, 6, 7", "2, 5, 7"})
+  void twoCutLinksCostAtMostTwoReruns(int nodeId, int peerId, int secondCutSeconds) {
+    for (int seed = 0; seed < 10; seed++) {
+      startCluster(seed, 7);
+      Set<List<Address>> cutLinks = new HashSet<>(listDirectedLinks(0, 1));
+      cluster.simulation.scheduleTask(
+          Duration.ofSeconds(secondCutSeconds),
+          () -> cutLinks.addAll(listDirectedLinks(nodeId, peerId)));
+      cluster.simulation.setNetworkPartition(
+          (source, target) -> cutLinks.contains(List.of(source, target)));
+      long startNanos = cluster.simulation.getTimeNanos();
+
+      assertThat(runQuery()).as("seed %d", seed).isBetween(2, 3);
+      assertThat(Duration.ofNanos(cluster.simulation.getTimeNanos() - startNanos))
+          .as("seed %d", seed)
+          .isLessThan(Duration.ofSeconds(20));
+    }
+  }
+
+  /**
+   * The first cut needs the omission of node 3, the second that of node 4, which has its replica.
+   */
+  @Test
+  void recoveredLinksDoNotPreventACoverOfNewerOnes() {
+    startCluster(0, 7);
+    Set<List<Address>> cutLinks = new HashSet<>();
+    List.of(0, 1).forEach(peerId -> cutLinks.addAll(listDirectedLinks(3, peerId)));
+    cluster.simulation.scheduleTask(
+        Duration.ofSeconds(7),
+        () -> List.of(5, 6).forEach(peerId -> cutLinks.addAll(listDirectedLinks(4, peerId))));
+    cluster.simulation.scheduleTask(
+        Duration.ofSeconds(12),
+        () -> List.of(0, 1).forEach(peerId -> cutLinks.removeAll(listDirectedLinks(3, peerId))));
+    cluster.simulation.setNetworkPartition(
+        (source, target) -> cutLinks.contains(List.of(source, target)));
+
+    assertThat(runQuery()).isEqualTo(3);
+  }
+
   /** The summaries still list the restarted node as down when a node with its partitions dies. */
   @Test
   void deadNodeIsOmittedBeforeOneThatHasJustRestarted() {
@@ -248,6 +292,12 @@ final class ShuffleSimulationTest {
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       var _ = new SimulatedShuffleNode(cluster, nodeId, spillStores.apply(nodeId));
     }
+  }
+
+  private List<List<Address>> listDirectedLinks(int nodeId, int peerId) {
+    List<Address> link =
+        List.of(cluster.nodes[nodeId].getLocalAddress(), cluster.nodes[peerId].getLocalAddress());
+    return List.of(link, link.reversed());
   }
 
   /** A cut separates the node from the other nodes, but not from the coordinator. */

@@ -1,0 +1,18 @@
+# An exchange forgot the first cut link when it met the second
+
+- **Found by** a model, testing independently.
+- **Symptom.** With two links among seven nodes cut, 2 to 5 of 12 exact joins with a deadline of 20 s failed with `53000`, although five nodes
+  with a replica of every partition reached each other.
+- **Cause.** Each shuffle had its own `FailedLinks`, so the omission of an end of the second link could make both ends of the first required
+  again. The greedy cover could do the same with both links known. Each such attempt cost the stream timeout of 8 s.
+- **Fix.** `QueryShuffles` accumulates the links of the query, and falls back to the newest if there is no cover of all. The cover treats nodes
+  that cannot spill as absent, and backtracks one level, which finds a complete cover whenever one exists with two replicas per partition.
+- **Wrong guess.** That did not suffice: one of 60 simulated queries still took 22 s. Its aggregator was at one end of the second link, and
+  waited 5 s for the other end, which had the last replica in the exchange. After a refusal by an omitted node, `CellAggregation` now reports a
+  member as down after 0.9 s, and the coordinator polls it directly.
+- **Test.** `ShuffleSimulationTest.twoCutLinksCostAtMostTwoReruns` (four of its six cases failed before, with up to six shuffles),
+  `recoveredLinksDoNotPreventACoverOfNewerOnes`, `FailedLinksTest` (2,000 random cases against an exhaustive search) and the script
+  `two_cut_links_fail_exchange.py`.
+- **Cost.** No format or protocol changes. The cover is computed twice per failed shuffle.
+- **Limit.** A link that carries no rows in one attempt is found only by a further one, so three links that are found one after another
+  exceed 20 s. With three or more replicas per partition, the search can miss a complete cover.
