@@ -1,10 +1,13 @@
-# A varchar foreign key to a char(n) key refuses a padded value (open)
+# A varchar foreign key to a char(n) key refused a padded value
 
 - **Found by** a model, testing independently.
-- **Symptom.** `'B1  '`, read from a `char(4)` primary key, fails with 23503 in a `varchar` column that references it. PostgreSQL stores it. Nothing is lost.
-- **Cause.** Keys are hashed and compared as stored, and only `char` drops its padding.
-- **Why it is open.** Routing, key checks, the stored join index and its use in the engine would all have to trim such a key, and that was not attempted.
-  A colocated child may not even store the column: where `TableLayout.canOmitKey` holds, it reads the parent's key, so keeping the spaces changes the layout of existing tables.
-  Trimming only in the key check would let the parent be deleted, since `ReferenceSearch` compares stored values.
-  Trimming the value on write would be simple, but would change it silently. A `char(n)` child column, or `rtrim`, avoids the error.
-- **Test.** The script `char_parent_rejects_padded_key.py`, which fails.
+- **Symptom.** `'B1  '`, read from a `char(4)` primary key, failed with 23503 in a `varchar` or `text` column that references it. PostgreSQL stores it.
+- **Cause.** Keys were hashed and compared as stored, and only `char` drops its padding.
+- **Fix.** `KeyPadding` names the columns of such a key. Routing, key checks, the join index, the search for referencing rows, conflict ranges and families use their trimmed values, on both write paths.
+  No hash function changed, so every stored row keeps its partition.
+- **Storage.** A child that is sorted by parent reads its key from the parent. A segment with a padded value now stores the key, and readers accept a table with both kinds of segment.
+- **Queries.** Unequal values can now have one parent. So such a column no longer stands for the parent's key: not in join elimination, partition pruning, joins by ordinal, or the domain of a group.
+- **Rejected.** Trimming the value on write would change it silently. Trimming in the hash would move stored rows.
+- **Cost.** For such keys only, also without padded values: a join of a `text` child with its parent is broadcast or exchanged, and a filter or grouping by the key reads every partition.
+  A `char(n)` child column has none of these costs.
+- **Tests.** The scenarios `padded_foreign_keys.test` and `node_write_padded_foreign_keys.test`, `char_parent_rejects_padded_key.py` and `padded_key_joins_earlier_rows.py`.

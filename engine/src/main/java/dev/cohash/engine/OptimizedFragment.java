@@ -1,7 +1,5 @@
 package dev.cohash.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.codec.WireCodec;
 import dev.cohash.common.plan.ExchangeSink;
@@ -65,11 +63,7 @@ public record OptimizedFragment(
   private static byte[] rewritePlan(
       PlanNode plan, Map<Integer, Table> tablesById, List<Batch> inputs) {
     return WireCodec.encodeValue(
-        FragmentRewriter.rewritePlan(
-            plan,
-            tableId -> requireNonNull(tablesById.get(tableId), "the fragment lacks a table"),
-            inputs),
-        PlanNode.class);
+        FragmentRewriter.rewritePlan(plan, tablesById, inputs), PlanNode.class);
   }
 
   public static OptimizedFragment fromBytes(byte[] bytes) {

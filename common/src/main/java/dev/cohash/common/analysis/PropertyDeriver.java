@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.manifest.Manifest;
@@ -237,11 +238,14 @@ public final class PropertyDeriver {
   /**
    * Maps a key of {@code parent} to the columns of {@code child}. A row with a NULL in any column
    * of its parent key is stored elsewhere, so a part of that key applies only if the rest has no
-   * NULL.
+   * NULL. A padded column does not hold the parent's value.
    */
   private Optional<TableKey> inheritKey(
       Table child, ForeignKey parentKey, Table parent, TableKey key) {
-    if (!parent.primaryKey().containsAll(key.columnIndexes())) {
+    if (!parent.primaryKey().containsAll(key.columnIndexes())
+        || KeyPadding.findPadding(child, parentKey, parent).positions().stream()
+            .map(parent.primaryKey()::get)
+            .anyMatch(key.columnIndexes()::contains)) {
       return Optional.empty();
     }
     List<Integer> columnIndexes =

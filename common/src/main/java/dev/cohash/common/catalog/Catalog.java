@@ -87,6 +87,17 @@ public record Catalog(
     return lineage;
   }
 
+  public KeyPadding findPadding(Table table, ForeignKey key) {
+    return KeyPadding.mayHavePadding(table, key)
+        ? KeyPadding.findPadding(table, key, getTable(key.referencedTableId()))
+        : KeyPadding.NONE;
+  }
+
+  /** Is empty if {@code table} has no parent. */
+  public KeyPadding findParentKeyPadding(Table table) {
+    return table.findParentKey().map(key -> findPadding(table, key)).orElse(KeyPadding.NONE);
+  }
+
   /** Returns the ids of {@code table} and of the tables to which its deletions cascade. */
   public Set<Integer> listCascadingTableIds(Table table) {
     Set<Integer> tableIds = Sets.newHashSet(table.id());

@@ -102,6 +102,11 @@ public final class Expressions {
         : createCall(type, ScalarFunction.CAST, operand);
   }
 
+  /** Returns {@code value} without its trailing spaces, as text. */
+  public static Expression createTrimmedKey(Expression value) {
+    return createCast(createCast(value, DataType.createChar(DataType.UNSPECIFIED)), DataType.TEXT);
+  }
+
   /** Like {@link #createCast}, but omits a cast that would change only a length limit. */
   public static Expression coerceTo(Expression operand, DataType type) {
     return CommonTypes.isSameRepresentation(operand.type(), type)

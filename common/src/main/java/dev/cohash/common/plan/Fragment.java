@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     PlanNode.ForEachPartition}, it reads only replicated tables and runs once, on any node
  * @param mergePlan combines the concatenated partial results of disjoint sets of partitions, its
  *     input 0, into a partial result with the same columns; null if concatenation suffices
- * @param tables the definitions of the tables that {@code plan} scans, and if they are of several
- *     hierarchies, of their ancestors
+ * @param tables the definitions of the tables that {@code plan} scans, of the parents that they
+ *     reference by a padded key, and if they are of several hierarchies, of their ancestors
  * @param inputs the batches that the {@link PlanNode.Input} nodes of {@code plan} read
  * @param minUnitsPerPartition a node cuts what it reads of a bucketed partition into at least about
  *     this many sampling units

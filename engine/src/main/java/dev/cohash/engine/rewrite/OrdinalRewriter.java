@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.cohash.common.analysis.PropertyDeriver;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.plan.AggregateCall;
 import dev.cohash.common.plan.AggregateFunction;
@@ -18,7 +19,8 @@ import dev.cohash.common.type.DataType;
 import dev.cohash.engine.scan.VirtualColumns;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -39,18 +41,18 @@ final class OrdinalRewriter {
 
   private record Result(PlanNode node, List<KeyOrdinal> ordinals) {}
 
-  private final IntFunction<Table> tables;
+  private final Map<Integer, Table> tables;
 
   private final SyntheticVariables variables;
 
-  private OrdinalRewriter(IntFunction<Table> tables, SyntheticVariables variables) {
+  private OrdinalRewriter(Map<Integer, Table> tables, SyntheticVariables variables) {
     this.tables = tables;
     this.variables = variables;
   }
 
   /** Returns an equivalent plan with the same outputs. */
   static PlanNode rewritePlan(
-      PlanNode plan, IntFunction<Table> tables, SyntheticVariables variables) {
+      PlanNode plan, Map<Integer, Table> tables, SyntheticVariables variables) {
     return new OrdinalRewriter(tables, variables).rewriteKeepingOutputs(plan);
   }
 
@@ -76,13 +78,14 @@ final class OrdinalRewriter {
   }
 
   private Result rewriteScan(PlanNode.Scan scan) {
-    Table table = tables.apply(scan.tableId());
+    Table table = Objects.requireNonNull(tables.get(scan.tableId()), "the fragment lacks a table");
     Result result = new Result(scan, List.of());
     if (!table.isReplicated() && !table.primaryKey().isEmpty()) {
       ForeignKey ownKey = new ForeignKey(table.primaryKey(), table.id());
       result = addOrdinal(result, VirtualColumns.ROW_ORDINAL, ownKey, true);
     }
-    if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)) {
+    if (table.distribution() instanceof Distribution.Colocated(ForeignKey parentKey)
+        && !isPadded(table, parentKey)) {
       List<Integer> columnIndexes = parentKey.columnIndexes();
       boolean identifiesKey =
           columnIndexes.size() == 1
@@ -90,6 +93,12 @@ final class OrdinalRewriter {
       result = addOrdinal(result, VirtualColumns.PARENT_ORDINAL, parentKey, identifiesKey);
     }
     return result;
+  }
+
+  /** Unequal values of such a key can have one parent, which the fragment then lists. */
+  private boolean isPadded(Table table, ForeignKey key) {
+    Table parent = tables.get(key.referencedTableId());
+    return parent != null && !KeyPadding.findPadding(table, key, parent).isEmpty();
   }
 
   private Result addOrdinal(

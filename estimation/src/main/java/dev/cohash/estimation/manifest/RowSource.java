@@ -171,6 +171,7 @@ public final class RowSource {
               }
               return table.foreignKeys().stream()
                   .filter(key -> key.columnIndexes().equals(List.of(column.columnIndex())))
+                  .filter(key -> catalog.findPadding(table, key).isEmpty())
                   .map(key -> catalog.getTable(key.referencedTableId()))
                   .filter(Table::isReplicated)
                   .map(

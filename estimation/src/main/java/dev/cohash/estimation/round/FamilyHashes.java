@@ -271,8 +271,14 @@ public record FamilyHashes(Catalog catalog, Manifest manifest, VariableAllocator
           plan.node(), SampleKey.createHash(getKeys(plan, listPlacingColumns(table))));
     }
     Table parent = catalog.getTable(parentKey.referencedTableId());
-    List<Variable> keys = getKeys(plan, parentKey.columnIndexes());
-    HashedPlan inherited = hashFamily(readParent(plan.node(), keys, parent), parent);
+    List<Variable> keys = new ArrayList<>(getKeys(plan, parentKey.columnIndexes()));
+    PlanNode node = plan.node();
+    for (int position : catalog.findPadding(table, parentKey).positions()) {
+      Expression trimmed = Expressions.createTrimmedKey(keys.get(position));
+      keys.set(position, variables.createVariable("key", trimmed.type()));
+      node = Plans.appendAssignments(node, List.of(new Assignment(keys.get(position), trimmed)));
+    }
+    HashedPlan inherited = hashFamily(readParent(node, keys, parent), parent);
     if (!mayStartFamily(table, parentKey)) {
       return inherited;
     }

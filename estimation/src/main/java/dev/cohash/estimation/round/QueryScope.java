@@ -19,6 +19,7 @@ import dev.cohash.estimation.bounds.relation.PlanFacts;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +104,18 @@ public record QueryScope(
             .distinct()
             .count();
     return hierarchyCount <= 1
-        ? scanned
+        ? Stream.concat(
+                scanned.stream(),
+                scanned.stream()
+                    .flatMap(
+                        table ->
+                            table
+                                .findParentKey()
+                                .filter(key -> !catalog.findPadding(table, key).isEmpty())
+                                .stream())
+                    .map(key -> catalog.getTable(key.referencedTableId())))
+            .distinct()
+            .toList()
         : ImmutableList.copyOf(
             Traverser.<Table>forGraph(
                     table ->

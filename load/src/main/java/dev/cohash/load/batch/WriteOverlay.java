@@ -118,19 +118,24 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
     table
         .findParentKey()
         .filter(table::cascadesDeletes)
-        .ifPresent(key -> conditions.addAll(listCascadeConditions(key, columns)));
+        .ifPresent(key -> conditions.addAll(listCascadeConditions(table, key, columns)));
     return conditions;
   }
 
-  private List<Expression> listCascadeConditions(ForeignKey parentKey, List<Variable> columns) {
+  private List<Expression> listCascadeConditions(
+      Table table, ForeignKey parentKey, List<Variable> columns) {
     Table parent = catalog.getTable(parentKey.referencedTableId());
-    List<Variable> key = selectVariables(columns, parentKey.columnIndexes());
+    List<Expression> key = new ArrayList<>(selectVariables(columns, parentKey.columnIndexes()));
+    for (int position : catalog.findPadding(table, parentKey).positions()) {
+      key.set(position, Expressions.createTrimmedKey(key.get(position)));
+    }
     List<Expression> conditions = new ArrayList<>();
     matchDeletedKeys(parent, key).ifPresent(conditions::add);
     ForeignKey ancestorKey = parent.findParentKey().filter(parent::cascadesDeletes).orElse(null);
     if (ancestorKey != null) {
       PlanNode parents = createScan(parent);
-      List<Expression> parentConditions = listCascadeConditions(ancestorKey, parents.getOutputs());
+      List<Expression> parentConditions =
+          listCascadeConditions(parent, ancestorKey, parents.getOutputs());
       if (!parentConditions.isEmpty()) {
         conditions.add(
             createExists(
@@ -160,7 +165,7 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
     }
   }
 
-  private Optional<Expression> matchDeletedKeys(Table table, List<Variable> key) {
+  private Optional<Expression> matchDeletedKeys(Table table, List<? extends Expression> key) {
     if (!isWithinLimits(batchRows, table)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -172,7 +177,7 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
         key, batchRows.listDeletions(table).stream().map(DeletedKeys.Page::readKeys).toList());
   }
 
-  private Optional<Expression> matchKeys(List<Variable> key, List<Batch> keys) {
+  private Optional<Expression> matchKeys(List<? extends Expression> key, List<Batch> keys) {
     if (keys.isEmpty()) {
       return Optional.empty();
     }
@@ -181,7 +186,7 @@ public record WriteOverlay(BatchRows batchRows, Catalog catalog, VariableAllocat
   }
 
   private static Expression createExists(
-      PlanNode rows, List<Variable> innerKey, List<Variable> outerKey) {
+      PlanNode rows, List<Variable> innerKey, List<? extends Expression> outerKey) {
     List<Expression> equalities =
         Streams.zip(
                 innerKey.stream(),

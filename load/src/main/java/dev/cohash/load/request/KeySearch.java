@@ -3,6 +3,7 @@ package dev.cohash.load.request;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
@@ -42,7 +43,15 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
    * @param outputs as in {@link FindKeys}
    */
   public record Query(
-      Table table, List<Integer> keyColumns, Batch keys, List<FindKeys.Output> outputs) {}
+      Table table,
+      List<Integer> keyColumns,
+      KeyPadding padding,
+      Batch keys,
+      List<FindKeys.Output> outputs) {
+    public Query(Table table, List<Integer> keyColumns, Batch keys, List<FindKeys.Output> outputs) {
+      this(table, keyColumns, KeyPadding.NONE, keys, outputs);
+    }
+  }
 
   private final LoadContext context;
   private final ClusterState state;
@@ -158,7 +167,8 @@ public final class KeySearch extends ReplicaRequests<FindKeys.Response, FindKeys
         query.outputs(),
         state.getLoadVersion(),
         List.copyOf(probes.values()),
-        hasOneKey() ? MAX_KEY_BYTES : MAX_RESPONSE_BYTES);
+        hasOneKey() ? MAX_KEY_BYTES : MAX_RESPONSE_BYTES,
+        query.padding().isEmpty() ? null : query.padding());
   }
 
   @Override

@@ -83,7 +83,12 @@ public record ReferenceSearch(
         new KeySearch(
             context,
             state,
-            new KeySearch.Query(table, foreignKey.columnIndexes(), keys, outputs),
+            new KeySearch.Query(
+                table,
+                foreignKey.columnIndexes(),
+                state.catalog().findPadding(table, foreignKey),
+                keys,
+                outputs),
             result -> {
               if (result.truncated()) {
                 truncatedIndexes.add(result.partitionIndex());

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
@@ -168,6 +169,7 @@ public final class BatchRouter implements AutoCloseable {
   /** Returns the {@link TableWrite#parentKeys} of {@code rows}. */
   private KeyRanges coverParentKeys(TableRows rows) {
     Table table = rows.getTable();
+    KeyPadding padding = state.getCatalog().findParentKeyPadding(table);
     KeyRanges[] ranges = {state.getOldParentKeys(table)};
     table
         .findParentKey()
@@ -175,7 +177,9 @@ public final class BatchRouter implements AutoCloseable {
         .ifPresent(
             key ->
                 rows.processPages(
-                    (page, _) -> KeyRanges.coverKeys(page.readColumns(key.columnIndexes())),
+                    (page, _) ->
+                        KeyRanges.coverKeys(
+                            padding.trimKeys(page.readColumns(key.columnIndexes()))),
                     pageRanges -> ranges[0] = ranges[0].computeUnion(pageRanges)));
     return ranges[0];
   }
@@ -244,6 +248,7 @@ public final class BatchRouter implements AutoCloseable {
     for (DeletedKeys.Page page : deletions) {
       Table table = page.table();
       Batch keys = page.readKeys();
+      KeyPadding padding = state.getCatalog().findParentKeyPadding(table);
       List<Integer> parentKey =
           table
               .findParentKey()
@@ -252,12 +257,13 @@ public final class BatchRouter implements AutoCloseable {
               .orElse(List.of());
       if (table.primaryKey().isEmpty()) {
         if (!parentKey.isEmpty()) {
-          state.addOldParentKeys(table, KeyRanges.coverKeys(keys.selectColumns(parentKey)));
+          state.addOldParentKeys(
+              table, KeyRanges.coverKeys(padding.trimKeys(keys.selectColumns(parentKey))));
         }
         routeDeletedRows(table, keys);
         continue;
       }
-      ParentKeyCollector oldParents = new ParentKeyCollector();
+      ParentKeyCollector oldParents = new ParentKeyCollector(padding);
       int[] partitions =
           state
               .getLocator()

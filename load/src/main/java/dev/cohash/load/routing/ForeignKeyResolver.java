@@ -41,7 +41,7 @@ final class ForeignKeyResolver {
         .createGroups(rows, foreignKey.columnIndexes())
         .lookUpKeys(
             (page, firstRowNumber) -> {
-              Batch keys = page.readColumns(foreignKey.columnIndexes());
+              Batch keys = readKeys(page);
               int[] rowIndexes = DistinctKeys.findKeys(keys).firstRowIndexes();
               int[] partitions = state.locateBatchRows(referenced, keys.selectRows(rowIndexes));
               return NumberedKeys.selectKeys(
@@ -55,10 +55,17 @@ final class ForeignKeyResolver {
             this::locateStoredRows);
   }
 
+  private Batch readKeys(SpooledPage page) {
+    return state
+        .getCatalog()
+        .findPadding(rows.getTable(), foreignKey)
+        .trimKeys(page.readColumns(foreignKey.columnIndexes()));
+  }
+
   /** Returns the keys whose parents the batch does not write. */
   private NumberedKeys routeToBatchParents(
       SpooledPage page, long firstRowNumber, RowRoutes routes) {
-    Batch keys = page.readColumns(foreignKey.columnIndexes());
+    Batch keys = readKeys(page);
     DistinctKeys distinct = DistinctKeys.findKeys(keys);
     int[] keyPartitions =
         state.locateBatchRows(referenced, keys.selectRows(distinct.firstRowIndexes()));

@@ -303,12 +303,19 @@ public final class KeyRepair {
     return insertions;
   }
 
+  private Batch selectParentKeys(Table table, Batch rows) {
+    return state
+        .catalog()
+        .findParentKeyPadding(table)
+        .trimKeys(rows.selectColumns(table.findParentKey().orElseThrow().columnIndexes()));
+  }
+
   /**
    * A row without a key is a duplicate if its parent is, and a newer partition has an equal row.
    */
   private void moveKeylessRows(Table table, int partitionIndex, Batch rows) {
     ForeignKey parentKey = table.findParentKey().orElseThrow();
-    Batch parentKeys = rows.selectColumns(parentKey.columnIndexes());
+    Batch parentKeys = selectParentKeys(table, rows);
     int[] targets = findParentTargets(table, partitionIndex, rows);
     boolean[] hasDuplicateParent =
         getRelocations(state.catalog().getTable(parentKey.referencedTableId()), partitionIndex)
@@ -390,7 +397,7 @@ public final class KeyRepair {
       return repeatValue(ABSENT, rows.rowCount());
     }
     ForeignKey parentKey = table.findParentKey().orElseThrow();
-    Batch keys = rows.selectColumns(parentKey.columnIndexes());
+    Batch keys = selectParentKeys(table, rows);
     int[] targets =
         getRelocations(state.catalog().getTable(parentKey.referencedTableId()), partitionIndex)
             .targetPartitions()

@@ -1,5 +1,6 @@
 package dev.cohash.load.routing;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.load.KeyRanges;
 import dev.cohash.common.vector.Batch;
 import java.util.IdentityHashMap;
@@ -9,12 +10,19 @@ import java.util.stream.LongStream;
 final class ParentKeyCollector {
   private final IdentityHashMap<Batch, long[]> rangeValuesByBatch = new IdentityHashMap<>();
   private final LongStream.Builder rangeValues = LongStream.builder();
+  private final KeyPadding padding;
+
+  ParentKeyCollector(KeyPadding padding) {
+    this.padding = padding;
+  }
 
   /** Ignores the row if {@code parentKeys} has no columns. */
   void addKey(Batch parentKeys, int rowIndex) {
     if (!parentKeys.columns().isEmpty()) {
       rangeValues.add(
-          rangeValuesByBatch.computeIfAbsent(parentKeys, KeyRanges::getRangeValues)[rowIndex]);
+          rangeValuesByBatch
+              .computeIfAbsent(
+                  parentKeys, keys -> KeyRanges.getRangeValues(padding.trimKeys(keys)))[rowIndex]);
     }
   }
 

@@ -112,7 +112,8 @@ final class PrimaryKeyCheck {
     Batch keys = selectColumns(group.keys(), table.primaryKey());
     Batch parentKeys = selectColumns(group.keys(), changeableParentKey);
     BitSet movedPositions = new BitSet();
-    ParentKeyCollector oldParents = new ParentKeyCollector();
+    ParentKeyCollector oldParents =
+        new ParentKeyCollector(state.getCatalog().findParentKeyPadding(table));
     int[] storedPartitions =
         state
             .getLocator()

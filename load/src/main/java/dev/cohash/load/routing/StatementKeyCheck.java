@@ -6,6 +6,7 @@ import com.google.common.primitives.Booleans;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.ConflictAction;
 import dev.cohash.common.load.KeyViolations;
@@ -311,7 +312,9 @@ public final class StatementKeyCheck implements AutoCloseable {
   private void checkReferences(RowPage page, ForeignKey foreignKey, ReadVersionCheck readCheck) {
     ClusterState state = readCheck.state();
     Table referenced = state.catalog().getTable(foreignKey.referencedTableId());
-    Batch keys = page.rows().selectColumns(foreignKey.columnIndexes());
+    Batch keys =
+        KeyPadding.findPadding(page.table(), foreignKey, referenced)
+            .trimKeys(page.rows().selectColumns(foreignKey.columnIndexes()));
     boolean[] isWritten = getWrittenKeys(referenced).markKeys(keys);
     int[] rowIndexes =
         Arrays.stream(DistinctKeys.findKeys(keys).firstRowIndexes())

@@ -1,5 +1,6 @@
 package dev.cohash.node.load;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Transport;
 import dev.cohash.rpc.load.FindContents;
@@ -157,7 +158,10 @@ public final class KeyLookupService {
         }
         KeyLookup.Matches matches =
             lookup.findRows(
-                snapshot.getTable(request.tableId()), request.keyColumns(), probe.maxMatchCount());
+                snapshot.getTable(request.tableId()),
+                request.keyColumns(),
+                Objects.requireNonNullElse(request.padding(), KeyPadding.NONE),
+                probe.maxMatchCount());
         boolean hasMatches = matches.ordinals().length > 0;
         if (request.outputs().stream()
                 .anyMatch(output -> output.isForRepair() || (output.isCopied() && hasMatches))

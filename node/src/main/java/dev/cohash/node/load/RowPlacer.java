@@ -3,6 +3,7 @@ package dev.cohash.node.load;
 import com.google.common.collect.Lists;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.PartitionHash;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.load.KeyRanges;
@@ -42,11 +43,17 @@ final class RowPlacer {
   private final List<Integer> rootKey;
 
   private final long[] splitHashes;
+  private final KeyPadding padding;
 
   RowPlacer(WriteTask.Target target, PartitionSnapshot partition) {
     this.target = target;
     this.partition = partition;
     table = target.getTable();
+    padding =
+        table
+            .findParentKey()
+            .map(key -> KeyPadding.findPadding(table, key, target.lineage().get(1)))
+            .orElse(KeyPadding.NONE);
     Batch splitRows = target.splitRows();
     if (splitRows == null || target.lineage().size() > 2) {
       rootKey = List.of();
@@ -101,7 +108,9 @@ final class RowPlacer {
       }
       case Distribution.Colocated(ForeignKey parentKey) ->
           Arrays.stream(
-                  findRows(target.lineage().get(1), columns.apply(parentKey.columnIndexes()))
+                  findRows(
+                          target.lineage().get(1),
+                          padding.trimKeys(columns.apply(parentKey.columnIndexes())))
                       .keyRowIndexes())
               .forEach(local::set);
     }
@@ -139,12 +148,18 @@ final class RowPlacer {
     return local;
   }
 
+  /** Returns ranges that cover the primary keys that {@code parentKeys} reference. */
+  KeyRanges coverParents(Batch parentKeys) {
+    return KeyRanges.coverKeys(padding.trimKeys(parentKeys));
+  }
+
   /** Returns ranges that cover the parent keys of the stored rows with the primary {@code keys}. */
   KeyRanges coverStoredParents(Batch keys) {
     LongStream.Builder values = LongStream.builder();
     readParentKeys(
         findRows(table, keys),
-        (parentKeys, _) -> Arrays.stream(KeyRanges.getRangeValues(parentKeys)).forEach(values));
+        (parentKeys, _) ->
+            Arrays.stream(KeyRanges.getRangeValues(padding.trimKeys(parentKeys))).forEach(values));
     return KeyRanges.coverValues(values.build().toArray());
   }
 

@@ -202,7 +202,7 @@ final class TableWriter implements AutoCloseable {
                   key ->
                       isDeletion && !table.primaryKey().isEmpty()
                           ? placer.coverStoredParents(rows)
-                          : KeyRanges.coverKeys(rows.selectColumns(key.columnIndexes())))
+                          : placer.coverParents(rows.selectColumns(key.columnIndexes())))
               .orElse(KeyRanges.EMPTY));
     }
 

@@ -116,7 +116,13 @@ class KeyLookupServiceTest {
         .sendRequest(
             node,
             new FindKeys(
-                TABLE_ID, List.of(0), List.of(output), loadVersion, List.of(probe), Long.MAX_VALUE))
+                TABLE_ID,
+                List.of(0),
+                List.of(output),
+                loadVersion,
+                List.of(probe),
+                Long.MAX_VALUE,
+                null))
         .results();
   }
 }

@@ -71,12 +71,12 @@ final class JoinEliminator {
         && properties
             .findSourceColumn(leftKey)
             .filter(
-                column ->
-                    context
-                        .getCatalog()
-                        .getTable(column.tableId())
-                        .foreignKeys()
-                        .contains(new ForeignKey(List.of(column.columnIndex()), referenced.id())))
+                column -> {
+                  Table table = context.getCatalog().getTable(column.tableId());
+                  ForeignKey key = new ForeignKey(List.of(column.columnIndex()), referenced.id());
+                  return table.foreignKeys().contains(key)
+                      && context.getCatalog().findPadding(table, key).isEmpty();
+                })
             .isPresent();
   }
 }

@@ -1,10 +1,12 @@
 package dev.cohash.rpc.load;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.rpc.Bulk;
 import dev.cohash.rpc.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks which rows of a table have certain keys in some partitions, at one load version.
@@ -13,6 +15,7 @@ import java.util.List;
  * @param outputs the columns to return of each matching row; each change of table moves to the
  *     parent
  * @param maxOutputByteCount bounds the outputs of all results together
+ * @param padding the stored columns that match without their trailing spaces; null for none
  */
 public record FindKeys(
     int tableId,
@@ -20,7 +23,8 @@ public record FindKeys(
     List<Output> outputs,
     long loadVersion,
     List<Probe> probes,
-    long maxOutputByteCount)
+    long maxOutputByteCount,
+    @Nullable KeyPadding padding)
     implements Request<FindKeys.Response>, Bulk {
   /** Searches each of {@code partitions} for all {@code keys}. */
   public record Probe(Batch keys, List<PartitionContent> partitions, int maxMatchCount) {}

@@ -156,7 +156,11 @@ public final class DeltaApplier {
             layout.hasParent()
                 ? resolveParents(layout, newRows, tableScratch)
                 : tableScratch.allocateInts(0);
-        new SegmentSorter(layout, newRows, ordinals, parents)
+        boolean storesPadding =
+            !layout.omittedKeySources().isEmpty()
+                && KeyJoin.hasPaddedValues(newRows, layout.parentKey(), listParentTargets(layout));
+        new SegmentSorter(
+                storesPadding ? layout.storeParentKey() : layout, newRows, ordinals, parents)
             .writeSegment(
                 run,
                 assigner,
@@ -170,7 +174,7 @@ public final class DeltaApplier {
     run.finishRun();
   }
 
-  private IntArray resolveParents(TableLayout layout, TableSnapshot newRows, Scratch tableScratch) {
+  private List<KeyJoin.Target> listParentTargets(TableLayout layout) {
     List<KeyJoin.Target> targets = new ArrayList<>();
     KeyJoin.Target newParents = writtenTables.get(layout.parentTableId());
     if (newParents != null) {
@@ -181,7 +185,12 @@ public final class DeltaApplier {
         deletedRows.getOrDefault(layout.parentTableId(), oldParents.getDeletedRows());
     targets.add(
         new KeyJoin.Target(oldParents.replaceDeletedRows(deletedParents), ordinal -> ordinal));
-    IntArray parents = KeyJoin.findOrdinals(newRows, layout.parentKey(), targets, tableScratch);
+    return targets;
+  }
+
+  private IntArray resolveParents(TableLayout layout, TableSnapshot newRows, Scratch tableScratch) {
+    IntArray parents =
+        KeyJoin.findOrdinals(newRows, layout.parentKey(), listParentTargets(layout), tableScratch);
     for (int ordinal = 0; ordinal < parents.getLength(); ordinal++) {
       if (parents.getValue(ordinal) == KeySet.ABSENT) {
         throw new IllegalStateException(

@@ -1,7 +1,9 @@
 package dev.cohash.storage.key;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
+import static java.util.stream.Collectors.toSet;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.storage.file.Bitmap;
 import dev.cohash.storage.segment.PackedLongs;
 import dev.cohash.storage.segment.TableLayout;
@@ -31,42 +33,68 @@ final class HashSearch {
         || (layout.hasKeyIndex() && keyColumns.equals(layout.primaryKey()));
   }
 
-  void findCandidates(TableSnapshot table, List<Integer> keyColumns, IntConsumer ordinalConsumer) {
+  void findCandidates(
+      TableSnapshot table,
+      List<Integer> keyColumns,
+      KeyPadding padding,
+      IntConsumer ordinalConsumer) {
     findCandidates(
-        table, keyColumns, IntStream.range(0, keyColumns.size()).boxed().toList(), ordinalConsumer);
+        table,
+        keyColumns,
+        padding,
+        IntStream.range(0, keyColumns.size()).boxed().toList(),
+        ordinalConsumer);
+  }
+
+  /** Returns whether the searched keys have the parent key columns as the parent stores them. */
+  private static boolean hasValuesOfParent(
+      TableSnapshot table, List<Integer> keyColumns, KeyPadding padding) {
+    TableLayout layout = table.readLayout();
+    return padding.positions().stream()
+        .map(keyColumns::get)
+        .filter(layout.parentKey()::contains)
+        .collect(toSet())
+        .equals(
+            layout
+                .findPadding(layout.parentKey(), table.getParent().readLayout())
+                .positions()
+                .stream()
+                .map(layout.parentKey()::get)
+                .collect(toSet()));
   }
 
   /** Compares {@code keyColumns} of the table with the columns at {@code positions} of the keys. */
   private void findCandidates(
       TableSnapshot table,
       List<Integer> keyColumns,
+      KeyPadding padding,
       List<Integer> positions,
       IntConsumer ordinalConsumer) {
     TableLayout layout = table.readLayout();
     SortedHashes hashes = hashesByPositions.computeIfAbsent(positions, keys::hashColumns);
+    boolean isPrimaryKey = keyColumns.equals(layout.primaryKey()) && padding.isEmpty();
     Bitmap parents = null;
-    if (!(layout.hasKeyIndex() && keyColumns.equals(layout.primaryKey()))
+    if (!(layout.hasKeyIndex() && isPrimaryKey)
         && table.getParent().getOrdinalCount() > 0
-        && keyColumns.containsAll(layout.parentKey())) {
+        && keyColumns.containsAll(layout.parentKey())
+        && hasValuesOfParent(table, keyColumns, padding)) {
       parents = Bitmap.allocateInHeap(table.getParent().getOrdinalCount());
       findCandidates(
           table.getParent(),
           table.getParent().readLayout().primaryKey(),
+          KeyPadding.NONE,
           layout.parentKey().stream()
               .map(column -> positions.get(keyColumns.indexOf(column)))
               .toList(),
           parents::setBit);
     }
-    KeyHasher hasher = new KeyHasher(layout, keyColumns);
+    KeyHasher hasher = new KeyHasher(layout, keyColumns, padding);
     ParentReader parentReader = new ParentReader();
     int[] ordinals = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
     for (int segmentIndex = 0; segmentIndex < table.getSegmentCount(); segmentIndex++) {
       int first = table.getSegmentStart(segmentIndex);
       int end = table.getSegmentStart(segmentIndex + 1);
-      PackedLongs index =
-          keyColumns.equals(layout.primaryKey())
-              ? table.getSegment(segmentIndex).findKeyIndex()
-              : null;
+      PackedLongs index = isPrimaryKey ? table.getSegment(segmentIndex).findKeyIndex() : null;
       if (index != null) {
         KeyHashIndex.findRows(
             index,

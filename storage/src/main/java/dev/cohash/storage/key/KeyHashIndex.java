@@ -3,6 +3,7 @@ package dev.cohash.storage.key;
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
@@ -41,7 +42,7 @@ public final class KeyHashIndex {
     IntArray order = scratch.allocateInts(rowCount);
     try (Scratch sortScratch = scratch.openNested()) {
       MemorySegment sortKeys = sortScratch.allocateBytes((long) rowCount * Long.BYTES);
-      KeyHasher hasher = new KeyHasher(layout, layout.primaryKey());
+      KeyHasher hasher = new KeyHasher(layout, layout.primaryKey(), KeyPadding.NONE);
       int[] block = new int[Math.min(rowCount, BLOCK_ROW_COUNT)];
       for (int start = 0; start < rowCount; start += BLOCK_ROW_COUNT) {
         int count = Math.min(BLOCK_ROW_COUNT, rowCount - start);

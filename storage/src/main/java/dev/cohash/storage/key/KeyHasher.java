@@ -3,6 +3,7 @@ package dev.cohash.storage.key;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.vector.DoubleVector;
 import dev.cohash.common.vector.LongVector;
@@ -26,8 +27,10 @@ final class KeyHasher {
 
   private final List<DataType> types;
   private final List<ColumnReader> readers;
+  private final KeyPadding padding;
 
-  KeyHasher(TableLayout layout, List<Integer> keyColumns) {
+  KeyHasher(TableLayout layout, List<Integer> keyColumns, KeyPadding padding) {
+    this.padding = padding;
     types = layout.getTypes(keyColumns);
     readers =
         keyColumns.stream()
@@ -43,7 +46,8 @@ final class KeyHasher {
         readers,
         ordinals,
         count,
-        (columns, start, rowCount) -> {
+        (storedColumns, start, rowCount) -> {
+          List<Vector> columns = padding.trimColumns(storedColumns, rowCount);
           for (int position = 0; position < columns.size(); position++) {
             Vector vector = columns.get(position);
             DataType type = types.get(position);

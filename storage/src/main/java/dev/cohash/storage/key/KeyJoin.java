@@ -2,12 +2,15 @@ package dev.cohash.storage.key;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.type.DataType;
+import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.file.IntArray;
 import dev.cohash.storage.file.Scratch;
 import dev.cohash.storage.segment.RunWriter.ColumnSource;
 import dev.cohash.storage.table.ColumnSources;
 import dev.cohash.storage.table.TableSnapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -24,16 +27,18 @@ public final class KeyJoin {
 
   /**
    * Returns, for each row of {@code source}, the translated ordinal of the live target row whose
-   * primary key equals its {@code keyColumns}; else {@link KeySet#ABSENT} or {@link
-   * KeySet#NULL_KEY}.
+   * primary key equals its {@code keyColumns} without their padding; else {@link KeySet#ABSENT} or
+   * {@link KeySet#NULL_KEY}.
    */
   public static IntArray findOrdinals(
       TableSnapshot source, List<Integer> keyColumns, List<Target> targets, Scratch scratch) {
     List<DataType> types = source.readLayout().types();
-    List<ColumnSource> columns =
-        keyColumns.stream()
-            .map(index -> ColumnSources.scanColumn(source, index, types.get(index)))
-            .toList();
+    List<ColumnSource> columns = new ArrayList<>();
+    keyColumns.forEach(
+        index -> columns.add(ColumnSources.scanColumn(source, index, types.get(index))));
+    for (int position : findPadding(source, keyColumns, targets).positions()) {
+      columns.set(position, trimColumn(columns.get(position)));
+    }
     int rowCount = source.getOrdinalCount();
     IntArray results = scratch.allocateInts(rowCount);
     int[] ids = new int[Math.min(rowCount, MAX_ROW_COUNT)];
@@ -54,6 +59,49 @@ public final class KeyJoin {
     return results;
   }
 
+  /** Returns whether any row of {@code source} differs by padding from the key it references. */
+  public static boolean hasPaddedValues(
+      TableSnapshot source, List<Integer> keyColumns, List<Target> targets) {
+    for (int position : findPadding(source, keyColumns, targets).positions()) {
+      int columnIndex = keyColumns.get(position);
+      ColumnSource column =
+          ColumnSources.scanColumn(
+              source, columnIndex, source.readLayout().types().get(columnIndex));
+      for (int start = 0, count; start < source.getOrdinalCount(); start += count) {
+        count =
+            column.getChunkRowCount(
+                start, Math.min(BLOCK_ROW_COUNT, source.getOrdinalCount() - start));
+        if (KeyPadding.hasTrailingSpaces(column.readRows(start, count), count)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static KeyPadding findPadding(
+      TableSnapshot source, List<Integer> keyColumns, List<Target> targets) {
+    return targets.stream()
+        .filter(target -> target.table.getOrdinalCount() > 0)
+        .findFirst()
+        .map(target -> source.readLayout().findPadding(keyColumns, target.table.readLayout()))
+        .orElse(KeyPadding.NONE);
+  }
+
+  private static ColumnSource trimColumn(ColumnSource column) {
+    return new ColumnSource() {
+      @Override
+      public Vector readRows(int start, int count) {
+        return KeyPadding.trimValues(column.readRows(start, count), count);
+      }
+
+      @Override
+      public int getChunkRowCount(int start, int count) {
+        return column.getChunkRowCount(start, count);
+      }
+    };
+  }
+
   private static int[] searchTargets(KeySet keys, List<Target> targets) {
     int[] ordinals = new int[keys.getKeyCount()];
     Arrays.fill(ordinals, KeySet.ABSENT);
@@ -64,6 +112,7 @@ public final class KeyJoin {
         scanner.scanTable(
             target.table,
             target.table.readLayout().primaryKey(),
+            KeyPadding.NONE,
             (keyId, ordinal) -> ordinals[keyId] = target.translation.applyAsInt(ordinal));
       }
     }

@@ -1,6 +1,7 @@
 package dev.cohash.storage.key;
 
 import com.google.common.primitives.ImmutableIntArray;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.vector.Batch;
 import dev.cohash.storage.table.ColumnSources;
 import dev.cohash.storage.table.TableSnapshot;
@@ -46,12 +47,19 @@ public final class KeyLookup {
    * order, and at most {@code maxMatchCount} of them.
    */
   public Matches findRows(TableSnapshot table, List<Integer> keyColumns, int maxMatchCount) {
+    return findRows(table, keyColumns, KeyPadding.NONE, maxMatchCount);
+  }
+
+  /** Likewise, but compares the stored values without their {@code padding}. */
+  public Matches findRows(
+      TableSnapshot table, List<Integer> keyColumns, KeyPadding padding, int maxMatchCount) {
     ImmutableIntArray.Builder keyRowIndexes = ImmutableIntArray.builder();
     ImmutableIntArray.Builder ordinals = ImmutableIntArray.builder();
     long[] matchCount = {0};
     scanner.scanTable(
         table,
         keyColumns,
+        padding,
         (keyId, ordinal) -> {
           for (int rowIndex = lastRows[keyId]; rowIndex >= 0; rowIndex = previousRows[rowIndex]) {
             if (++matchCount[0] <= maxMatchCount) {

@@ -2,6 +2,7 @@ package dev.cohash.storage.key;
 
 import static dev.cohash.storage.table.TableSnapshot.BLOCK_ROW_COUNT;
 
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.vector.LongVector;
 import dev.cohash.common.vector.Vector;
 import dev.cohash.storage.segment.TableLayout;
@@ -54,22 +55,28 @@ final class KeyScanner {
     }
   }
 
-  /** Reports each live row of {@code table} that has one of the keys in {@code keyColumns}. */
-  void scanTable(TableSnapshot table, List<Integer> keyColumns, MatchConsumer consumer) {
+  /**
+   * Reports each live row of {@code table} whose {@code keyColumns}, without their {@code padding},
+   * have one of the keys.
+   */
+  void scanTable(
+      TableSnapshot table, List<Integer> keyColumns, KeyPadding padding, MatchConsumer consumer) {
     if (table.getOrdinalCount() == 0 || keys.getKeyCount() == 0) {
       return;
     }
     TableLayout layout = table.readLayout();
-    KeyComparison comparison = new KeyComparison(table, layout, keyColumns, consumer);
+    KeyComparison comparison = new KeyComparison(table, layout, keyColumns, padding, consumer);
     if (HashSearch.isPreferred(layout, keyColumns)) {
-      hashSearch.findCandidates(table, keyColumns, comparison::addCandidate);
+      hashSearch.findCandidates(table, keyColumns, padding, comparison::addCandidate);
       comparison.compareCandidates();
       return;
     }
     int leadingColumn = keyColumns.getFirst();
     ColumnReader leadingReader = new ColumnReader(leadingColumn, layout.types().get(leadingColumn));
     long maxMatchCount =
-        keyColumns.equals(layout.primaryKey()) ? keys.getKeyCount() : Long.MAX_VALUE;
+        keyColumns.equals(layout.primaryKey()) && padding.isEmpty()
+            ? keys.getKeyCount()
+            : Long.MAX_VALUE;
     // Recent rows are referenced most, and the scan ends when every unique key is found.
     for (int end = table.getOrdinalCount(); end > 0 && comparison.matchCount < maxMatchCount; ) {
       int start = table.getBlockStart(end - 1);
@@ -86,13 +93,19 @@ final class KeyScanner {
     private final TableSnapshot table;
     private final List<ColumnReader> readers = new ArrayList<>();
     private final KeyBlock block;
+    private final KeyPadding padding;
     private final MatchConsumer consumer;
     private int candidateCount;
     private long matchCount;
 
     KeyComparison(
-        TableSnapshot table, TableLayout layout, List<Integer> keyColumns, MatchConsumer consumer) {
+        TableSnapshot table,
+        TableLayout layout,
+        List<Integer> keyColumns,
+        KeyPadding padding,
+        MatchConsumer consumer) {
       this.table = table;
+      this.padding = padding;
       this.consumer = consumer;
       candidates = new int[Math.min(BLOCK_ROW_COUNT, table.getOrdinalCount())];
       block = new KeyBlock(layout.getTypes(keyColumns));
@@ -114,7 +127,10 @@ final class KeyScanner {
     }
 
     private void compareChunk(List<Vector> columns, int start, int rowCount) {
-      block.encodeKeys(columns.stream().map(ColumnSources::wrapVector).toList(), 0, rowCount);
+      block.encodeKeys(
+          padding.trimColumns(columns, rowCount).stream().map(ColumnSources::wrapVector).toList(),
+          0,
+          rowCount);
       for (int index = 0; index < rowCount; index++) {
         int keyId = keys.findKey(block, index);
         if (keyId >= 0) {

@@ -14,6 +14,7 @@ import dev.cohash.storage.file.PageChecksums;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class Segment {
   private final long offset;
   private final int firstStreamNumber;
   private final int columnCount;
+  private final boolean omitsParentKey;
   private final @Nullable StoredColumn[] streams;
 
   Segment(Run run, long offset, int firstStreamNumber) {
@@ -50,6 +52,9 @@ public final class Segment {
     this.firstStreamNumber = firstStreamNumber;
     this.streams = new StoredColumn[memory.get(SHORT, offset + STREAM_COUNT_OFFSET)];
     this.columnCount = memory.get(SHORT, getLayoutOffset() + TableLayout.COLUMN_COUNT_OFFSET);
+    this.omitsParentKey =
+        IntStream.range(0, columnCount)
+            .anyMatch(index -> findOmittedKeySource(index) != TableLayout.NONE);
   }
 
   public SegmentKind getKind() {
@@ -122,6 +127,10 @@ public final class Segment {
     return columnIndex >= 0 && columnIndex < columnCount
         ? memory.get(SHORT, getEntryOffset(columnIndex) + PARENT_COLUMN_OFFSET)
         : TableLayout.NONE;
+  }
+
+  public boolean omitsParentKey() {
+    return omitsParentKey;
   }
 
   public boolean hasWideValues(int columnIndex) {

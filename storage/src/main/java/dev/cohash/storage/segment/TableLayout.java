@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.Distribution;
 import dev.cohash.common.catalog.ForeignKey;
+import dev.cohash.common.catalog.KeyPadding;
 import dev.cohash.common.catalog.Table;
 import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.TypeKind;
@@ -196,6 +197,25 @@ public record TableLayout(
 
   public List<DataType> getTypes(List<Integer> columnIndexes) {
     return columnIndexes.stream().map(types::get).toList();
+  }
+
+  /** Returns the padding of {@code keyColumns}, which reference the table of {@code referenced}. */
+  public KeyPadding findPadding(List<Integer> keyColumns, TableLayout referenced) {
+    return KeyPadding.findPadding(getTypes(keyColumns), referenced.getTypes(referenced.primaryKey));
+  }
+
+  /** Returns this layout for segments that store the parent key, as a padded value requires. */
+  public TableLayout storeParentKey() {
+    return new TableLayout(
+        tableId,
+        parentTableId,
+        sortColumn,
+        depth,
+        types,
+        primaryKey,
+        parentKey,
+        List.of(),
+        erasedColumns);
   }
 
   /** Returns the parent's column that replaces a column of this table, or {@link #NONE}. */

@@ -91,7 +91,9 @@ public final class DeltaFamilies {
         Table parent = catalog.getTable(parentKey.referencedTableId());
         List<Integer> parentColumns = findRootKeyColumns(parent);
         // A parent with a NULL in its own parent key starts a family that no root key identifies.
-        yield parent.primaryKey().containsAll(parentColumns) && !canBeOrphan(parent)
+        yield parent.primaryKey().containsAll(parentColumns)
+                && !canBeOrphan(parent)
+                && catalog.findPadding(table, parentKey).isEmpty()
             ? parentColumns.stream()
                 .map(column -> parentKey.columnIndexes().get(parent.primaryKey().indexOf(column)))
                 .toList()
@@ -167,7 +169,14 @@ public final class DeltaFamilies {
     }
     int[] families = new int[rows.rowCount()];
     KeyBlock block = new KeyBlock(selectTypes(rows, parentKey.columnIndexes()));
-    List<ColumnSource> columns = selectColumns(rows, parentKey.columnIndexes());
+    List<ColumnSource> columns =
+        catalog
+            .findPadding(table, parentKey)
+            .trimKeys(rows.selectColumns(parentKey.columnIndexes()))
+            .columns()
+            .stream()
+            .map(ColumnSources::wrapVector)
+            .toList();
     for (int start = 0; start < families.length; start += BLOCK_ROW_COUNT) {
       int count = Math.min(BLOCK_ROW_COUNT, families.length - start);
       block.encodeKeys(columns, start, count);

@@ -63,8 +63,12 @@ public final class ColumnReader {
   public Vector readRange(TableSnapshot table, int start, int count) {
     ParentKeyReader parentKey = findParentKeyReader(table);
     if (parentKey != null) {
-      return parentKey.values.gatherRows(
-          table.getParent(), parentKey.ordinals.readRange(table, start, count), count);
+      return restorePadding(
+          table,
+          index -> start + index,
+          count,
+          parentKey.values.gatherRows(
+              table.getParent(), parentKey.ordinals.readRange(table, start, count), count));
     }
     if (hasPackedValues() && decoder.decodeRange(table, start, count)) {
       return wrapResult(count);
@@ -78,8 +82,12 @@ public final class ColumnReader {
   public Vector gatherRows(TableSnapshot table, int[] ordinals, int count) {
     ParentKeyReader parentKey = findParentKeyReader(table);
     if (parentKey != null) {
-      return parentKey.values.gatherRows(
-          table.getParent(), parentKey.ordinals.gatherRows(table, ordinals, count), count);
+      return restorePadding(
+          table,
+          index -> ordinals[index],
+          count,
+          parentKey.values.gatherRows(
+              table.getParent(), parentKey.ordinals.gatherRows(table, ordinals, count), count));
     }
     return hasPackedValues() && decoder.decodeRows(table, ordinals, count)
         ? wrapResult(count)
@@ -103,11 +111,14 @@ public final class ColumnReader {
       return 0;
     }
     ParentKeyReader parentKey = findParentKeyReader(table);
+    int byteCount = 0;
     if (parentKey != null) {
       TableSnapshot parent = table.getParent();
-      return parentKey.values.getMaxValueByteCount(parent, 0, parent.getOrdinalCount() - 1);
+      byteCount = parentKey.values.getMaxValueByteCount(parent, 0, parent.getOrdinalCount() - 1);
+      if (!table.omitsKeyPartly()) {
+        return byteCount;
+      }
     }
-    int byteCount = 0;
     int lastSegmentIndex = table.findSegment(lastOrdinal);
     for (int index = table.findSegment(firstOrdinal); index <= lastSegmentIndex; index++) {
       StoredColumn column = table.getSegment(index).findColumn(columnIndex);
@@ -139,7 +150,12 @@ public final class ColumnReader {
       int[] parents =
           new ParentReader()
               .gatherRows(table, IntStream.range(0, count).map(ordinals).toArray(), count);
-      return parentKey.values.measureBytes(table.getParent(), index -> parents[index], count);
+      IntUnaryOperator storedOrdinals = selectStoredRows(table, ordinals);
+      return parentKey.values.measureBytes(
+              table.getParent(),
+              index -> storedOrdinals.applyAsInt(index) < 0 ? parents[index] : -1,
+              count)
+          + textCopier.measureBytes(table, storedOrdinals, count);
     }
     return textCopier.measureBytes(table, ordinals, count);
   }
@@ -176,6 +192,33 @@ public final class ColumnReader {
               parentColumn, new ParentReader(), new ColumnReader(parentColumn, type));
     }
     return parentKeyReader;
+  }
+
+  /** Replaces {@code parentValues} in the rows whose segments store the key. */
+  private Vector restorePadding(
+      TableSnapshot table, IntUnaryOperator ordinals, int count, Vector parentValues) {
+    if (!table.omitsKeyPartly() || !type.kind().isString()) {
+      return parentValues;
+    }
+    IntUnaryOperator storedOrdinals = selectStoredRows(table, ordinals);
+    Vector storedValues = textCopier.copyRows(table, storedOrdinals, count);
+    VectorBuilder builder = new VectorBuilder(type);
+    for (int index = 0; index < count; index++) {
+      builder.appendRow(storedOrdinals.applyAsInt(index) < 0 ? parentValues : storedValues, index);
+    }
+    return builder.build();
+  }
+
+  /** Returns {@code ordinals} with -1 for each row whose segment omits the parent key. */
+  private IntUnaryOperator selectStoredRows(TableSnapshot table, IntUnaryOperator ordinals) {
+    return index -> {
+      int ordinal = table.omitsKeyPartly() ? ordinals.applyAsInt(index) : -1;
+      return ordinal >= 0
+              && table.getSegment(table.findSegment(ordinal)).findOmittedKeySource(columnIndex)
+                  == TableLayout.NONE
+          ? ordinal
+          : -1;
+    };
   }
 
   private Vector wrapResult(int count) {

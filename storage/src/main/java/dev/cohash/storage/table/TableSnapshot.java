@@ -25,6 +25,8 @@ public final class TableSnapshot {
   private final int[] segmentStarts;
   private final Bitmap deletedRows;
   private final @Nullable TableSnapshot parent;
+  private final @Nullable Segment omittingSegment;
+  private final boolean omitsKeyPartly;
   private final Map<ColumnDecoder.Key, WeakReference<ColumnDecoder>> decodedColumns =
       new ConcurrentHashMap<>();
 
@@ -37,6 +39,9 @@ public final class TableSnapshot {
     }
     this.deletedRows = deletedRows;
     this.parent = parent;
+    List<Segment> omittingSegments = segments.stream().filter(Segment::omitsParentKey).toList();
+    omittingSegment = omittingSegments.isEmpty() ? null : omittingSegments.getFirst();
+    omitsKeyPartly = omittingSegment != null && omittingSegments.size() < segments.size();
   }
 
   /** Returns the size of the ordinal space, which includes deleted rows. */
@@ -183,9 +188,18 @@ public final class TableSnapshot {
     return parent == null ? EMPTY : parent;
   }
 
-  /** Returns the parent's column from which a column is read, or {@link TableLayout#NONE}. */
+  /**
+   * Returns the parent's column from which any segment reads a column, or {@link TableLayout#NONE}.
+   */
   int findOmittedKeySource(int columnIndex) {
-    return segments.length == 0 ? TableLayout.NONE : segments[0].findOmittedKeySource(columnIndex);
+    return omittingSegment == null
+        ? TableLayout.NONE
+        : omittingSegment.findOmittedKeySource(columnIndex);
+  }
+
+  /** Returns whether only some segments omit the parent key, since others have padded values. */
+  boolean omitsKeyPartly() {
+    return omitsKeyPartly;
   }
 
   boolean hasWideValues(int columnIndex) {
@@ -205,6 +219,6 @@ public final class TableSnapshot {
         layout = layout.addColumns(segment.readLayout());
       }
     }
-    return layout;
+    return omitsKeyPartly ? layout.storeParentKey() : layout;
   }
 }
