@@ -49,7 +49,7 @@ final class ValueReader {
 
   /** The year is at the start or at the end of the date. */
   private static final Pattern AMBIGUOUS_TIMESTAMP =
-      Pattern.compile("(?i)(?:\\d{4}[^:]{4,}|[^:]{4,}\\d{4},?\\s*)[\\sT]" + ODD_DIGITS);
+      Pattern.compile("(?i)(?:\\d{4}[^:]{4,}|[^:]{4,}\\d{4},?\\s*(?:at\\s*)?)[\\sT]" + ODD_DIGITS);
 
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!etc/)(?:utc|gmt)[-+][0:]*+[1-9]");

@@ -86,7 +86,13 @@ class ValueReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2024-01-31 930", "20240131 93000.5", "2024-01-31T930Z", "31 Jan 2024 930 pm"})
+  @CsvSource({
+    "2024-01-31 930",
+    "20240131 93000.5",
+    "2024-01-31T930Z",
+    "31 Jan 2024 930 pm",
+    "2 January 2024 at 930"
+  })
   void refusesATimestampWhoseTimeMayBeANumberOfSeconds(String text) {
     assertThatThrownBy(() -> readTimestamp(text, "UTC")).hasMessageContaining("leading zero");
   }
