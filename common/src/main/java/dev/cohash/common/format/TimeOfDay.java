@@ -3,6 +3,7 @@ package dev.cohash.common.format;
 import com.google.common.base.Strings;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
+import dev.cohash.common.type.DataType;
 import dev.cohash.common.type.Interval;
 
 /**
@@ -25,7 +26,14 @@ public final class TimeOfDay {
     return IntervalText.formatInterval(new Interval(0, 0, micros));
   }
 
+  /**
+   * Fails with 22007 for the empty text. A dictionary can have it as a placeholder for NULL rows,
+   * and functions are computed for unused entries too, whose errors are discarded.
+   */
   public static long toMicros(String time) {
+    if (time.isEmpty()) {
+      throw TextFormat.createSyntaxError(DataType.TIME, time);
+    }
     long seconds =
         Integer.parseInt(time, 0, 2, 10) * 3600L
             + Integer.parseInt(time, 3, 5, 10) * 60L
