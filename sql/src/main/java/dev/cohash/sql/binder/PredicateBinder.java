@@ -210,8 +210,9 @@ final class PredicateBinder {
   }
 
   /**
-   * PostgreSQL converts a list of constants and the value to one type. It compares columns and
-   * array elements by operator, which differs for real with another number and for char with text.
+   * PostgreSQL converts a list of constants to their common type with the value. It compares
+   * columns and array elements by operator, which differs for real with another number and for char
+   * with text.
    */
   private Expression createInList(
       Expression value, List<Expression> candidates, boolean byOperator) {
@@ -243,6 +244,10 @@ final class PredicateBinder {
             || type.kind().isInteger()
             || type.kind().isText())) {
       unified.set(0, value);
+    } else if (!Coercer.isUnknown(value) && type.equals(DataType.REAL)) {
+      // Only the items are rounded to real. Another number is compared with them as a double.
+      unified.set(0, value);
+      unified.replaceAll(item -> Expressions.createCast(item, DataType.DOUBLE));
     }
     return new Call(DataType.BOOLEAN, ScalarFunction.IN, List.copyOf(unified));
   }
