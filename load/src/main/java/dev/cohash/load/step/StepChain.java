@@ -96,8 +96,10 @@ public final class StepChain implements AutoCloseable {
     for (Entry entry : entries) {
       for (int tableId : Sets.intersection(entry.step().getWriteSet().tableIds(), tableIds)) {
         Catalog catalog = entry.overlay().applyChanges(committed);
-        catalog.listLineage(catalog.getTable(tableId)).stream()
-            .skip(1)
+        // If another transaction has dropped the table, the commit fails with 40001.
+        catalog.tables().stream()
+            .filter(table -> table.id() == tableId)
+            .flatMap(table -> catalog.listLineage(table).stream().skip(1))
             .forEach(ancestor -> ancestorIds.add(ancestor.id()));
       }
     }
