@@ -15,7 +15,7 @@ BROADCAST_JOIN = """SELECT count(*) FROM sales a, sales b, sales c, generate_ser
   WHERE md5((a.id * b.id + c.id + d)::text) <> ''"""
 
 
-def check_first_query(sql: str, true_count: float) -> bool:
+def check_first_query(sql: str, true_count: float, has_only_bounds: bool = False) -> bool:
     with start_cluster(2, 200) as cluster, cluster.open_connection() as connection:
         connection.execute("CREATE TABLE sales (id bigint PRIMARY KEY) DISTRIBUTED BY (id)")
         copy_rows(connection, "sales", ((index,) for index in range(1, 4001)))
@@ -32,10 +32,11 @@ def check_first_query(sql: str, true_count: float) -> bool:
         and 2 <= row["_partitions_included"] <= 7
         and "first ended" in log_entry["timeline"]
         and "last ended" not in log_entry["timeline"]
+        and (not has_only_bounds or (row["count"] is None and row["_status"] == "uncertain"))
         and 0 < row["count_low"] <= true_count
         and (row["count_high"] is None or row["count_high"] >= true_count)
     )
 
 
-results = {"gathered": check_first_query(GATHERED_JOIN, 64e9), "broadcast": check_first_query(BROADCAST_JOIN, 256e9)}
+results = {"gathered": check_first_query(GATHERED_JOIN, 64e9, has_only_bounds=True), "broadcast": check_first_query(BROADCAST_JOIN, 256e9)}
 report_result(all(results.values()), f"answered from the first wave: {results}")
