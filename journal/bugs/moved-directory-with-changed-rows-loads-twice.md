@@ -7,6 +7,7 @@
   The number alone would not do, since ext4 reuses it at once.
 - **Ids now differ between machines,** which is why [the inode was first rejected](renamed-or-edited-directory-loads-twice.md). Every batch of a directory therefore excludes
   a concurrent load of the same files from the same path. Under `--duplicates load`, only the equal id had prevented that.
+- **That exclusion first matched the command's own batch** if two partitions linked to one directory, as a testing model showed in `linked_partitions_stop_load.py`. Such ids now have neither it nor the inode.
 - **Cost.** An id grows by 13 characters, or records one or two fewer files. A job that renames a loaded directory and refills it needs `--duplicates load`.
   An unchanged directory that was recreated, and whose batch is too old for `cohash.batches`, stops the load instead of being skipped.
 - **Tests.** `ResumePlannerTest`, and `moved_directory_loads_twice_after_all_rows_changed.py`.

@@ -228,7 +228,9 @@ final class ResumePlanner {
     Supplier<DirectoryBatchId> newId =
         () ->
             id.addHints(
-                directory.getSpellingHash(), rows.get().sampleHashes(), directory.hashInode());
+                directory.getSpellingHash(),
+                rows.get().sampleHashes(),
+                isRepeatedInCommand(directory) ? "" : directory.hashInode());
     boolean isUnchanged =
         relevantIds.stream().map(committed -> committed.id().location()).anyMatch(location::equals);
     boolean isWholeUpsert = upsert && !isUnchanged && duplicateAction != DuplicateAction.SKIP;
@@ -252,7 +254,9 @@ final class ResumePlanner {
     if (duplicateAction == DuplicateAction.LOAD) {
       // The same files at the same path have another id on another machine.
       return new Plan(
-          plan.batchId(), plan.remainingFiles(), afterVersion + " " + id.formatRepetitionPart());
+          plan.batchId(),
+          plan.remainingFiles(),
+          isRepeatedInCommand(directory) ? null : afterVersion + " " + id.formatRepetitionPart());
     }
     Map<String, Set<BatchFiles.TableFile>> renamedLoads =
         isUnchanged || !listLoadedIds(batch, id).isEmpty() ? Map.of() : findRenamedLoads(directory);
@@ -317,9 +321,21 @@ final class ResumePlanner {
             .filter(other -> !other.equals(directory))
             .toList();
     if (others.stream().anyMatch(other -> other.id().get().tables().startsWith(id.tables()))) {
-      return " +" + id.formatRepetitionPart();
+      return isRepeatedInCommand(directory) ? "" : " +" + id.formatRepetitionPart();
     }
     return " +_" + id.location() + "_" + (others.isEmpty() ? "" : id.tables());
+  }
+
+  /**
+   * Returns whether the command has the same files at the same real path again, as through links in
+   * two partitions. No exclusion can tell that batch from a concurrent command's, so the id must be
+   * equal on every machine.
+   */
+  private boolean isRepeatedInCommand(Directory directory) {
+    DirectoryBatchId id = directory.id().get();
+    return directoriesByLocation.get(id.location()).stream()
+        .filter(other -> !other.equals(directory))
+        .anyMatch(other -> other.id().get().oidFingerprint().equals(id.oidFingerprint()));
   }
 
   /** Returns a planner for the same batches and tables that knows {@code committedVersions}. */
@@ -501,7 +517,9 @@ final class ResumePlanner {
                 batch.files())
             .selectFiles(file -> file.byteCount() <= anchorFile.byteCount());
     return hasRows(candidates.files())
-        && findSubsets(candidates, List.of(load.id())).values().stream().anyMatch(this::hasRows);
+        && (computeId(candidates).oidFingerprint().equals(load.id().oidFingerprint())
+            || findSubsets(candidates, List.of(load.id())).values().stream()
+                .anyMatch(this::hasRows));
   }
 
   private boolean hasRows(Collection<BatchFiles.TableFile> files) {

@@ -361,6 +361,9 @@ class ResumePlannerTest {
 
       assertThat(commitDirectory(null)).hasSize(2);
     }
+    directory = Files.move(directory, directory.resolveSibling("done"));
+    assertThat(commitDirectory(DuplicateAction.SKIP)).isEmpty();
+    directory = Files.move(directory, directory.resolveSibling("day"));
     moveDirectory("archive");
     writeFiles(2, 3);
 
