@@ -77,10 +77,18 @@ final class CoordinatorAdmission {
 
   /** Fails with 55000 unless the sender belongs to the group of the known coordinators. */
   CompletableFuture<Void> admitSender(SyncRequest request) {
-    if (!isKnownGroup(request.directoryIds(), request.memberAddresses())) {
-      recognizedAddresses.remove(request.coordinator());
-      return CompletableFuture.failedFuture(reportRefusal(request.coordinator()));
-    }
+    return recognizeGroup(request.directoryIds(), request.memberAddresses())
+        .thenCompose(
+            isKnown -> {
+              if (!isKnown) {
+                recognizedAddresses.remove(request.coordinator());
+                throw reportRefusal(request.coordinator());
+              }
+              return admitSenderOfKnownGroup(request);
+            });
+  }
+
+  private CompletableFuture<Void> admitSenderOfKnownGroup(SyncRequest request) {
     List<Address> trustedAddresses = listTrustedAddresses();
     if (namesSender(trustedAddresses, request)) {
       recordPoll(request);
@@ -121,16 +129,21 @@ final class CoordinatorAdmission {
     }
     return transport
         .sendRequest(address, new ListCoordinators(), REQUEST_TIMEOUT)
-        .thenAccept(
-            members -> {
-              if (!isKnownGroup(members.directoryIds(), members.addresses())
-                  || (isNonMember
-                      && Collections.disjoint(listTrustedAddresses(), members.addresses()))) {
-                throw new TransportException(address, reportRefusal(address).getMessage());
-              }
-              recognizedAddresses.add(address);
-              recordReply(address, members);
-            });
+        .thenCompose(
+            members ->
+                recognizeGroup(members.directoryIds(), members.addresses())
+                    .thenAccept(
+                        isKnown -> {
+                          if (!isKnown
+                              || (isNonMember
+                                  && Collections.disjoint(
+                                      listTrustedAddresses(), members.addresses()))) {
+                            throw new TransportException(
+                                address, reportRefusal(address).getMessage());
+                          }
+                          recognizedAddresses.add(address);
+                          recordReply(address, members);
+                        }));
   }
 
   /**
@@ -164,6 +177,27 @@ final class CoordinatorAdmission {
     return directoryIds.isEmpty()
         || !Collections.disjoint(directoryIds, ids)
         || storedCoordinators.get().areAllMembersIn(listedAddresses);
+  }
+
+  /**
+   * Like {@link #isKnownGroup}, but the group also has each address at which one of its processes
+   * responds, since the node's list may spell them differently.
+   */
+  private CompletableFuture<Boolean> recognizeGroup(Set<Long> ids, List<Address> listedAddresses) {
+    if (isKnownGroup(ids, listedAddresses)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return memberLookup
+        .requestRun()
+        .thenApply(
+            replies ->
+                Maps.filterValues(
+                        replies, members -> !Collections.disjoint(ids, members.directoryIds()))
+                    .keySet())
+        .thenApply(
+            aliases ->
+                isKnownGroup(
+                    ids, KnownCoordinators.mergeAddresses(listedAddresses, List.copyOf(aliases))));
   }
 
   private List<Address> listTrustedAddresses() {
