@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorLocator implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorLocator.class);
   private static final RecordFile<StoredAddresses> FORMAT =
-      new RecordFile<>(0x43484350, StorageFormat.VERSION, StoredAddresses.class);
+      new RecordFile<>(0x43484349, StorageFormat.VERSION, StoredAddresses.class);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ANNOUNCEMENT_TIMEOUT = PROBE_TIMEOUT.multipliedBy(3);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 record CoordinatorAddressFile(Path file, List<Address> listedAddresses, int port) {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoordinatorAddressFile.class);
   private static final RecordFile<StoredAddresses> FORMAT =
-      new RecordFile<>(0x43484341, StorageFormat.VERSION, StoredAddresses.class);
+      new RecordFile<>(0x4348434B, StorageFormat.VERSION, StoredAddresses.class);
 
   private record StoredAddresses(
       List<Address> listedAddresses, KnownCoordinators coordinators, int port) {}
