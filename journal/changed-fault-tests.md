@@ -300,7 +300,7 @@ Models that made none of these changes read their diffs, except where the table 
 |---|---|---|
 | `FinalPlanDeadlineTest` | It also requires that the first wave requested 3 partitions, as its reviewer asked. | As strict as at first |
 | `CoverageSweepTest.estimatesRowsThatAreNoPlainSample` | One self-join runs at 30% instead of 10%, where its five pairs have only bounds. `estimatesPairsOfDifferentRowsFromATenth` now requires an estimate at 10%, with the same limits, from ten times the rows; `boundsFewPairsOfDifferentRows` judges coverage and bias of the original rows at 10%. | **Looser** only in that five seen pairs need no estimate, which [would be biased](bugs/lone-small-group-too-high.md). The two new tests are not reviewed. |
-| `ApproximateAnswerTest.seenGroupKeepsItsZero` | It required a `present` 0 for a true sum of 1, which is [the bug](bugs/sparse-column-shown-as-zero.md). That query must now be NULL in an `uncertain` row, with covering bounds, and a proven 0 must stay `present`. | As strict. Not reviewed. |
+| `ApproximateAnswerTest.seenGroupKeepsItsZero` | It required a `present` 0 for a true sum of 1, which is [the bug](bugs/sparse-column-shown-as-zero.md). That query must now be NULL in an `uncertain` row, with covering bounds, and a proven 0 must stay `present`. | As strict, also by another model's review. |
 | `PercentileCoverageTest.coversAPercentileWithinItsBin` | It compares with the true median instead of the lower end of its bin. | Stricter: it passed without its term. Not reviewed. |
 | `DispatchScenarioTest` | Two cases of the removed CPU threshold became one, which does not exclude further cut-off partitions. | **Looser**, slightly |
 | `RestoredLogSimulationTest` | It draws one random number less, so its seeds give other histories. | As strict |
@@ -312,7 +312,7 @@ Models that made none of these changes read their diffs, except where the table 
 
 ## The first wave of a query that cannot finish
 
-`FinalPlanDeadlineTest` [depended on the machine's speed](bugs/final-plan-deadline-test-depends-on-speed.md). Its checks of the bounds, the status and the estimate are unchanged, and now apply to two answers of each query. Another model reviewed the change, and found it looser in two rows: the size of the sample, and cold code. The table shows them as restored since, which is not reviewed yet.
+`FinalPlanDeadlineTest` [depended on the machine's speed](bugs/final-plan-deadline-test-depends-on-speed.md). Its checks of the bounds, the status and the estimate are unchanged, and now apply to two answers of each query. Another model reviewed the change, and found it looser in two rows: the size of the sample, and cold code. A further model reviewed the table's version by reading. It is as strict for a fast first wave, and stays **looser** for a wave slower than about 1.8 s (2 to 16 partitions instead of 3), for cold code (2 to 7), and in the endless plan's 15 s instead of 5 s. The script has since got the two checks that this review asked for.
 
 | Before | Now | Strictness |
 |---|---|---|
