@@ -7,7 +7,7 @@
   If a read of the quorum is late, the coordinator asks up to 32 nodes for them while it waits, and removes that access from its catalog. Other statements get their approximate answers as before.
 - **Rejected.** Refusing every role once a node has a later catalog version. Any DDL would then end the approximate answers.
 - **Tests.** `cut_off_coordinator_ignores_revoke.py` and `cut_off_coordinator_serves_dropped_role.py` failed without the fix. `RevocationsTest` has each kind of change.
-- **Cost.** A comparison of the catalogs at each change, a field in assignments, and a message. Each process keeps up to 16,384 revocations in memory. No stored format changed.
+- **Cost.** A comparison of the catalogs at each change, a field in assignments, and a message. Each process keeps up to 16,384 revocations, with 100,000 grants, in memory. No stored format changed.
   That coordinator also refuses a privilege that was granted again.
 - **Limits.** Replies that miss a query's wait for the quorum apply from the next statement on. A redefined view keeps its earlier definition there, as every object does under `no quorum`.
 

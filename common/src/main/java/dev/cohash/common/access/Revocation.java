@@ -20,6 +20,9 @@ public sealed interface Revocation {
 
   record DroppedRole(long catalogVersion, long roleId) implements Revocation {}
 
+  /** Replaces the unknown revocations up to {@code catalogVersion}, and so drops every role. */
+  record EvictedRevocations(long catalogVersion) implements Revocation {}
+
   /** {@code revokedGroupIds} are the roles of which it is no longer a direct member. */
   record AlteredRole(
       long catalogVersion,

@@ -54,6 +54,7 @@ public final class Revocations {
                       ? acl.withGrants(List.of())
                       : acl);
         }
+        case Revocation.EvictedRevocations _ -> roles.clear();
         case Revocation.AlteredRole altered ->
             roles.computeIfPresent(altered.roleId(), (_, role) -> alterRole(role, altered));
       }

@@ -6,6 +6,7 @@ import dev.cohash.common.access.Authorizer;
 import dev.cohash.common.access.Revocation;
 import dev.cohash.common.access.RevocationLog;
 import dev.cohash.common.access.Revocations;
+import dev.cohash.common.catalog.Acl;
 import dev.cohash.common.catalog.AclChange;
 import dev.cohash.common.catalog.Catalog;
 import dev.cohash.common.catalog.CatalogChange;
@@ -20,10 +21,13 @@ import dev.cohash.common.catalog.Securable;
 import dev.cohash.common.codec.Cbor;
 import dev.cohash.metadata.Fixtures;
 import dev.cohash.rpc.replication.ListRevocations;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A coordinator has missed some changes, and applies their revocations to its catalog. */
 class RevocationsTest {
@@ -138,8 +142,71 @@ class RevocationsTest {
     assertThat(log.listRevocationsAfter(19_999)).containsExactly(revocations.getLast());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 500", "1, 500000"})
+  void logLimitsItsGrantCount(int versionCount, int grantCount) {
+    RevocationLog log = new RevocationLog();
+
+    LongStream.rangeClosed(1, versionCount)
+        .forEach(version -> log.addRevocations(createRevocations(version, grantCount)));
+
+    assertThat(
+            log.listRevocationsAfter(0).stream()
+                .mapToInt(
+                    revocation ->
+                        revocation instanceof Revocation.RevokedGrants revoked
+                            ? revoked.grants().size()
+                            : 0)
+                .sum())
+        .isLessThanOrEqualTo(100_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 500", "1, 500000", "20000, 1"})
+  void evictedRevocationStillDeniesAccess(int versionCount, int grantCount) {
+    changeSelect(GrantAction.REVOKE, SALES, GRANTEE);
+    long revokeVersion = store.getState().catalogVersion();
+    RevocationLog coordinatorLog = new RevocationLog();
+    coordinatorLog.addRevocations(store.listRevocationsAfter(0));
+    LongStream.rangeClosed(revokeVersion + 1, revokeVersion + versionCount)
+        .forEach(version -> coordinatorLog.addRevocations(createRevocations(version, grantCount)));
+    RevocationLog nodeLog = new RevocationLog();
+
+    nodeLog.addRevocations(coordinatorLog.listRevocationsAfter(0));
+
+    assertThat(listReaders(restrictCatalog(nodeLog.listRevocationsAfter(revokeVersion - 1))))
+        .isEmpty();
+    assertThat(nodeLog.listRevocationsAfter(revokeVersion + versionCount)).isEmpty();
+  }
+
+  @Test
+  void evictionDoesNotAffectACatalogThatHasTheEvictedVersions() {
+    RevocationLog log = new RevocationLog();
+    log.addRevocations(createRevocations(staleState.catalogVersion(), 500_000));
+    changeSelect(GrantAction.REVOKE, SALES, GRANTEE);
+
+    log.addRevocations(store.listRevocationsAfter(0));
+
+    assertThat(listReaders(restrictCatalog(log.listRevocationsAfter(staleState.catalogVersion()))))
+        .containsExactly("readers", "member");
+  }
+
+  /** Returns a revocation of {@code grantCount} grants on a schema that no catalog has. */
+  private List<Revocation> createRevocations(long catalogVersion, int grantCount) {
+    Acl.Grant grant = staleState.catalog().acls().getLast().grants().getFirst();
+    return List.of(
+        new Revocation.RevokedGrants(
+            catalogVersion,
+            new Securable.OfSchema("absent"),
+            null,
+            Collections.nCopies(grantCount, grant)));
+  }
+
   private List<String> listReaders() {
-    Catalog catalog = restrictCatalog();
+    return listReaders(restrictCatalog());
+  }
+
+  private static List<String> listReaders(Catalog catalog) {
     Authorizer authorizer = new Authorizer(catalog);
     return catalog.roles().stream()
         .filter(role -> authorizer.canReadColumns(role, SALES, List.of(0)))
@@ -148,9 +215,11 @@ class RevocationsTest {
   }
 
   private Catalog restrictCatalog() {
-    byte[] response =
-        Cbor.encodeValue(
-            new ListRevocations.Response(store.listRevocationsAfter(staleState.catalogVersion())));
+    return restrictCatalog(store.listRevocationsAfter(staleState.catalogVersion()));
+  }
+
+  private Catalog restrictCatalog(List<Revocation> revocations) {
+    byte[] response = Cbor.encodeValue(new ListRevocations.Response(revocations));
     return Revocations.applyRevocations(
         staleState.catalog(),
         Cbor.decodeValue(response, ListRevocations.Response.class).revocations());
