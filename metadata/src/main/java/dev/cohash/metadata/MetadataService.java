@@ -30,6 +30,7 @@ import dev.cohash.metadata.repair.CommitSubmitter;
 import dev.cohash.metadata.repair.LossAssessor;
 import dev.cohash.metadata.repair.MembershipCommands;
 import dev.cohash.metadata.repair.NodeSynchronizer;
+import dev.cohash.metadata.repair.NodeSynchronizer.HealthPoll;
 import dev.cohash.metadata.repair.OpenBatches;
 import dev.cohash.metadata.repair.ReadConfirmer;
 import dev.cohash.metadata.repair.RepairController;
@@ -554,11 +555,18 @@ public final class MetadataService implements AutoCloseable {
   @SuppressWarnings("ReferenceEquality") // Every change replaces the immutable state.
   public ClusterHealth checkHealth() {
     MetadataState polledState = store.getState();
-    CompletableFuture<ReplicaInventory> poll =
-        Futures.composeOn(eventLoop, synchronizer::requestInventory);
-    boolean isConfirmed = confirmState(HEALTH_READ_TIMEOUT);
-    boolean isOutdated = isConfirmed && store.getState() != polledState;
-    return (isOutdated ? pollInventory() : Futures.awaitResult(poll)).computeHealth(isConfirmed);
+    CompletableFuture<HealthPoll> poll =
+        Futures.composeOn(eventLoop, synchronizer::requestHealthPoll);
+    if (!confirmState(HEALTH_READ_TIMEOUT)) {
+      // The check of a node with a later version would wait for the quorum again.
+      return Futures.awaitResult(poll.thenCompose(HealthPoll::uncheckedInventory))
+          .computeHealth(false);
+    }
+    ReplicaInventory inventory =
+        store.getState() != polledState
+            ? pollInventory()
+            : Futures.awaitResult(poll.thenCompose(HealthPoll::checkedInventory));
+    return inventory.computeHealth(true);
   }
 
   /** Returns the means for one backup, restore or purge. */

@@ -7,6 +7,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.cohash.metadata.state.Command;
 import dev.cohash.metadata.state.Consensus;
 import dev.cohash.metadata.state.MetadataState;
@@ -67,12 +68,21 @@ public final class NodeSynchronizer {
 
   private static final Duration POLL_SLICE_INTERVAL = Duration.ofMillis(1);
 
+  /**
+   * The results of one poll. {@code checkedInventory} awaits the comparison of each node's version
+   * with the log, which reads the quorum if the node has a later one. {@code uncheckedInventory}
+   * awaits only the nodes, and is for display.
+   */
+  public record HealthPoll(
+      CompletableFuture<ReplicaInventory> checkedInventory,
+      CompletableFuture<ReplicaInventory> uncheckedInventory) {}
+
   private final Consensus consensus;
   private final Transport transport;
   private final RollbackDetector rollbackDetector;
   private final ProcessVerifier processVerifier;
   private final CoalescedTask<MetadataState> latestState;
-  private final CoalescedTask<CompletableFuture<ReplicaInventory>> inventory;
+  private final CoalescedTask<HealthPoll> healthPoll;
   private final Map<Integer, MetadataVersion> storedVersions = new HashMap<>();
   private final PendingRegistrations pendingRegistrations = new PendingRegistrations();
   private final long startNanos;
@@ -83,7 +93,7 @@ public final class NodeSynchronizer {
     this.transport = transport;
     startNanos = transport.getEventLoop().getTimeNanos();
     latestState = new CoalescedTask<>(this::readLatestState);
-    inventory = new CoalescedTask<>(this::startHealthPoll);
+    healthPoll = new CoalescedTask<>(this::startHealthPoll);
     rollbackDetector = new RollbackDetector(consensus, latestState);
     processVerifier = new ProcessVerifier(consensus, transport);
     transport.registerRequestHandler(AssignmentRequest.class, this::handleAssignmentRequest);
@@ -128,18 +138,43 @@ public final class NodeSynchronizer {
   }
 
   /** Polls every node. Concurrent callers share one poll, which starts after their calls. */
+  public CompletableFuture<HealthPoll> requestHealthPoll() {
+    return healthPoll.requestRun();
+  }
+
+  /** Returns the checked inventory of {@link #requestHealthPoll}. */
   public CompletableFuture<ReplicaInventory> requestInventory() {
-    return inventory.requestRun().thenCompose(poll -> poll);
+    return requestHealthPoll().thenCompose(HealthPoll::checkedInventory);
   }
 
   /** Completes with the started poll, once the next one may start. */
-  private CompletableFuture<CompletableFuture<ReplicaInventory>> startHealthPoll() {
-    CompletableFuture<ReplicaInventory> poll =
-        pollNodes(consensus.getLocalState(), HEALTH_POLL_TIMEOUT);
-    CompletableFuture<CompletableFuture<ReplicaInventory>> started = new CompletableFuture<>();
-    poll.whenComplete((_, _) -> started.complete(poll));
+  private CompletableFuture<HealthPoll> startHealthPoll() {
+    MetadataState state = consensus.getLocalState();
+    Collection<NodeInfo> nodes = state.membership().nodes().values();
+    Map<Integer, CompletableFuture<NodeReport>> reports =
+        requestReports(nodes, state, HEALTH_POLL_TIMEOUT);
+    HealthPoll poll =
+        new HealthPoll(
+            collectReports(checkReports(nodes, reports))
+                .thenApply(checked -> new ReplicaInventory(state, checked)),
+            collectReports(reports)
+                .thenApply(
+                    unchecked ->
+                        new ReplicaInventory(state, omitForeignReports(unchecked, state))));
+    CompletableFuture<HealthPoll> started = new CompletableFuture<>();
+    poll.checkedInventory().whenComplete((_, _) -> started.complete(poll));
     transport.getEventLoop().scheduleTask(HEALTH_POLL_INTERVAL, () -> started.complete(poll));
     return started;
+  }
+
+  /** Returns the reports of the nodes that are empty or belong to the cluster of {@code state}. */
+  private static Map<Integer, NodeReport> omitForeignReports(
+      Map<Integer, NodeReport> reports, MetadataState state) {
+    return Maps.filterValues(
+        reports,
+        report ->
+            report.version().clusterId() == 0
+                || report.version().clusterId() == state.getClusterId());
   }
 
   <R> CompletableFuture<R> sendRequest(NodeInfo node, Request<R> request, Duration timeout) {
@@ -163,7 +198,7 @@ public final class NodeSynchronizer {
 
   /** Brings every node to {@code state}, and returns the reports that arrive. */
   CompletableFuture<ReplicaInventory> pollNodes(MetadataState state, Duration timeout) {
-    return collectReports(state.membership().nodes().values(), state, timeout)
+    return collectReports(syncNodes(state.membership().nodes().values(), state, timeout))
         .thenApply(reports -> new ReplicaInventory(state, reports));
   }
 
@@ -225,8 +260,13 @@ public final class NodeSynchronizer {
     return announced;
   }
 
-  /** Returns the reports by node id. {@code timeout} starts when a node's request is sent. */
   private Map<Integer, CompletableFuture<NodeReport>> syncNodes(
+      Collection<NodeInfo> nodes, MetadataState state, Duration timeout) {
+    return checkReports(nodes, requestReports(nodes, state, timeout));
+  }
+
+  /** Returns the reports by node id. {@code timeout} starts when a node's request is sent. */
+  private Map<Integer, CompletableFuture<NodeReport>> requestReports(
       Collection<NodeInfo> nodes, MetadataState state, Duration timeout) {
     Map<Integer, CompletableFuture<NodeReport>> reports = new LinkedHashMap<>();
     CompletableFuture<Void> sliceStart = CompletableFuture.completedFuture(null);
@@ -237,13 +277,13 @@ public final class NodeSynchronizer {
                 _ -> Futures.createDelay(transport.getEventLoop(), POLL_SLICE_INTERVAL));
       }
       for (NodeInfo node : slice) {
-        reports.put(node.id(), sliceStart.thenCompose(_ -> syncNode(node, state, timeout)));
+        reports.put(node.id(), sliceStart.thenCompose(_ -> requestReport(node, state, timeout)));
       }
     }
     return reports;
   }
 
-  private CompletableFuture<NodeReport> syncNode(
+  private CompletableFuture<NodeReport> requestReport(
       NodeInfo node, MetadataState state, Duration timeout) {
     SyncRequest request =
         new SyncRequest(
@@ -256,22 +296,33 @@ public final class NodeSynchronizer {
             consensus.getPreviousAddresses(),
             consensus.listNonMemberAddresses(),
             consensus.getDirectoryIds());
-    return transport
-        .sendRequest(node.getAddress(), request, timeout)
-        .thenCompose(
-            report ->
-                checkVersion(node, report.processId(), report.version(), report.verification())
-                    .thenApply(
-                        latest -> {
-                          if (latest.includesVersion(report.storedVersion())) {
-                            storedVersions.merge(
-                                node.id(),
-                                report.storedVersion(),
-                                (known, reported) ->
-                                    reported.includesVersion(known) ? reported : known);
-                          }
-                          return report;
-                        }));
+    return transport.sendRequest(node.getAddress(), request, timeout);
+  }
+
+  /** Returns {@code reports}, each of which completes after {@link #checkVersion}. */
+  private Map<Integer, CompletableFuture<NodeReport>> checkReports(
+      Collection<NodeInfo> nodes, Map<Integer, CompletableFuture<NodeReport>> reports) {
+    Map<Integer, CompletableFuture<NodeReport>> checkedReports = new LinkedHashMap<>();
+    for (NodeInfo node : nodes) {
+      checkedReports.put(
+          node.id(),
+          requireNonNull(reports.get(node.id())).thenCompose(report -> checkReport(node, report)));
+    }
+    return checkedReports;
+  }
+
+  private CompletableFuture<NodeReport> checkReport(NodeInfo node, NodeReport report) {
+    return checkVersion(node, report.processId(), report.version(), report.verification())
+        .thenApply(
+            latest -> {
+              if (latest.includesVersion(report.storedVersion())) {
+                storedVersions.merge(
+                    node.id(),
+                    report.storedVersion(),
+                    (known, reported) -> reported.includesVersion(known) ? reported : known);
+              }
+              return report;
+            });
   }
 
   /** Compares a node's version with the log, and verifies its process if the log is trusted. */
@@ -289,9 +340,8 @@ public final class NodeSynchronizer {
             });
   }
 
-  private CompletableFuture<Map<Integer, NodeReport>> collectReports(
-      Collection<NodeInfo> nodes, MetadataState state, Duration timeout) {
-    Map<Integer, CompletableFuture<NodeReport>> reports = syncNodes(nodes, state, timeout);
+  private static CompletableFuture<Map<Integer, NodeReport>> collectReports(
+      Map<Integer, CompletableFuture<NodeReport>> reports) {
     return Futures.collectSuccesses(reports.keySet(), id -> requireNonNull(reports.get(id)));
   }
 
@@ -322,7 +372,7 @@ public final class NodeSynchronizer {
             .toList();
     Duration interval =
         Comparators.max(STARTUP_POLL_INTERVAL, computeMinPollInterval(nodes.size()));
-    collectReports(nodes, state, STARTUP_POLL_TIMEOUT)
+    collectReports(syncNodes(nodes, state, STARTUP_POLL_TIMEOUT))
         .thenRun(
             () -> {
               long elapsedNanos = transport.getEventLoop().getTimeNanos() - startNanos;
