@@ -104,22 +104,35 @@ record BatchFiles(String name, @Nullable Path directory, List<TableFile> files) 
         files.add(createFile(tableName, entry));
       }
     }
-    if (!files.isEmpty()) {
+    List<BatchFiles> nestedBatches = new ArrayList<>();
+    for (Path entry :
+        entries.stream().filter(Files::isDirectory).sorted(DIRECTORY_ORDER).toList()) {
+      addDirectory(nestedBatches, tableName, entry, prefix);
+    }
+    List<TableFile> ownFiles = omitRedundantLinks(files, nestedBatches);
+    if (!ownFiles.isEmpty()) {
       Path realPath = directory.toRealPath();
       // Unlike a path's string, its URI does not depend on the locale.
       String name = new File(realPath.toUri().getPath()).getName();
-      batches.add(new BatchFiles(prefix + name, realPath, omitRedundantLinks(files)));
+      batches.add(new BatchFiles(prefix + name, realPath, ownFiles));
     }
-    for (Path entry :
-        entries.stream().filter(Files::isDirectory).sorted(DIRECTORY_ORDER).toList()) {
-      addDirectory(batches, tableName, entry, prefix);
-    }
+    batches.addAll(nestedBatches);
   }
 
-  /** Omits each symbolic link whose target another of {@code files} loads into the same table. */
-  private static List<TableFile> omitRedundantLinks(List<TableFile> files) throws IOException {
+  /**
+   * Omits each symbolic link whose target another of {@code files}, or one of {@code
+   * nestedBatches}, loads into the same table. A link to any other directory may be another
+   * partition or upsert.
+   */
+  private static List<TableFile> omitRedundantLinks(
+      List<TableFile> files, List<BatchFiles> nestedBatches) throws IOException {
     Map<Map.Entry<String, Path>, TableFile> filesByTarget = new HashMap<>();
-    for (TableFile file : files) {
+    List<TableFile> candidates = new ArrayList<>();
+    if (files.stream().map(TableFile::path).anyMatch(Files::isSymbolicLink)) {
+      nestedBatches.forEach(batch -> candidates.addAll(batch.files()));
+    }
+    candidates.addAll(files);
+    for (TableFile file : candidates) {
       filesByTarget.merge(
           Map.entry(file.tableName(), file.path().toRealPath()),
           file,

@@ -482,6 +482,25 @@ class ResumePlannerTest {
   }
 
   @Test
+  void omitsASymbolicLinkToASubdirectoryButNotToASibling() throws IOException {
+    writeNote("day-1/part/notes.csv", "x");
+    Path target = rootDirectory.resolve("day-1/part/notes.csv");
+    Files.createDirectory(rootDirectory.resolve("day-2"));
+    for (String name : List.of("notes.csv", "tags.csv", "day-1/notes.csv", "day-2/notes.csv")) {
+      Files.createSymbolicLink(rootDirectory.resolve(name), target);
+    }
+
+    assertThat(BatchFiles.resolveArguments(List.of(rootDirectory.toString()), null))
+        .map(
+            batch ->
+                batch.files().stream()
+                    .map(file -> rootDirectory.relativize(file.path()).toString())
+                    .toList())
+        .containsExactly(
+            List.of("tags.csv"), List.of("day-1/part/notes.csv"), List.of("day-2/notes.csv"));
+  }
+
+  @Test
   void loadsEqualFilesOfASiblingDirectory() throws IOException {
     selectDirectory("first");
     writeFiles(0, 2);
