@@ -4,6 +4,29 @@ A model ran each command alternately on 0a9cc515 (0.4.0) and a later commit, thr
 Its host had other tenants. "Host wait" is how long the virtual CPUs waited for the host's, summed over the cores and the whole run.
 The [changelog](../CHANGELOG.md) and each file in [bugs/](bugs) have the costs in availability, and [accuracy.md](../docs/accuracy.md) has the widths.
 
+## The peak scenario
+
+```sh
+bin/cohash bench --nodes 200 --lines 4000000 --warm-up 60 --duration 60 --fault-seed 2
+```
+
+| 361 queries a run | 0a9cc515, run 1 | 2 | 3 | 9197100e, run 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| Useful, % | 88.92 | 100 | 100 | 99.45 | 99.17 | 99.45 |
+| Exact, % | 70.36 | 81.99 | 81.72 | 81.72 | 81.72 | 81.99 |
+| Refused / late | 3 / 2 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| p50, ms | 881 | 388 | 334 | 347 | 285 | 252 |
+| p99, ms | 2,974 | 1,581 | 1,414 | 1,566 | 1,280 | 1,267 |
+| Slowest, ms | 3,028 | 2,053 | 1,881 | 2,826 | 2,018 | 2,426 |
+| Coverage, % | 99.03 | 98.51 | 98.51 | 98.65 | 98.53 | 98.53 |
+| CPU per query, ms | 4,159 | 3,284 | 3,117 | 3,271 | 3,100 | 3,016 |
+| Slower of the two batches, ms | 6,637 | 4,104 | 3,954 | 4,485 | 4,238 | 3,372 |
+| Broken promises | 0 | 0 | 0 | 0 | 0 | 0 |
+| Host wait, s | 171 | 3 | 3 | 3 | 2 | 1 |
+
+The fixes cost width: in each run, two or three answers are not useful, against none in the two runs of 0a9cc515 on a quiet host. So **0.5.0 misses the target of 99.5%** in all three.
+None of those answers was late or refused, so they were wider than 5% or had only bounds. Which fix causes that was not measured. No cost shows in CPU, median latency or exact answers.
+
 ## Overload
 
 Absence that can depend on the data now counts as such, which could widen the intervals of an overloaded cluster.
