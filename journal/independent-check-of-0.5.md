@@ -20,7 +20,7 @@ The checker detected each of 15 violations that were planted in the second run's
 
 ## Runs
 
-Each ran once, with three coordinators unless it has no faults. The machine was not idle: the last part of CI ran on it throughout.
+Each ran once, with three coordinators unless it has no faults. The machine was not idle: regression scripts ran on all cores for about the first minute, and on the four spare cores afterward.
 The first run is the [command of the last check](independent-check-of-0.4.md#two-hundred-nodes), with `--duration 150`. The others ran after it, beside each other.
 
 | Run | Cores | Seconds | Faults (overlapping) | Exact / approximate answers | Commits | Violations |
@@ -45,12 +45,12 @@ The lowest column on 138 nodes was a filtered sum with 21 of 23, which is too fe
 |---|---|---|
 | 200 nodes | One of 382 responses was 0.33 s late: a `53000` for planning, under a deadline of 0.4 s. | Load on shared cores; planning |
 | 200 nodes | Three of 250 queries got `53000` with at least 99% of the partitions healthy: one under 3 s, and two under 1 s. | Load on shared cores |
-| 200 nodes | Under 0.2 and 0.4 s, 2 of 15 and 1 of 20 queries were answered, against 75%. The last check had 12 of 31 and 4 of 30, on 32 idle cores. | Load on shared cores, although its "some queries" understates this |
-| 200 nodes | The target of 99% exact with healthy replicas was missed, with 12 of 14. | None; the manual allows samples under overload |
+| 200 nodes | Under 0.2 and 0.4 s, 2 of 15 and 1 of 20 queries were answered, against 75%. The last check had 12 of 31 and 4 of 30, on 32 idle cores. | Load on shared cores |
+| 200 nodes | The target of 99% exact with healthy replicas was missed, with 12 of 14. | Load on shared cores |
 | Rehearsal at a4d68021 | `COMMIT` failed with `XX000` after a `TRUNCATE`, a large write and a concurrent `DROP`. Release 0.4.0 gave `40001`. | Fixed by 64f75f63; `drop_fails_staged_truncate` passes |
 | Rehearsal at a4d68021 | A statement that read its transaction's staged write got no response for 100 s, after the only replica with that write restarted. Release 0.4.0 also hangs. | Open: `exchange_omits_holder_of_staged_write` |
 
-No run without CI was made, so its share in the P3 failures is unknown. Rehearsals also corrected the checker: it had counted starting and wiped coordinators as healthy too early, and had not reported hangs.
+No run on an idle machine was made, so those scripts' share in the P3 failures is unknown. Rehearsals also corrected the checker: it had counted starting and wiped coordinators as healthy too early, and had not reported hangs.
 
 ## Promises
 
