@@ -20,7 +20,7 @@ The checker detected each of 15 violations that were planted in the second run's
 
 ## Runs
 
-Each ran once, with three coordinators unless it has no faults. The machine was not idle: regression scripts ran on all cores for about the first minute, and on the four spare cores afterward.
+Each ran once, with three coordinators unless it has no faults. The machine was not idle: regression scripts ran on all cores for at most the first three minutes, before the first fault, and on the four spare cores afterward.
 The first run is the [command of the last check](independent-check-of-0.4.md#two-hundred-nodes), with `--duration 150`. The others ran after it, beside each other.
 
 | Run | Cores | Seconds | Faults (overlapping) | Exact / approximate answers | Commits | Violations |
