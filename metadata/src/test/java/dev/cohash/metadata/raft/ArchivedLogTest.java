@@ -33,7 +33,7 @@ class ArchivedLogTest {
       List<byte[]> entries, List<CommandResult> results, byte[] snapshot, List<Fork> forks) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void reproducesEachResultAndTheFinalState(int formatVersion) throws IOException {
     Archive archive = readArchive(formatVersion);
     MetadataStore store = new MetadataStore();
@@ -57,7 +57,7 @@ class ArchivedLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void reproducesTheResultsOfReorderedEntries(int formatVersion) throws IOException {
     Archive archive = readArchive(formatVersion);
     assertThat(archive.forks().stream().flatMap(fork -> fork.results().stream()))

@@ -7,6 +7,7 @@ import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,23 +15,38 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Requires this build's messages to extend those of the last release, unless its protocol version
- * is higher. A release copies {@code target/released-messages.txt} over the resource of that name.
+ * is the next one. A release copies {@code target/released-messages.txt} over the resource of that
+ * name.
  */
 class MessageCompatibilityTest {
   private static final String FILE_NAME = "released-messages.txt";
+  private static final String ARCHIVE_NAME = "/format-fixture/version-%d.zip";
   private static final String PACKAGE_PATTERN = "\\b([a-z]+\\.)+";
   private static final MessageSchema CURRENT_SCHEMA = MessageScanner.scanMessages();
 
   @Test
-  void messagesAreCompatibleWithTheLastRelease() throws IOException {
+  void anIncompatibleChangeRaisesTheProtocolVersion() throws IOException {
     Files.writeString(Path.of("target", FILE_NAME), CURRENT_SCHEMA.formatSchema());
-    MessageSchema released =
-        MessageSchema.parseSchema(Resources.toString(Resources.getResource(FILE_NAME), UTF_8));
+    MessageSchema released = readReleasedSchema();
+    List<String> incompatibleTypes = CURRENT_SCHEMA.findIncompatibleTypes(released);
+    int releasedVersion = released.protocolVersion();
 
-    assertThat(CURRENT_SCHEMA.protocolVersion()).isGreaterThanOrEqualTo(released.protocolVersion());
-    assertThat(CURRENT_SCHEMA.findIncompatibleTypes(released))
-        .as("types whose changes since %s break the rules of docs/internals/messages.md", FILE_NAME)
-        .isEmpty();
+    assertThat(CURRENT_SCHEMA.protocolVersion())
+        .as("protocol version; these types break docs/internals/messages.md: %s", incompatibleTypes)
+        .isBetween(releasedVersion + (incompatibleTypes.isEmpty() ? 0 : 1), releasedVersion + 1);
+  }
+
+  /** An outdated schema would let every change pass, since the version is already higher. */
+  @Test
+  void theReleasedSchemaIsThatOfTheLatestArchive() throws IOException {
+    int version = readReleasedSchema().protocolVersion();
+
+    assertThat(getClass().getResource(ARCHIVE_NAME.formatted(version))).isNotNull();
+    assertThat(getClass().getResource(ARCHIVE_NAME.formatted(version + 1))).isNull();
+  }
+
+  private static MessageSchema readReleasedSchema() throws IOException {
+    return MessageSchema.parseSchema(Resources.toString(Resources.getResource(FILE_NAME), UTF_8));
   }
 
   /** The released schema is this build's, with the first match of {@code pattern} replaced. */

@@ -67,10 +67,6 @@ record MessageSchema(int protocolVersion, SortedMap<String, Definition> definiti
 
   /** Returns the names of the types that a peer with the {@code released} schema could misread. */
   List<String> findIncompatibleTypes(MessageSchema released) {
-    if (protocolVersion > released.protocolVersion) {
-      // The peers refuse each other's connections.
-      return List.of();
-    }
     List<String> names = new ArrayList<>();
     released.definitions.forEach(
         (name, releasedDefinition) -> {

@@ -46,7 +46,8 @@ class FormatCompatibilityTest {
         "version-2.zip",
         "version-3.zip",
         "version-3-final.zip",
-        "version-4.zip"
+        "version-4.zip",
+        "version-5.zip"
       })
   void readsAndExtendsAReleasedCluster(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "", directory);
@@ -77,7 +78,8 @@ class FormatCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"version-2-backup.zip", "version-3-final.zip", "version-4.zip"})
+  @ValueSource(
+      strings = {"version-2-backup.zip", "version-3-final.zip", "version-4.zip", "version-5.zip"})
   void restoresAndExtendsAReleasedBackup(String archiveName) throws IOException, SQLException {
     extractArchive(archiveName, "backup/", directory);
     extractArchive(archiveName, "expected/", directory);
