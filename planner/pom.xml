@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.cohash</groupId>
     <artifactId>cohash</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>cohash-planner</artifactId>
   <description>Optimizes a logical plan and splits it between partitions and the coordinator.</description>

@@ -14,7 +14,7 @@ import java.util.function.Function;
  */
 public interface Transport extends AutoCloseable {
   /** Peers connect only if they agree on this. It increases with each incompatible change. */
-  int PROTOCOL_VERSION = 5;
+  int PROTOCOL_VERSION = 6;
 
   /** The limit on one encoded message, request or response; a larger one fails with 54000. */
   int MAX_MESSAGE_BYTES = 64 << 20;

@@ -7,7 +7,7 @@ public final class StorageFormat {
    * rises by one in each release that stores anything differently, even one added field, because
    * the previous release would ignore that field.
    */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   private StorageFormat() {}
 }
