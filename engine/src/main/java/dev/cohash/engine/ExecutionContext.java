@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.common.memory.MemoryPool;
+import dev.cohash.engine.profile.OperatorProfiler;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 
@@ -19,10 +20,24 @@ import java.util.function.BooleanSupplier;
  * @param parallelism the maximum number of workers of one merge
  */
 public record ExecutionContext(
-    BooleanSupplier cancellation, MemoryAccount memory, Executor executor, int parallelism) {
+    BooleanSupplier cancellation,
+    MemoryAccount memory,
+    Executor executor,
+    int parallelism,
+    OperatorProfiler profiler) {
 
   public ExecutionContext {
     checkArgument(parallelism > 0, "parallelism is %s", parallelism);
+  }
+
+  public ExecutionContext(
+      BooleanSupplier cancellation, MemoryAccount memory, Executor executor, int parallelism) {
+    this(cancellation, memory, executor, parallelism, OperatorProfiler.DISABLED);
+  }
+
+  /** Returns this context with operators that {@code newProfiler} measures. */
+  public ExecutionContext withProfiler(OperatorProfiler newProfiler) {
+    return new ExecutionContext(cancellation, memory, executor, parallelism, newProfiler);
   }
 
   /** Returns a context that uses only the calling thread. */

@@ -85,6 +85,18 @@ final class OperatorCompiler {
   }
 
   Operator compilePlan(PlanNode node) {
+    return profileOperator(node, () -> createOperator(node));
+  }
+
+  /** Lets EXPLAIN ANALYZE measure the operator of {@code node}. Otherwise it only builds it. */
+  private Operator profileOperator(PlanNode node, Supplier<Operator> factory) {
+    return shared
+        .getContext()
+        .profiler()
+        .profileOperator(node, tableId -> shared.getTable(tableId).name().toString(), factory);
+  }
+
+  private Operator createOperator(PlanNode node) {
     QueryComputation.checkHeap();
     if (!(scope instanceof Scope.Execution)
         && !node.getInputs().isEmpty()
@@ -201,10 +213,14 @@ final class OperatorCompiler {
 
   /** Builds a pipeline on {@code scan}, which applies the ranges of {@code filter}. */
   private Operator compilePipeline(PlanNode pipeline, ScanFilter filter, Operator scan) {
-    Operator operator = createFilter(scan, filter.scan().outputs(), filter.residuals());
+    Operator operator =
+        profileOperator(
+            Pipelines.listNodes(pipeline).getLast(),
+            () -> createFilter(scan, filter.scan().outputs(), filter.residuals()));
     for (PlanNode node : Pipelines.listNodes(pipeline).reversed()) {
       if (Pipelines.isStreaming(node)) {
-        operator = compileStreaming(node, operator);
+        Operator input = operator;
+        operator = profileOperator(node, () -> compileStreaming(node, input));
       }
     }
     return operator;
@@ -348,7 +364,7 @@ final class OperatorCompiler {
   /** Builds a plan of which only the first {@code rowLimit} rows are read. */
   private Operator compilePrefix(PlanNode node, long rowLimit) {
     return switch (node) {
-      case PlanNode.Sort sort -> compileSort(sort, rowLimit);
+      case PlanNode.Sort sort -> profileOperator(sort, () -> compileSort(sort, rowLimit));
       case PlanNode.Project project ->
           compileStreaming(project, compilePrefix(project.input(), rowLimit));
       default -> compilePlan(node);

@@ -225,7 +225,7 @@ public final class QueryWaves implements WaveRunner<Answer>, AutoCloseable {
       execution =
           openExecution(
               wave,
-              new Demand(demand.user(), 1, true, demand.budget()),
+              new Demand(demand.user(), 1, true, demand.budget(), demand.profile()),
               new SamplePrefix(),
               attempt::recordActivity);
     }

@@ -8,6 +8,7 @@ import dev.cohash.common.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Formats a plan as an indented tree with one line per node. */
 public final class PlanPrinter {
@@ -27,11 +28,15 @@ public final class PlanPrinter {
 
   /** Returns the line of {@code node}, without its inputs. */
   public static String formatNode(PlanNode node, Catalog catalog) {
+    return formatNode(node, tableId -> catalog.getTable(tableId).name().toString());
+  }
+
+  /** As above; {@code tableNames} returns the name of a table, given its id. */
+  public static String formatNode(PlanNode node, IntFunction<String> tableNames) {
     return switch (node) {
       case PlanNode.Scan scan ->
           "Scan %s (%s)"
-              .formatted(
-                  catalog.getTable(scan.tableId()).name(), formatExpressions(scan.outputs()));
+              .formatted(tableNames.apply(scan.tableId()), formatExpressions(scan.outputs()));
       case PlanNode.Values values ->
           "Values (%s) rows=%d"
               .formatted(formatExpressions(values.outputs()), values.rows().rowCount());

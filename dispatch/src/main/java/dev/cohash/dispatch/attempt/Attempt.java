@@ -1,6 +1,7 @@
 package dev.cohash.dispatch.attempt;
 
 import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.AttemptTiming.Purpose;
 import dev.cohash.dispatch.protocol.Poll;
 import dev.cohash.dispatch.protocol.Progress;
 import dev.cohash.dispatch.protocol.Report;
@@ -28,6 +29,7 @@ public final class Attempt {
   private final LongSupplier remainingNanos;
   private final Function<PartitionSet, Assignment> assignmentFactory;
   private final int fragmentBytes;
+  private final AttemptMeter meter;
   private PartitionSet partitions;
   private Progress progress;
 
@@ -46,6 +48,7 @@ public final class Attempt {
       Requester requester,
       Address peer,
       boolean isDirect,
+      Purpose purpose,
       PartitionSet partitions,
       LongSupplier remainingNanos,
       int fragmentBytes,
@@ -58,11 +61,22 @@ public final class Attempt {
     this.remainingNanos = remainingNanos;
     this.assignmentFactory = assignmentFactory;
     id = requester.getRandom().nextLong();
+    meter =
+        new AttemptMeter(
+            id,
+            peer,
+            purpose,
+            partitions.getCount(),
+            requester.getTransport().getEventLoop().getTimeNanos());
     progress = Progress.createIdle(PartitionSet.EMPTY, new Usage(partitions.getCount(), 0));
   }
 
   long getId() {
     return id;
+  }
+
+  AttemptMeter getMeter() {
+    return meter;
   }
 
   public Address getPeer() {

@@ -3,6 +3,7 @@ package dev.cohash.dispatch.attempt;
 import dev.cohash.common.memory.MemoryPool;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.AttemptTiming.Purpose;
 import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Report;
@@ -46,6 +47,7 @@ public final class AttemptGroup {
   private final ResultMemory resultMemory;
   private final List<Attempt> activeAttempts = new ArrayList<>();
   private final List<Attempt> allAttempts = new ArrayList<>();
+  private final GroupMeter meter;
   private PartitionSet required = PartitionSet.EMPTY;
   private boolean isEnding;
   private @Nullable RemoteError error;
@@ -71,7 +73,12 @@ public final class AttemptGroup {
     this.listener = listener;
     eventLoop = requester.getTransport().getEventLoop();
     downTimeout = new RoundBudget(eventLoop.getTimeNanos(), deadlineNanos).getDownTimeout();
+    meter = new GroupMeter(allAttempts, eventLoop.getTimeNanos());
     scheduleTick();
+  }
+
+  public GroupMeter getMeter() {
+    return meter;
   }
 
   /** Returns the silence after which this task stops waiting for a peer. */
@@ -254,21 +261,31 @@ public final class AttemptGroup {
     trimAttempts();
   }
 
-  /** Starts an attempt that {@code replica} executes itself. */
+  /** Starts an attempt that {@code replica} executes itself, because an earlier one has not. */
   public void startDirectAttempt(Address replica, PartitionSet partitions) {
-    startAttempt(replica, partitions, null);
+    startAttempt(replica, partitions, Purpose.FAILOVER, null);
+  }
+
+  /** Starts an attempt that {@code aggregator} passes on to the nodes of its cell. */
+  public void startAttempt(
+      Address aggregator,
+      PartitionSet partitions,
+      Function<PartitionSet, CellLayout> layoutFactory) {
+    startAttempt(aggregator, partitions, Purpose.FIRST, layoutFactory);
   }
 
   /** Starts an attempt, which {@code peer} aggregates unless {@code layoutFactory} is null. */
-  public void startAttempt(
+  void startAttempt(
       Address peer,
       PartitionSet partitions,
+      Purpose purpose,
       @Nullable Function<PartitionSet, CellLayout> layoutFactory) {
     Attempt attempt =
         new Attempt(
             requester,
             peer,
             layoutFactory == null,
+            purpose,
             partitions,
             this::getRemainingNanos,
             task.fragment().length,
@@ -296,6 +313,7 @@ public final class AttemptGroup {
   }
 
   private void handleReport(Attempt attempt, Report report) {
+    attempt.getMeter().recordReport(report, eventLoop.getTimeNanos());
     if (report.error() != null) {
       error = report.error();
     }
@@ -345,6 +363,7 @@ public final class AttemptGroup {
 
   private void removeAttempt(Attempt attempt, boolean sendsCancellation) {
     activeAttempts.remove(attempt);
+    attempt.getMeter().recordEnd(eventLoop.getTimeNanos());
     requester.removeReportHandler(attempt.getId());
     if (sendsCancellation) {
       attempt.sendCancellation();

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import dev.cohash.dispatch.protocol.Assignment;
+import dev.cohash.dispatch.protocol.AttemptTiming.Purpose;
 import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Progress;
+import dev.cohash.dispatch.protocol.Timings;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.rpc.Address;
 import dev.cohash.rpc.EventLoop;
@@ -162,6 +164,15 @@ public final class CellAggregation implements ResultSource {
         unavailable.getPartitions().intersectWith(group.getPending()),
         downNodeIds,
         group.getUsage().plus(new Usage(0, hedgeCount)));
+  }
+
+  @Override
+  public Timings drainTimings(boolean isFinal) {
+    return group.getMeter().drainTimings(eventLoop.getTimeNanos(), isFinal);
+  }
+
+  public GroupMeter getMeter() {
+    return group.getMeter();
   }
 
   /** Returns the partitions that only suspected nodes were asked for. They are not node load. */
@@ -330,7 +341,9 @@ public final class CellAggregation implements ResultSource {
   /** Assigns partitions that no live attempt requests. This duplicates no work, so it is free. */
   private void assignPartitions(PartitionSet partitions) {
     Map<Integer, List<Address>> candidates = findCandidates(partitions);
-    ReplicaAssigner.assignPartitions(candidates).forEach(this::startAttempt);
+    Purpose purpose = group.getAllAttempts().isEmpty() ? Purpose.FIRST : Purpose.FAILOVER;
+    ReplicaAssigner.assignPartitions(candidates)
+        .forEach((node, assigned) -> startAttempt(node, assigned, purpose));
     PartitionSet unassigned =
         partitions.filterIndexes(partitionIndex -> !candidates.containsKey(partitionIndex));
     stalled = stalled.minus(partitions).plus(unassigned);
@@ -347,7 +360,10 @@ public final class CellAggregation implements ResultSource {
           if (requester.getHedgeBudget().acquireTokens(hedged.getCount(), isSpeculative)) {
             hedgeCount += hedged.getCount();
             refundable = isSpeculative ? refundable : refundable.plus(hedged);
-            startAttempt(node, hedged);
+            startAttempt(
+                node,
+                hedged,
+                isSpeculative || isReplicatedOnly ? Purpose.NODE_HEDGE : Purpose.REPLICA_HEDGE);
           }
         });
   }
@@ -372,7 +388,9 @@ public final class CellAggregation implements ResultSource {
           skippedMembers.set(memberIndex);
           hedgeCount++;
           startAttempt(
-              members.get(memberIndex), PartitionSet.fromIndexes(partitionIndexes[position]));
+              members.get(memberIndex),
+              PartitionSet.fromIndexes(partitionIndexes[position]),
+              Purpose.WARM_UP);
         }
       }
     }
@@ -390,8 +408,8 @@ public final class CellAggregation implements ResultSource {
         .toArray();
   }
 
-  private void startAttempt(Address node, PartitionSet partitions) {
-    group.startDirectAttempt(node, partitions);
+  private void startAttempt(Address node, PartitionSet partitions, Purpose purpose) {
+    group.startAttempt(node, partitions, purpose, null);
   }
 
   /** Returns, for each partition that has any, the best replicas that have not been asked yet. */

@@ -2,6 +2,7 @@ package dev.cohash.dispatch.attempt;
 
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Progress;
+import dev.cohash.dispatch.protocol.Timings;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.PartitionSet;
 import java.time.Duration;
@@ -34,6 +35,9 @@ public interface ResultSource {
   }
 
   Progress getProgress();
+
+  /** Returns the timings for the next report, which answers a final poll if {@code isFinal}. */
+  Timings drainTimings(boolean isFinal);
 
   @Nullable RemoteError getError();
 

@@ -2,6 +2,7 @@ package dev.cohash.dispatch.coordinator;
 
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.SamplingUnit;
+import dev.cohash.dispatch.attempt.GroupMeter;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.rpc.RemoteError;
@@ -70,6 +71,9 @@ sealed interface Dispatch permits TreeDispatch, ReplicatedDispatch {
   boolean isFinished();
 
   @Nullable RemoteError getError();
+
+  /** Returns the timings of its attempts. */
+  List<GroupMeter> listMeters();
 
   /** Cancels the outstanding work and returns what has arrived. */
   Outcome closeDispatch();

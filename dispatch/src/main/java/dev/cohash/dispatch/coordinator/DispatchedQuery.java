@@ -112,7 +112,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
             MemoryPool.getProcessPool()
                 .openAccount(demand.user(), () -> eventLoop.execute(this::handleRevocation)),
             MERGE_THREADS,
-            MERGE_THREADS.getParallelism());
+            MERGE_THREADS.getParallelism(),
+            demand.profile().getCoordinatorProfiler());
   }
 
   /** A query that waits for the nodes passes no checkpoint, at which it would fail. */
@@ -271,7 +272,8 @@ public final class DispatchedQuery implements FragmentRunner, AutoCloseable {
             manifest.replicated().contentId(),
             isReplicatedOnly,
             new SchedulingPolicy(
-                queryId, demand.user(), goal, sampleShare, fragment.minUnitsPerPartition()));
+                queryId, demand.user(), goal, sampleShare, fragment.minUnitsPerPartition()),
+            demand.profile().profilesOperators());
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.cohash.common.plan.FragmentSignature;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Requester;
 import dev.cohash.dispatch.coordinator.Dispatch.Outcome;
+import dev.cohash.dispatch.profile.RoundProfile;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.RangeRequest;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
@@ -279,6 +280,8 @@ final class QueryRounds {
     private final long endNanos;
     private final List<PartialResult> earlierResults;
     private final CompletableFuture<Outcome> future;
+    private final long startNanos = eventLoop.getTimeNanos();
+    private RoundProfile.Scope scope = RoundProfile.Scope.REPLICATED;
     private @Nullable Dispatch dispatch;
     private @Nullable Supplier<List<PartialResult>> leasedResults;
     private EventLoop.Timer timer = () -> {};
@@ -309,11 +312,16 @@ final class QueryRounds {
             createTask(SchedulingPolicy.SAMPLE_FRACTION * partitionCount / sample.getSize());
         // The nodes stop by this deadline.
         long deadlineNanos = needsWholeSample() ? getLatestEndNanos() : endNanos;
+        PartitionSet pruned = selectPruned(sample);
+        scope =
+            RoundProfile.Scope.classifyRound(
+                !pruned.isEmpty(),
+                sample.getSize() == partitionCount && task.policy().goal().maxShare() == 1);
         TreeDispatch tree =
             new TreeDispatch(
                 context,
                 sample,
-                selectPruned(sample),
+                pruned,
                 task,
                 deadlineNanos,
                 demand,
@@ -426,7 +434,17 @@ final class QueryRounds {
       if (leasedResults != null) {
         requireNonNull(leases).finishRound(leasedResults);
       }
-      Outcome outcome = requireNonNull(dispatch).closeDispatch();
+      demand
+          .profile()
+          .addRound(
+              RoundProfile.fromMeters(
+                  scope,
+                  startNanos,
+                  eventLoop.getTimeNanos(),
+                  failure != null,
+                  requireNonNull(dispatch).listMeters(),
+                  state));
+      Outcome outcome = dispatch.closeDispatch();
       RemoteError error = dispatch.getError();
       if (failure != null) {
         future.completeExceptionally(failure);

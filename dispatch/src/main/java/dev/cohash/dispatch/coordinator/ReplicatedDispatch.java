@@ -2,6 +2,7 @@ package dev.cohash.dispatch.coordinator;
 
 import dev.cohash.common.query.MissingReason;
 import dev.cohash.dispatch.attempt.CellAggregation;
+import dev.cohash.dispatch.attempt.GroupMeter;
 import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.CellLayout;
 import dev.cohash.dispatch.protocol.PartialResult;
@@ -102,6 +103,11 @@ final class ReplicatedDispatch implements Dispatch {
   @Override
   public @Nullable RemoteError getError() {
     return aggregation.getError();
+  }
+
+  @Override
+  public List<GroupMeter> listMeters() {
+    return List.of(aggregation.getMeter());
   }
 
   /** Reports all partitions as included if a node answered, and otherwise none. */

@@ -4,6 +4,7 @@ import dev.cohash.common.query.MissingReason;
 import dev.cohash.common.query.RoundBudget;
 import dev.cohash.dispatch.attempt.Attempt;
 import dev.cohash.dispatch.attempt.AttemptGroup;
+import dev.cohash.dispatch.attempt.GroupMeter;
 import dev.cohash.dispatch.attempt.UnavailablePartitions;
 import dev.cohash.dispatch.coordinator.Topology.Cell;
 import dev.cohash.dispatch.protocol.CellLayout;
@@ -194,6 +195,11 @@ final class TreeDispatch implements Dispatch {
   @Override
   public @Nullable RemoteError getError() {
     return group.getError();
+  }
+
+  @Override
+  public List<GroupMeter> listMeters() {
+    return listGroups().stream().map(AttemptGroup::getMeter).toList();
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Progress;
 import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.Timings;
 import dev.cohash.dispatch.protocol.Usage;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
@@ -53,6 +54,9 @@ final class LocalAttempt implements ResultSource {
   /** Partitions of a subtask that could not be read. Each is retried alone, to find the bad one. */
   private PartitionSet isolated = PartitionSet.EMPTY;
 
+  /** The time until the last partition that was delayed, or awaited its version, was released. */
+  private long blockedNanos;
+
   private boolean hasAwaitedVersion;
   private int executionCount;
   private @Nullable RemoteError error;
@@ -85,6 +89,7 @@ final class LocalAttempt implements ResultSource {
             delay,
             () -> {
               delayed = delayed.minus(partition);
+              blockedNanos = eventLoop.getTimeNanos() - startNanos;
               handleChange();
             }));
   }
@@ -139,6 +144,17 @@ final class LocalAttempt implements ResultSource {
         unavailable,
         List.of(),
         new Usage(requestedCount, 0));
+  }
+
+  @Override
+  public Timings drainTimings(boolean isFinal) {
+    long elapsedNanos = eventLoop.getTimeNanos() - startNanos;
+    return new Timings(
+        elapsedNanos,
+        delayed.plus(awaitingVersion).intersects(required) ? elapsedNanos : blockedNanos,
+        localTask.getUsage(),
+        List.of(),
+        localTask.listOperators());
   }
 
   @Override
@@ -272,6 +288,7 @@ final class LocalAttempt implements ResultSource {
               (_, _) -> {
                 hasAwaitedVersion = true;
                 awaitingVersion = PartitionSet.EMPTY;
+                blockedNanos = eventLoop.getTimeNanos() - startNanos;
                 handleChange();
               },
               eventLoop);

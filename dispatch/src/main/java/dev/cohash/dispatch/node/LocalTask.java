@@ -4,6 +4,7 @@ import static dev.cohash.common.manifest.PartitionEntry.REPLICATED_PARTITION_IND
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.cohash.common.error.SqlState;
@@ -16,10 +17,12 @@ import dev.cohash.dispatch.node.QueryBackend.Replica;
 import dev.cohash.dispatch.protocol.Assignment;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.Task;
+import dev.cohash.dispatch.protocol.TaskUsage;
 import dev.cohash.dispatch.scheduler.CoreScheduler;
 import dev.cohash.dispatch.scheduler.Job;
 import dev.cohash.dispatch.scheduler.StepQueue;
 import dev.cohash.dispatch.scheduler.Worker;
+import dev.cohash.engine.profile.OperatorProfile;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.RemoteError;
 import dev.cohash.rpc.cluster.PartitionSet;
@@ -54,6 +57,10 @@ final class LocalTask {
   private Task task;
 
   private @Nullable Preparation preparation;
+
+  /** The totals of the preparations that were released. */
+  private List<OperatorProfile> releasedOperators = List.of();
+
   private int attemptCount;
   private long idleStartNanos;
 
@@ -165,6 +172,17 @@ final class LocalTask {
     return scheduler.getOverrunningPartitions(job);
   }
 
+  TaskUsage getUsage() {
+    return scheduler.getUsage(job);
+  }
+
+  List<OperatorProfile> listOperators() {
+    return preparation == null || !task.profilesOperators()
+        ? releasedOperators
+        : OperatorProfile.mergeTrees(
+            Iterables.concat(releasedOperators, preparation.listOperators()));
+  }
+
   boolean isStalled() {
     return scheduler.isStalled(job);
   }
@@ -237,6 +255,7 @@ final class LocalTask {
 
   private void releasePreparation() {
     if (preparation != null) {
+      releasedOperators = listOperators();
       preparation.releaseMemory();
       preparation = null;
     }

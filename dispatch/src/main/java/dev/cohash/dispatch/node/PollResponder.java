@@ -248,7 +248,8 @@ final class PollResponder {
             poll.sequenceNumber(),
             progress,
             error == null ? result : null,
-            error));
+            error,
+            source.drainTimings(poll.isFinal())));
     PartitionSet settled =
         progress.unavailable().plus(result == null ? PartitionSet.EMPTY : result.partitions());
     if (error != null || settled.containsAll(poll.partitions())) {

@@ -4,6 +4,8 @@ import dev.cohash.common.memory.MemoryAccount;
 import dev.cohash.dispatch.node.QueryBackend.PreparedTask;
 import dev.cohash.dispatch.node.QueryBackend.Replica;
 import dev.cohash.dispatch.scheduler.Worker;
+import dev.cohash.engine.profile.OperatorProfile;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,6 +29,10 @@ final class Preparation {
   CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas) {
     referenceCount.incrementAndGet();
     return prepared.executeSteps(worker, replicas).whenComplete((_, _) -> removeReference());
+  }
+
+  List<OperatorProfile> listOperators() {
+    return prepared.listOperators();
   }
 
   /** Releases the memory once the running executions have ended. Call it once. */

@@ -6,6 +6,7 @@ import dev.cohash.common.query.GroupSample;
 import dev.cohash.common.vector.HashRange;
 import dev.cohash.dispatch.protocol.Task;
 import dev.cohash.dispatch.scheduler.Worker;
+import dev.cohash.engine.profile.OperatorProfile;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,11 @@ public interface QueryBackend {
      * @param replicas the partitions of the worker's queue, by index
      */
     CompletableFuture<byte[]> executeSteps(Worker worker, Map<Integer, Replica> replicas);
+
+    /** Returns the totals of its operators so far, if its task profiles them. */
+    default List<OperatorProfile> listOperators() {
+      return List.of();
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.protocol;
 
+import dev.cohash.common.codec.Ignorable;
 import dev.cohash.rpc.Message;
 import dev.cohash.rpc.RemoteError;
 import org.jspecify.annotations.Nullable;
@@ -15,5 +16,16 @@ public record Report(
     int sequenceNumber,
     @Nullable Progress progress,
     @Nullable PartialResult result,
-    @Nullable RemoteError error)
-    implements Message {}
+    @Nullable RemoteError error,
+    @Ignorable @Nullable Timings timings)
+    implements Message {
+  /** Creates the report of an attempt on which nothing has run. */
+  public Report(
+      long attemptId,
+      int sequenceNumber,
+      @Nullable Progress progress,
+      @Nullable PartialResult result,
+      @Nullable RemoteError error) {
+    this(attemptId, sequenceNumber, progress, result, error, null);
+  }
+}

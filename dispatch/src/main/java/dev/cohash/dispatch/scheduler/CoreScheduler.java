@@ -8,6 +8,7 @@ import dev.cohash.common.query.RoundBudget;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.dispatch.protocol.SchedulingPolicy;
+import dev.cohash.dispatch.protocol.TaskUsage;
 import dev.cohash.rpc.EventLoop;
 import dev.cohash.rpc.cluster.PartitionSet;
 import java.time.Duration;
@@ -130,9 +131,17 @@ public final class CoreScheduler {
     return job.getOverrunningPartitions(eventLoop.getTimeNanos());
   }
 
+  /** Returns what {@code job} has used, up to the last tick or change of any job. */
+  public synchronized TaskUsage getUsage(Job job) {
+    return job.meter.createUsage(job.usedNanos, job.workers);
+  }
+
   synchronized CompletableFuture<Void> finishStep(Worker worker) {
     long nowNanos = eventLoop.getTimeNanos();
     worker.checkpointNanos = nowNanos;
+    if (!worker.isCanceled) {
+      worker.job.meter.recordFinishedStep(worker.countStepChunks());
+    }
     worker.isInStep = false;
     worker.queue.hasFinishedBucket = worker.queue.isBucketed;
     long stepNanos = worker.drainCoreNanos(nowNanos);
@@ -339,6 +348,7 @@ public final class CoreScheduler {
   /** Frees the core of a worker, and cancels it if it is still executing. */
   private void removeWorker(Worker worker) {
     setHoldsCore(worker, false);
+    worker.job.meter.recordAbandonedStep(worker.countStepChunks());
     worker.isCanceled = true;
     worker.queue.workers.remove(worker);
     worker.job.workers.remove(worker);
@@ -379,6 +389,7 @@ public final class CoreScheduler {
     for (Job job : jobs) {
       User user = getUser(job.policy.user());
       job.usedNanos += elapsedNanos * job.usedCoreCount;
+      job.meter.recordInterval(job, elapsedNanos);
       job.share.recordInterval(
           elapsedNanos, (double) user.usedCoreCount / user.jobs.size(), job.usedCoreCount);
     }

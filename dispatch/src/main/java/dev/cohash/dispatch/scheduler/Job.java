@@ -57,6 +57,7 @@ public final class Job {
   final List<StepQueue> queues = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
   final CostModel costs = new CostModel();
+  final JobMeter meter = new JobMeter();
   final FairShare share;
   private final int coreCount;
   RoundBudget budget;

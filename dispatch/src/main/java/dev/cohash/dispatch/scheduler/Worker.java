@@ -1,5 +1,6 @@
 package dev.cohash.dispatch.scheduler;
 
+import dev.cohash.common.WorkCounter;
 import dev.cohash.common.query.SamplingUnit;
 import dev.cohash.dispatch.protocol.PartialResult;
 import dev.cohash.rpc.cluster.PartitionSet;
@@ -29,6 +30,10 @@ public final class Worker {
   final List<Step> steps = new ArrayList<>();
   private final List<SamplingUnit> units = new ArrayList<>();
   private final CoreScheduler scheduler;
+  private final WorkCounter workCounter = new WorkCounter();
+
+  /** The count of {@link #workCounter} when the last step was taken. */
+  private long stepStartChunkCount;
 
   /** Not null while it waits for a core. */
   @Nullable CompletableFuture<Void> resumption;
@@ -101,11 +106,16 @@ public final class Worker {
     return scheduler.passCheckpoint(this);
   }
 
-  /** Returns whether the result is no longer needed. */
+  /** Returns the counter with which the execution must run. */
+  public WorkCounter getWorkCounter() {
+    return workCounter;
+  }
+
   public String getRoleName() {
     return job.policy.user();
   }
 
+  /** Returns whether the result is no longer needed. */
   public boolean isCanceled() {
     return isCanceled;
   }
@@ -133,6 +143,11 @@ public final class Worker {
     return isInStep && stepNanos > finishedStepNanos
         ? PartitionSet.fromIndexes(steps.getLast().partitionIndex())
         : getPartitions();
+  }
+
+  /** Returns the work of its unfinished step, or 0 if it has none. */
+  long countStepChunks() {
+    return isInStep ? workCounter.getChunkCount() - stepStartChunkCount : 0;
   }
 
   boolean isParked() {
@@ -165,6 +180,7 @@ public final class Worker {
     Step step = queue.steps.removeFirst();
     steps.add(step);
     isInStep = true;
+    stepStartChunkCount = workCounter.getChunkCount();
     if (queue.isBucketed) {
       queue.unitCount += startsUnit ? 1 : 0;
       int bucketCount = startsUnit ? 1 : units.removeLast().bucketCount() + 1;

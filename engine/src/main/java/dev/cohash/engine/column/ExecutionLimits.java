@@ -1,6 +1,7 @@
 package dev.cohash.engine.column;
 
 import dev.cohash.common.Checkpoints;
+import dev.cohash.common.WorkCounter;
 import dev.cohash.common.error.SqlException;
 import dev.cohash.common.error.SqlState;
 import dev.cohash.common.memory.ArrayAllocator;
@@ -28,7 +29,14 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
     return new ExecutionLimits(cancellation, memory);
   }
 
+  /** Called once for each chunk of rows, which it also counts as work. */
   public void checkCancellation() {
+    WorkCounter.countChunk();
+    pollCancellation();
+  }
+
+  /** For the checks that a timer or a wait causes, whose count depends on the machine. */
+  private void pollCancellation() {
     QueryComputation.checkHeap();
     memory.checkRevocation();
     if (cancellation.getAsBoolean()) {
@@ -39,7 +47,7 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
   /** Runs {@code computation}, whose {@link Checkpoints} enforce these limits. */
   public <T> T runWithCheckpoints(Supplier<T> computation) {
     return QueryComputation.runComputation(
-        memory, () -> Checkpoints.runWithCheck(this::checkCancellation, computation));
+        memory, () -> Checkpoints.runWithCheck(this::pollCancellation, computation));
   }
 
   public long getAvailableBytes() {
@@ -49,7 +57,7 @@ public final class ExecutionLimits extends ArrayAllocator implements AutoCloseab
   @Override
   public void reserveBytes(long byteCount) {
     QueryComputation.checkHeap();
-    memory.reserveBytes(byteCount, this::checkCancellation);
+    memory.reserveBytes(byteCount, this::pollCancellation);
   }
 
   /** Refunds the bytes of an array that is no longer referenced. */

@@ -34,6 +34,8 @@ import dev.cohash.engine.column.ChunkConsumer;
 import dev.cohash.engine.column.ExecutionLimits;
 import dev.cohash.engine.operator.Layouts;
 import dev.cohash.engine.operator.UnitSource;
+import dev.cohash.engine.profile.OperatorProfile;
+import dev.cohash.engine.profile.OperatorProfiler;
 import dev.cohash.engine.slice.EncodedRows;
 import dev.cohash.storage.ReplicaStore;
 import dev.cohash.storage.partition.PartitionSnapshot;
@@ -140,7 +142,8 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
     return new EngineTask(
         task,
         getSnapshot(replicated),
-        ExecutionContext.createSerial(() -> passCheckpoint(CURRENT_WORKER.get()), memory));
+        ExecutionContext.createSerial(() -> passCheckpoint(CURRENT_WORKER.get()), memory)
+            .withProfiler(OperatorProfiler.createProfiler(task.profilesOperators())));
   }
 
   @Override
@@ -345,9 +348,18 @@ public final class EngineBackend implements QueryBackend, AutoCloseable {
           () ->
               SplitBatches.encodeRows(
                   ScopedValue.where(CURRENT_WORKER, worker)
-                      .call(() -> executePlan(plan.get(), source)),
+                      .call(
+                          () ->
+                              worker
+                                  .getWorkCounter()
+                                  .runCounted(() -> executePlan(plan.get(), source))),
                   fragment.get().rangeKeyIndexes()),
           workers);
+    }
+
+    @Override
+    public List<OperatorProfile> listOperators() {
+      return context.profiler().listProfiles();
     }
 
     private Batch executePlan(PreparedFragment plan, UnitSource source) {
